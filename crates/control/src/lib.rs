@@ -1,0 +1,1 @@
+//! The coordinator's decisions: messages and ticks in, actions out.

@@ -1,0 +1,194 @@
+//! The tables and views that exist.
+//!
+//! The coordinator decides each [`Definition`] and sends it with a barrier. Every node applies the same ones in the
+//! same order, so all agree on the catalog of every epoch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Plan;
+
+/// A table's or view's identity. Ids only rise, so a view's is above those of all that it reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RelationId(pub u32);
+
+impl RelationId {
+    /// The built-in table behind [`Plan::Unit`].
+    pub const UNIT: Self = Self(0);
+    /// The built-in table `(table_id bigint, producer text, last_offset bigint)`, keyed by the first two. As it is
+    /// written in the same epoch as each batch, offsets commit with their rows.
+    pub const OFFSETS: Self = Self(1);
+    const FIRST_OF_USERS: Self = Self(2);
+}
+
+/// A column of a table or a view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// How it is stored.
+    pub data_type: DataType,
+    /// Its SQL type as PostgreSQL prints it, such as `character varying(10)`.
+    pub sql_type: String,
+    /// Whether writes must give it a value.
+    pub not_null: bool,
+}
+
+/// A table or a view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relation {
+    /// Its name, which no other relation has.
+    pub name: String,
+    /// Its columns.
+    pub columns: Vec<Column>,
+    /// Where its rows come from.
+    pub kind: Kind,
+}
+
+/// Where a relation's rows come from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    /// From writes.
+    Table {
+        /// The columns of its primary key. If there are none, the engine gives each row a hidden key.
+        key: Vec<usize>,
+    },
+    /// From a query.
+    View(View),
+}
+
+/// A materialized view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    /// The query as the user wrote it.
+    pub sql: String,
+    /// The query as it is run.
+    pub plan: Arc<Plan>,
+    /// How far it is built.
+    pub state: ViewState,
+    /// The most upstream rows that its backfill may scan a second, over the whole cluster. 0 pauses it.
+    pub rate_limit: Option<u64>,
+    /// Where its scans run.
+    pub placement: Placement,
+}
+
+/// How far a view is built.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewState {
+    /// Waiting for a view that it reads.
+    Queued,
+    /// All stages before this one are complete, on all workers.
+    Backfilling {
+        /// The stage being backfilled.
+        stage: u32,
+    },
+    /// Readable.
+    Ready {
+        /// The upstream rows that its backfill scanned.
+        rows_scanned: u64,
+    },
+    /// Given up, for this reason. It holds no state.
+    Failed(String),
+}
+
+/// Where a view's scans run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    /// On the owner of each partition.
+    #[default]
+    Owner,
+    /// On some other worker, if there is one.
+    Other,
+}
+
+impl Relation {
+    /// The view that it is, if it is one.
+    pub fn view(&self) -> Option<&View> {
+        match &self.kind {
+            Kind::View(view) => Some(view),
+            Kind::Table { .. } => None,
+        }
+    }
+
+    /// Whether it can be read, and backfilled from.
+    pub fn is_ready(&self) -> bool {
+        self.view().is_none_or(|view| matches!(view.state, ViewState::Ready { .. }))
+    }
+
+    /// The tables and views that it reads.
+    pub fn upstream(&self) -> Vec<RelationId> {
+        self.view().map(|view| view.plan.upstream()).unwrap_or_default()
+    }
+}
+
+/// One change to the catalog, already checked against it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Definition {
+    /// Adds a relation, under [`Catalog::next_id`].
+    Create(RelationId, Relation),
+    /// Removes a relation that no view reads.
+    Drop(RelationId),
+    /// Moves a view on.
+    SetState(RelationId, ViewState),
+    /// Sets or lifts a view's rate limit.
+    SetRateLimit(RelationId, Option<u64>),
+}
+
+/// The users' tables and views at one epoch. The built-in tables are not listed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    relations: BTreeMap<RelationId, Arc<Relation>>,
+    next_id: RelationId,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        Self { relations: BTreeMap::new(), next_id: RelationId::FIRST_OF_USERS }
+    }
+}
+
+impl Catalog {
+    /// The relation with this id.
+    pub fn get(&self, id: RelationId) -> Option<&Arc<Relation>> {
+        self.relations.get(&id)
+    }
+
+    /// The relation with this name.
+    pub fn find(&self, name: &str) -> Option<(RelationId, &Arc<Relation>)> {
+        self.iter().find(|(_, relation)| relation.name == name)
+    }
+
+    /// All relations, each after those that it reads.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
+        self.relations.iter().map(|(id, relation)| (*id, relation))
+    }
+
+    /// The id that the next relation gets.
+    pub fn next_id(&self) -> RelationId {
+        self.next_id
+    }
+
+    /// Makes the change.
+    pub fn apply(&mut self, definition: &Definition) {
+        match definition {
+            Definition::Create(id, relation) => {
+                assert_eq!(*id, self.next_id, "a definition was missed");
+                self.relations.insert(*id, Arc::new(relation.clone()));
+                self.next_id = RelationId(id.0 + 1);
+            }
+            Definition::Drop(id) => drop(self.relations.remove(id)),
+            Definition::SetState(id, state) => self.view_mut(*id).state = state.clone(),
+            Definition::SetRateLimit(id, limit) => self.view_mut(*id).rate_limit = *limit,
+        }
+    }
+
+    fn view_mut(&mut self, id: RelationId) -> &mut View {
+        match self.relations.get_mut(&id).map(|relation| &mut Arc::make_mut(relation).kind) {
+            Some(Kind::View(view)) => view,
+            _ => panic!("{id:?} is not a view"),
+        }
+    }
+}

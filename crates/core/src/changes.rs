@@ -1,0 +1,99 @@
+//! Rows with weights. An insert is a row at +1, a delete the same row at -1, and an update one of each.
+//!
+//! Changes add, in any order, and only their sum need be a real table.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::{FilterBuilder, concat, take};
+use arrow::datatypes::Int64Type;
+
+use crate::ipc;
+
+/// A batch of weighted rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Changes {
+    /// The rows, by column.
+    pub columns: Vec<ArrayRef>,
+    /// How many times each row is added, or if negative, taken away.
+    pub weights: ScalarBuffer<i64>,
+}
+
+impl Changes {
+    /// Each row of `batch`, with the same weight.
+    pub fn of(batch: &RecordBatch, weight: i64) -> Self {
+        Self { columns: batch.columns().to_vec(), weights: vec![weight; batch.num_rows()].into() }
+    }
+
+    /// The number of rows, whatever their weights.
+    pub fn len(&self) -> usize {
+        self.weights.len()
+    }
+
+    /// Whether there are no rows.
+    pub fn is_empty(&self) -> bool {
+        self.weights.is_empty()
+    }
+
+    /// The sum of the weights.
+    pub fn net_rows(&self) -> i64 {
+        self.weights.iter().sum()
+    }
+
+    /// The changes that undo these.
+    pub fn negated(&self) -> Self {
+        Self { columns: self.columns.clone(), weights: self.weights.iter().map(|weight| -weight).collect() }
+    }
+
+    /// Some of the columns, without a copy.
+    pub fn project(&self, columns: &[usize]) -> Self {
+        Self { columns: columns.iter().map(|&c| self.columns[c].clone()).collect(), weights: self.weights.clone() }
+    }
+
+    /// Adjacent rows, without a copy.
+    pub fn slice(&self, rows: Range<usize>) -> Self {
+        Self {
+            columns: self.columns.iter().map(|column| column.slice(rows.start, rows.len())).collect(),
+            weights: self.weights.slice(rows.start, rows.len()),
+        }
+    }
+
+    /// The rows at `indices`, in that order.
+    pub fn take(&self, indices: &UInt32Array) -> Self {
+        Self {
+            columns: self.columns.iter().map(|column| take(column, indices, None).expect("rows in range")).collect(),
+            weights: indices.values().iter().map(|&row| self.weights[row as usize]).collect(),
+        }
+    }
+
+    /// The rows for which `keep` is true.
+    pub fn filter(&self, keep: &BooleanArray) -> Self {
+        let keep = FilterBuilder::new(keep).optimize().build();
+        let filter = |column: &dyn Array| keep.filter(column).expect("a mask of the same length");
+        let weights = filter(&Int64Array::new(self.weights.clone(), None));
+        Self {
+            columns: self.columns.iter().map(|column| filter(column)).collect(),
+            weights: weights.as_primitive::<Int64Type>().values().clone(),
+        }
+    }
+
+    /// One batch from several of the same types. There must be at least one.
+    pub fn concat<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
+        let parts: Vec<_> = parts.into_iter().collect();
+        if let [only] = parts[..] {
+            return only.clone();
+        }
+        let column = |c: usize| {
+            let pieces: Vec<_> = parts.iter().map(|part| part.columns[c].as_ref()).collect();
+            concat(&pieces).expect("parts of the same types")
+        };
+        let weights: Vec<&[i64]> = parts.iter().map(|part| &*part.weights).collect();
+        Self { columns: (0..parts[0].columns.len()).map(column).collect(), weights: weights.concat().into() }
+    }
+
+    /// The rows without their weights.
+    pub fn to_batch(&self) -> RecordBatch {
+        ipc::batch_of(self.columns.clone(), self.len())
+    }
+}

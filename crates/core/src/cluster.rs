@@ -1,0 +1,201 @@
+//! The cluster as a client's session sees it. A worker provides this; the SQL layer and the gateways use it.
+//!
+//! Any call may fail with `UNAVAILABLE`, which means that nothing happened. A write or a command may also fail with
+//! `OUTCOME_UNKNOWN`.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Relation, ViewState};
+use crate::expr::Selection;
+use crate::write::{Put, Write};
+use crate::{Addresses, Catalog, Epoch, Partition, RelationId, Result};
+
+/// The whole cluster, through one worker.
+#[async_trait]
+pub trait Cluster: Send + Sync {
+    /// Pins the latest commit, as learnt after this call began.
+    async fn snapshot(&self) -> Result<Arc<dyn Snapshot>>;
+
+    /// Applies a statement. Returns how many rows it wrote, once its epoch is committed.
+    async fn write(&self, write: Write) -> Result<u64>;
+
+    /// Opens a producer's stream into a table, and fences any older one.
+    async fn produce(&self, table: RelationId, producer: &str) -> Result<Box<dyn Producer>>;
+
+    /// Has the coordinator carry out a command.
+    async fn command(&self, command: Command) -> Result<Outcome>;
+
+    /// Waits until this worker has heard of a commit after `epoch`.
+    async fn commit_after(&self, epoch: Epoch);
+
+    /// The present state of things, committed or not.
+    async fn status(&self) -> Result<Status>;
+
+    /// The present state of every scan of a table or a view, asked of all workers.
+    async fn scans(&self) -> Result<Vec<PartitionScan>>;
+}
+
+/// One committed epoch. Its objects are kept for as long as it, or any of its streams, is.
+#[async_trait]
+pub trait Snapshot: Send + Sync {
+    /// The epoch.
+    fn epoch(&self) -> Epoch;
+
+    /// The catalog as of then.
+    fn catalog(&self) -> &Arc<Catalog>;
+
+    /// The selected rows, in streams that can be polled in parallel. Their columns have no names.
+    ///
+    /// Fails with `NOT_READY` for an unfinished view, and with its query's error for a view that has one.
+    async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
+}
+
+/// What to read of a relation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// A table or a view, or [`RelationId::OFFSETS`].
+    pub relation: RelationId,
+    /// The rows, in terms of all its columns.
+    pub selection: Selection,
+    /// The columns to return.
+    pub columns: Vec<usize>,
+}
+
+/// Resolves to the first commit that covers a batch.
+pub type Acknowledgement = BoxFuture<'static, Result<Epoch>>;
+
+/// One stream of batches into a table.
+#[async_trait]
+pub trait Producer: Send {
+    /// Returns once the batch has its place in the order of writes, which takes a while if the cluster is overloaded.
+    ///
+    /// An offset that was already applied is skipped and acknowledged. A gap is an `INVALID_ARGUMENT`; after a newer
+    /// stream has opened, everything is `FENCED`.
+    async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement>;
+}
+
+/// A request to the coordinator. All but `HoldCommits` return once they are committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Adds a table, or a view in the state `Queued`.
+    Create {
+        /// What to add.
+        relation: Relation,
+        /// Whether a name in use is skipped instead of being an error.
+        if_not_exists: bool,
+    },
+    /// Removes relations, all or none.
+    Drop {
+        /// Their names.
+        names: Vec<String>,
+        /// Whether they are views or tables.
+        views: bool,
+        /// Whether an unknown name is skipped instead of being an error.
+        if_exists: bool,
+        /// Whether the views that read them go too.
+        cascade: bool,
+    },
+    /// Removes a view that is not yet ready, with those queued behind it. A view that is ready or gone is skipped.
+    Cancel(RelationId),
+    /// Sets or lifts the rate limit of the view with this name.
+    SetRateLimit(String, Option<u64>),
+    /// Commits an epoch that ends after this call.
+    Flush,
+    /// Stops or resumes commits while barriers go on, as a stalled store would. For drills; a recovery resumes them.
+    HoldCommits(bool),
+}
+
+/// What a [`Command`] did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The relations that it created or dropped.
+    pub relations: Vec<RelationId>,
+    /// What the user should be told, such as what was skipped.
+    pub notices: Vec<String>,
+}
+
+/// The coordinator's view of the present.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// All views. One is `Ready` only once that is committed.
+    pub views: Vec<ViewStatus>,
+    /// All nodes that it knows.
+    pub nodes: Vec<NodeStatus>,
+    /// The recent commits, oldest first.
+    pub commits: Vec<CommitStatus>,
+}
+
+/// A row of `seamline.views`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewStatus {
+    /// The view's id.
+    pub id: RelationId,
+    /// Its name.
+    pub name: String,
+    /// How far it is built.
+    pub state: ViewState,
+    /// The upstream rows scanned so far.
+    pub rows_scanned: u64,
+    /// An estimate of all that there are to scan.
+    pub rows_total: u64,
+    /// An estimate of the time left.
+    pub eta_seconds: Option<f64>,
+    /// What holds it back, if anything does.
+    pub throttled_by: Option<String>,
+}
+
+/// A row of `seamline.nodes`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's name.
+    pub name: String,
+    /// `worker` or `coordinator`.
+    pub role: String,
+    /// What it is doing, such as `active`.
+    pub state: String,
+    /// Whether it is the coordinator in charge.
+    pub is_leader: bool,
+    /// How many partitions it owns.
+    pub partitions: usize,
+    /// Where it is reached.
+    pub addresses: Addresses,
+}
+
+/// A row of `seamline.commits`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitStatus {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// When its barrier was sent.
+    pub barrier_at: SystemTime,
+    /// When the commit log took it.
+    pub committed_at: SystemTime,
+    /// The changes to tables since the commit before.
+    pub row_count: u64,
+}
+
+/// A row of `seamline.backfill_partitions`: one partition of one input of an unfinished view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionScan {
+    /// The view's name.
+    pub view: String,
+    /// The name of the table or view that it scans.
+    pub upstream: String,
+    /// The partition.
+    pub partition: Partition,
+    /// The name of the worker that scans it.
+    pub worker: String,
+    /// The key at which the scan goes on, for people to read; none before it starts and after it ends.
+    pub position: Option<String>,
+    /// Whether the partition is all covered.
+    pub done: bool,
+    /// The rows scanned so far.
+    pub rows_scanned: u64,
+}

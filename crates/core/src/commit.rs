@@ -1,0 +1,111 @@
+//! The commit record: the one small value from which all durable state is reached.
+//!
+//! Rows, source offsets and scan positions hang from the members' manifests, and readiness from the catalog. As a
+//! single record names them all, no crash can make them disagree.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Generation, Ownership, RelationId};
+
+/// The name of an immutable object in the bucket. No name is ever used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectName {
+    /// The generation that wrote it.
+    pub generation: Generation,
+    /// The index of the worker that wrote it, or [`Self::COORDINATOR`].
+    pub writer: u32,
+    /// Rises with each object of that writer.
+    pub sequence: u64,
+}
+
+impl ObjectName {
+    /// The writer of catalogs.
+    pub const COORDINATOR: u32 = u32::MAX;
+}
+
+impl fmt::Display for ObjectName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.generation, self.writer, self.sequence)
+    }
+}
+
+impl FromStr for ObjectName {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let mut parts = name.splitn(3, '-');
+        let mut next = || parts.next().unwrap_or_default();
+        Ok(Self { generation: Generation(next().parse()?), writer: next().parse()?, sequence: next().parse()? })
+    }
+}
+
+/// Some bytes of an object. The checksum is kept by the pointer, so wrong bytes can't vouch for themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    /// The object.
+    pub object: ObjectName,
+    /// Where the bytes start.
+    pub offset: u64,
+    /// How many there are.
+    pub len: u64,
+    /// Their CRC-32.
+    pub checksum: u32,
+}
+
+/// Where a node is reached, each as `host:port`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    /// By other nodes.
+    pub peer: String,
+    /// By SQL clients. Coordinators have none.
+    pub sql: Option<String>,
+    /// By producers. Coordinators have none.
+    pub flight: Option<String>,
+}
+
+/// A worker's word that its state at an epoch is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    /// The manifest that lists that state.
+    pub manifest: Extent,
+    /// The views for which the worker holds rows that may be errors.
+    pub failing: Vec<RelationId>,
+    /// Every object that the manifest names, or that the worker is still using or writing.
+    pub held: Vec<ObjectName>,
+    /// The worker's objects from this sequence number on are newer than `held`.
+    pub next_sequence: u64,
+}
+
+/// One worker's share of a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The worker's name.
+    pub name: String,
+    /// Where its peers reach it.
+    pub address: String,
+    /// The state of its partitions.
+    pub manifest: Extent,
+    /// See [`Upload::failing`].
+    pub failing: Vec<RelationId>,
+}
+
+/// One committed epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The generation that committed it.
+    pub generation: Generation,
+    /// The epoch. It rises from each commit to the next, across generations too.
+    pub epoch: Epoch,
+    /// The catalog as of that epoch.
+    pub catalog: Extent,
+    /// Which of the `members` holds each partition.
+    pub ownership: Ownership,
+    /// The workers of that generation.
+    pub members: Vec<Member>,
+    /// When the epoch's barrier was sent.
+    pub barrier_at: SystemTime,
+}

@@ -1,0 +1,75 @@
+//! Time. A barrier ends an epoch on every worker, and each worker answers it with a report.
+
+use std::fmt;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Definition, RelationId};
+
+/// What lies between two barriers. After a recovery, the numbers of uncommitted epochs are used again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    /// The epoch after this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// One unbroken run of epochs, with one leader and one set of workers. It starts from a commit, and everything
+/// that an older generation left uncommitted is void.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
+impl fmt::Display for Generation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The order to run one epoch. Every worker gets the same barriers, in the same order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Barrier {
+    /// The epoch that it ends.
+    pub epoch: Epoch,
+    /// The coordinator's clock. It paces rate limits, and no promise rests on it.
+    pub at: SystemTime,
+    /// Whether this epoch is to be committed. There is one such epoch in flight at most.
+    pub commit: bool,
+    /// Changes to the catalog, which take effect as the epoch starts.
+    pub definitions: Vec<Definition>,
+}
+
+/// What a worker has to say once it has run an epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EpochReport {
+    /// The changes that it made to tables.
+    pub row_count: u64,
+    /// One entry for each view that is backfilling.
+    pub builds: Vec<BuildProgress>,
+}
+
+/// One worker's part in building one view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BuildProgress {
+    /// The view.
+    pub view: RelationId,
+    /// The stage being backfilled, counted from 0.
+    pub stage: u32,
+    /// How many stages the view has.
+    pub stages: u32,
+    /// Whether this worker's partitions of that stage are all covered.
+    pub stage_done: bool,
+    /// The rows of upstream tables and views that the scans of these partitions have passed on.
+    pub rows_scanned: u64,
+    /// An estimate of what `rows_scanned` will come to.
+    pub rows_total: u64,
+}

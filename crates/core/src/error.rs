@@ -1,0 +1,99 @@
+//! One error type, sorted by SQLSTATE, because the code is what tells a client its next move.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A result whose error can be shown to a client.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A PostgreSQL error code.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlState([u8; 5]);
+
+impl SqlState {
+    /// SQL that Seamline can't run or maintain.
+    pub const NOT_SUPPORTED: Self = Self::new("0A000");
+    /// One statement would change the same row twice.
+    pub const CARDINALITY_VIOLATION: Self = Self::new("21000");
+    /// A number doesn't fit its type.
+    pub const OUT_OF_RANGE: Self = Self::new("22003");
+    /// A request that is malformed, such as a batch with a gap in its offsets.
+    pub const INVALID_ARGUMENT: Self = Self::new("22023");
+    /// A NULL where none is allowed.
+    pub const NOT_NULL_VIOLATION: Self = Self::new("23502");
+    /// An update would give two rows the same key.
+    pub const UNIQUE_VIOLATION: Self = Self::new("23505");
+    /// Views still depend on the relation being dropped.
+    pub const HAS_DEPENDENTS: Self = Self::new("2BP01");
+    /// A newer stream of the same producer has taken over.
+    pub const FENCED: Self = Self::new("40001");
+    /// A write or a definition may or may not have been committed.
+    pub const OUTCOME_UNKNOWN: Self = Self::new("40003");
+    /// A table where a view was meant, or the reverse.
+    pub const WRONG_KIND: Self = Self::new("42809");
+    /// No relation has that name.
+    pub const UNDEFINED_RELATION: Self = Self::new("42P01");
+    /// A relation already has that name.
+    pub const DUPLICATE_RELATION: Self = Self::new("42P07");
+    /// A new view would make existing ones fall behind.
+    pub const REFUSED: Self = Self::new("53000");
+    /// The view's backfill has not finished, or has failed.
+    pub const NOT_READY: Self = Self::new("55000");
+    /// The client cancelled the statement.
+    pub const CANCELLED: Self = Self::new("57014");
+    /// This node can't serve now. Nothing happened, so retry.
+    pub const UNAVAILABLE: Self = Self::new("57P03");
+    /// A transaction has outlived the epoch that it reads.
+    pub const SNAPSHOT_TOO_OLD: Self = Self::new("72000");
+    /// A bug of ours.
+    pub const INTERNAL: Self = Self::new("XX000");
+    /// Stored bytes that fail their checksum.
+    pub const CORRUPT: Self = Self::new("XX001");
+
+    /// The state with this code, which must be five ASCII characters.
+    pub const fn new(code: &str) -> Self {
+        assert!(code.len() == 5 && code.is_ascii());
+        let code = code.as_bytes();
+        Self([code[0], code[1], code[2], code[3], code[4]])
+    }
+
+    /// The five characters.
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+
+    /// An error with this state.
+    pub fn error(self, message: impl fmt::Display) -> Error {
+        Error { state: self, message: message.to_string() }
+    }
+}
+
+impl fmt::Debug for SqlState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+/// What went wrong, in words meant for the user.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Error {
+    /// The kind of failure.
+    pub state: SqlState,
+    /// The reason, and what to do about it where that is known.
+    pub message: String,
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({:?})", self.message, self.state)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<arrow_schema::ArrowError> for Error {
+    fn from(error: arrow_schema::ArrowError) -> Self {
+        SqlState::INTERNAL.error(error)
+    }
+}

@@ -1,0 +1,61 @@
+//! Scalar expressions, as far as the engine needs to know them.
+//!
+//! The SQL layer writes an expression as opaque code and later compiles it. So PostgreSQL's semantics live in one
+//! crate, and the engine sees only functions from columns to a column.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+
+/// A value computed from one row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Expr {
+    /// The row's column at this index.
+    Column(usize),
+    /// A function of some of its columns, or of none for a constant.
+    Call {
+        /// What [`Compiler::compile`] takes.
+        code: Bytes,
+        /// The columns passed to it, in order.
+        arguments: Vec<usize>,
+        /// The type of its result.
+        returns: DataType,
+    },
+}
+
+/// Compiled code. A row's result, or its failure, must depend on that row alone, so that its +1 and its -1 meet the
+/// same fate.
+pub trait Function: Send + Sync {
+    /// One value for each row of `arguments`, or the error of any row that fails.
+    fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef>;
+}
+
+/// Turns the code of an [`Expr::Call`] into a function.
+pub trait Compiler: Send + Sync {
+    /// Fails only on code that the SQL layer did not write.
+    fn compile(&self, code: &[u8]) -> Result<Arc<dyn Function>>;
+}
+
+/// Which rows of a relation a read or an edit is about.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Selection {
+    /// The rows for which this is true, or all of them.
+    pub filter: Option<Expr>,
+    /// Facts that `filter` implies. If they pin the relation's key, rows are looked up instead of scanned.
+    pub pins: Vec<Pin>,
+}
+
+/// A column that can only have one of a few values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    /// The column.
+    pub column: usize,
+    /// The values, as a batch of one column of just the same type.
+    #[serde(with = "crate::ipc::batch")]
+    pub values: RecordBatch,
+}

@@ -1,0 +1,61 @@
+//! Columns as bytes, in Arrow's IPC stream format: on the wire, and in the blocks of a run.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::buffer::Buffer;
+use arrow::datatypes::{Field, Schema};
+use arrow::ipc::reader::StreamDecoder;
+use arrow::ipc::writer::StreamWriter;
+
+use crate::{Result, SqlState};
+
+/// A batch of `rows` rows whose columns have no names.
+pub fn batch_of(columns: Vec<ArrayRef>, rows: usize) -> RecordBatch {
+    let fields: Vec<_> = columns.iter().map(|column| Field::new("", column.data_type().clone(), true)).collect();
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options).expect("columns of one length")
+}
+
+/// Appends `batch` to `out`.
+pub fn encode(batch: &RecordBatch, out: &mut Vec<u8>) {
+    let mut writer = StreamWriter::try_new(out, batch.schema_ref()).expect("a flat schema");
+    writer.write(batch).and_then(|()| writer.finish()).expect("writing to memory");
+}
+
+/// Reads what [`encode`] wrote, sharing `bytes` where they are aligned.
+pub fn decode(bytes: Buffer) -> Result<RecordBatch> {
+    decode_with(StreamDecoder::new(), bytes)
+}
+
+/// Like [`decode`], but without touching the columns' contents.
+///
+/// # Safety
+/// `bytes` must be just what [`encode`] wrote.
+pub unsafe fn decode_trusted(bytes: Buffer) -> Result<RecordBatch> {
+    // SAFETY: `encode` writes only valid arrays, and the caller vouches for the bytes.
+    decode_with(unsafe { StreamDecoder::new().with_skip_validation(true) }, bytes)
+}
+
+fn decode_with(mut decoder: StreamDecoder, mut bytes: Buffer) -> Result<RecordBatch> {
+    decoder.decode(&mut bytes)?.ok_or_else(|| SqlState::CORRUPT.error("a batch is cut short"))
+}
+
+/// For `#[serde(with = "seamline_core::ipc::batch")]`.
+pub mod batch {
+    use arrow::array::RecordBatch;
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    /// Writes the batch as a byte string.
+    pub fn serialize<S: Serializer>(batch: &RecordBatch, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = Vec::new();
+        super::encode(batch, &mut bytes);
+        serializer.serialize_bytes(&bytes)
+    }
+
+    /// Reads and validates it.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RecordBatch, D::Error> {
+        super::decode(Bytes::deserialize(deserializer)?.into()).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,28 @@
+//! Seamline's vocabulary. Every other crate speaks in these words, and this one does no I/O.
+//!
+//! * Time is cut into [`Epoch`]s by [`Barrier`]s; some epochs are made durable as a [`Commit`].
+//! * Data is cut into [`Partition`]s, each owned by one worker for the length of a [`Generation`].
+//! * Everything that happens to a table or a view is [`Changes`]: rows with weights, which add.
+//! * The [`Catalog`] names the tables and views; a view is defined by a [`plan::Plan`].
+//! * Clients reach all of it through a [`cluster::Cluster`].
+
+pub mod catalog;
+pub mod cluster;
+pub mod expr;
+pub mod ipc;
+pub mod plan;
+pub mod terms;
+pub mod write;
+
+mod changes;
+mod commit;
+mod epoch;
+mod error;
+mod partition;
+
+pub use catalog::{Catalog, RelationId};
+pub use changes::Changes;
+pub use commit::{Addresses, Commit, Extent, Member, ObjectName, Upload};
+pub use epoch::{Barrier, BuildProgress, Epoch, EpochReport, Generation};
+pub use error::{Error, Result, SqlState};
+pub use partition::{Ownership, Partition, WorkerIndex};

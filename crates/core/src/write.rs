@@ -1,0 +1,66 @@
+//! What clients ask of tables. Unlike changes, writes don't add: their order matters.
+//!
+//! A write lies wholly inside one epoch, and takes effect on all its partitions or on none. Its rows have the table's
+//! columns, in order and with just their types, and have been checked against `NOT NULL`.
+
+use arrow::array::RecordBatch;
+use serde::{Deserialize, Serialize};
+
+use crate::RelationId;
+use crate::expr::{Expr, Selection};
+
+/// One statement, or one batch of a stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Write {
+    /// One that doesn't look at what is there.
+    Put(Put),
+    /// One that does.
+    Edit(Edit),
+}
+
+/// Rows that each replace, or remove, whatever has their key. They apply in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Put {
+    /// The table.
+    pub table: RelationId,
+    /// The rows.
+    #[serde(with = "crate::ipc::batch")]
+    pub rows: RecordBatch,
+    /// For each row, whether it removes its key; or empty, if none does. The table must have a primary key.
+    pub deletes: Vec<bool>,
+}
+
+/// A statement that is evaluated against the latest rows, by their owners.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Edit {
+    /// The table.
+    pub table: RelationId,
+    /// What to do.
+    pub action: Action,
+}
+
+/// The kinds of [`Edit`]. A new row is given as one expression for each column of the table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Action {
+    /// `DELETE`.
+    Delete(Selection),
+    /// `UPDATE`, with the new row in terms of the old.
+    Update(Selection, Vec<Expr>),
+    /// `INSERT ... ON CONFLICT`, into a table with a primary key.
+    Insert {
+        /// The proposed rows. Those whose keys are free are inserted.
+        #[serde(with = "crate::ipc::batch")]
+        rows: RecordBatch,
+        /// What becomes of the rows that are in the way, if anything.
+        on_conflict: Option<ConflictUpdate>,
+    },
+}
+
+/// `DO UPDATE`. Its expressions see the existing row's columns, then the proposed row's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConflictUpdate {
+    /// Only the rows for which this is true are updated.
+    pub filter: Option<Expr>,
+    /// The new row.
+    pub row: Vec<Expr>,
+}

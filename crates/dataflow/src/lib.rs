@@ -1,0 +1,1 @@
+//! Writes, operators, the exchange and the one backfill.

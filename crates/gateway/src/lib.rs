@@ -1,0 +1,1 @@
+//! The doors for clients: the PostgreSQL protocol and Arrow Flight.

@@ -1,0 +1,1 @@
+//! The worker and coordinator processes, and the network between them.

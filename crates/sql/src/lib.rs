@@ -1,0 +1,1 @@
+//! Statements to plans, with PostgreSQL's semantics.
