@@ -65,7 +65,7 @@ impl SqlState {
 
     /// An error with this state.
     pub fn error(self, message: impl fmt::Display) -> Error {
-        Error { state: self, message: message.to_string() }
+        Error { state: self, message: message.to_string(), position: None }
     }
 }
 
@@ -82,6 +82,8 @@ pub struct Error {
     pub state: SqlState,
     /// The reason, and what to do about it where that is known.
     pub message: String,
+    /// The character of the statement's text that is to blame, counted from 1.
+    pub position: Option<u32>,
 }
 
 impl fmt::Display for Error {
