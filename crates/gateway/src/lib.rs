@@ -1,1 +1,15 @@
-//! The doors for clients: the PostgreSQL protocol and Arrow Flight.
+//! The doors for clients. Each speaks a standard protocol on one side and to a [`Cluster`] on the other, and keeps
+//! nothing that outlives a connection.
+//!
+//! * [`serve_flight`] takes streams of Arrow batches.
+//! * [`serve_http`] answers probes.
+//!
+//! Whatever comes through a door is hostile until checked: it can end its own connection, and no more.
+//!
+//! [`Cluster`]: seamline_core::cluster::Cluster
+
+mod flight;
+mod http;
+
+pub use flight::serve_flight;
+pub use http::serve_http;
