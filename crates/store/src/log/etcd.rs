@@ -1,0 +1,140 @@
+//! A register in one key of etcd. The key's version, which counts its puts, is the value's number.
+//!
+//! That takes two calls of etcd's v3 API. Their messages are declared here, with only the fields in use, because the
+//! `etcd-client` crate can't be built on a machine without `protoc`.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use prost::Message;
+use seamline_core::{Result, SqlState};
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::transport::{Channel, Endpoint};
+
+use super::{Register, unavailable};
+
+/// Longer than an election among etcd's members.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Etcd {
+    key: Vec<u8>,
+    members: Vec<Channel>,
+    /// The member that answered last.
+    preferred: AtomicUsize,
+}
+
+impl Etcd {
+    /// `location` is `host:port,.../prefix`.
+    pub(super) fn new(location: &str) -> Result<Self> {
+        let (hosts, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let member = |host| {
+            let endpoint = Endpoint::from_shared(format!("http://{host}")).map_err(|_| {
+                SqlState::INVALID_ARGUMENT.error(format!("\"{host}\" is not an etcd member's host:port"))
+            })?;
+            // Pings end a connection whose other end has vanished, which TCP would take minutes to do.
+            let endpoint = endpoint.http2_keep_alive_interval(5 * TIMEOUT).keep_alive_timeout(TIMEOUT);
+            Ok(endpoint.connect_timeout(TIMEOUT).connect_lazy())
+        };
+        Ok(Self {
+            key: format!("/{}/commit", prefix.trim_matches('/')).into_bytes(),
+            members: hosts.split(',').map(member).collect::<Result<_>>()?,
+            preferred: AtomicUsize::new(0),
+        })
+    }
+
+    /// Asks one member. If that fails, the next call asks another.
+    async fn call<Q: Message + 'static, A: Message + Default + 'static>(
+        &self,
+        path: &'static str,
+        ask: Q,
+    ) -> Result<A> {
+        let member = self.preferred.load(Ordering::Relaxed);
+        let mut client = tonic::client::Grpc::new(self.members[member].clone());
+        let call = async {
+            client.ready().await.map_err(unavailable)?;
+            let (path, codec) = (PathAndQuery::from_static(path), tonic_prost::ProstCodec::default());
+            let answer = client.unary(tonic::Request::new(ask), path, codec).await;
+            answer.map(tonic::Response::into_inner).map_err(|status| unavailable(format!("etcd: {}", status.message())))
+        };
+        let answer = tokio::time::timeout(TIMEOUT, call).await.unwrap_or_else(|_| Err(unavailable("etcd is silent")));
+        if answer.is_err() {
+            self.preferred.store((member + 1) % self.members.len(), Ordering::Relaxed);
+        }
+        answer
+    }
+}
+
+#[async_trait]
+impl Register for Etcd {
+    async fn read(&self) -> Result<Option<Vec<u8>>> {
+        let mut range: RangeResponse =
+            self.call("/etcdserverpb.KV/Range", RangeRequest { key: self.key.clone() }).await?;
+        Ok(range.kvs.pop().map(|found| found.value))
+    }
+
+    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool> {
+        let request = TxnRequest {
+            compare: vec![Compare { key: self.key.clone(), version: Some(number - 1) }],
+            success: vec![RequestOp { request_put: Some(PutRequest { key: self.key.clone(), value }) }],
+        };
+        let response: TxnResponse = self.call("/etcdserverpb.KV/Txn", request).await?;
+        Ok(response.succeeded)
+    }
+}
+
+/// Linearizable, as it doesn't ask to be merely serializable.
+#[derive(Message)]
+struct RangeRequest {
+    #[prost(bytes, tag = 1)]
+    key: Vec<u8>,
+}
+
+#[derive(Message)]
+struct RangeResponse {
+    #[prost(message, repeated, tag = 2)]
+    kvs: Vec<KeyValue>,
+}
+
+#[derive(Message)]
+struct KeyValue {
+    #[prost(bytes, tag = 5)]
+    value: Vec<u8>,
+}
+
+#[derive(Message)]
+struct TxnRequest {
+    #[prost(message, repeated, tag = 1)]
+    compare: Vec<Compare>,
+    #[prost(message, repeated, tag = 2)]
+    success: Vec<RequestOp>,
+}
+
+/// The fields left out default to "the version is equal". A missing key's version is 0.
+#[derive(Message)]
+struct Compare {
+    #[prost(bytes, tag = 3)]
+    key: Vec<u8>,
+    #[prost(uint64, optional, tag = 4)]
+    version: Option<u64>,
+}
+
+#[derive(Message)]
+struct RequestOp {
+    #[prost(message, optional, tag = 2)]
+    request_put: Option<PutRequest>,
+}
+
+#[derive(Message)]
+struct PutRequest {
+    #[prost(bytes, tag = 1)]
+    key: Vec<u8>,
+    #[prost(bytes, tag = 2)]
+    value: Vec<u8>,
+}
+
+#[derive(Message)]
+struct TxnResponse {
+    #[prost(bool, tag = 2)]
+    succeeded: bool,
+}

@@ -1,0 +1,148 @@
+//! The commit log: the one place where anything is decided.
+//!
+//! Entries are numbered from 1, and only the latest matters. Whoever appends entry `n + 1` must have seen entry `n`,
+//! and at most one succeeds. So a leader that has been replaced can't commit, however long it slept, and no clock is
+//! involved.
+
+mod etcd;
+mod folder;
+mod memory;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use async_trait::async_trait;
+use seamline_core::{Commit, Error, Generation, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+pub use memory::Memory;
+
+/// Opens every entry, ahead of its checksum. The digits are the version of its format.
+const FORMAT: &[u8; 8] = b"SLOG0001";
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// One run of one coordinator process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incumbent {
+    /// The coordinator's name.
+    pub name: String,
+    /// Where its peers reach it.
+    pub address: String,
+    /// Tells it from earlier processes of the same name, and from other clusters' at the same address.
+    pub started_at: SystemTime,
+}
+
+/// The state of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its place in the log.
+    pub number: u64,
+    /// The only generation that can still commit.
+    pub generation: Generation,
+    /// Who wrote it.
+    pub leader: Incumbent,
+    /// How many partitions the cluster has.
+    pub partition_count: usize,
+    /// The last commit, if there has been one.
+    pub commit: Option<Commit>,
+}
+
+/// A linearizable compare-and-swap on some bytes.
+#[async_trait]
+pub trait Register: Send + Sync {
+    /// The latest value, which no crash can take back.
+    async fn read(&self) -> Result<Option<Vec<u8>>>;
+
+    /// Makes `value` the `number`th, if there have been just `number - 1`. After an error that may have happened, or
+    /// may still.
+    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool>;
+}
+
+/// A cluster's commit log.
+#[derive(Clone)]
+pub struct CommitLog {
+    register: Arc<dyn Register>,
+}
+
+impl CommitLog {
+    /// A log kept in any register.
+    pub fn new(register: Arc<dyn Register>) -> Self {
+        Self { register }
+    }
+
+    /// A log that lasts as long as this process.
+    pub fn in_memory() -> Self {
+        Self::new(Arc::new(Memory::default()))
+    }
+
+    /// Opens `etcd://host:port,.../prefix` or a folder; by default, a folder inside that of the `store`.
+    pub fn open(meta: Option<&str>, store: &str) -> Result<Self> {
+        if let Some(location) = meta.and_then(|meta| meta.strip_prefix("etcd://")) {
+            return Ok(Self::new(Arc::new(etcd::Etcd::new(location)?)));
+        }
+        if store.starts_with("s3://") {
+            return Err(SqlState::INVALID_ARGUMENT.error("an S3 store needs etcd: --meta etcd://host:port/prefix"));
+        }
+        let url = meta.unwrap_or(store);
+        let folder = url.strip_prefix("file://").unwrap_or(url);
+        if folder.contains("://") {
+            return Err(SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor etcd://host:port")));
+        }
+        let folder = if meta.is_some() { folder.into() } else { Path::new(folder).join("meta") };
+        Ok(Self::new(Arc::new(folder::Folder::open(&folder).map_err(unavailable)?)))
+    }
+
+    /// The latest entry, as of some moment during this call.
+    pub async fn latest(&self) -> Result<Option<Entry>> {
+        self.register.read().await?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    /// Appends `entry`, trying until the log answers. False means that somebody else has written since the entry
+    /// before it, either instead of this one or after it.
+    pub async fn append(&self, entry: &Entry) -> bool {
+        let bytes = encode(entry);
+        let mut in_doubt = false;
+        loop {
+            let error = match self.register.swap(entry.number, bytes.clone()).await {
+                Ok(won) if won || !in_doubt => return won,
+                // The number is taken, perhaps by an attempt of ours whose answer was lost.
+                Ok(_) => match self.register.read().await {
+                    Ok(latest) => return latest == Some(bytes),
+                    Err(error) => error,
+                },
+                Err(error) => error,
+            };
+            if !in_doubt {
+                tracing::warn!("entry {} is in doubt, and will be tried until it is decided: {error}", entry.number);
+            }
+            in_doubt = true;
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+fn encode(entry: &Entry) -> Vec<u8> {
+    let body = postcard::to_stdvec(entry).expect("writing to memory");
+    [&FORMAT[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
+}
+
+fn decode(bytes: &[u8]) -> Result<Entry> {
+    let damaged = || SqlState::CORRUPT.error("the commit log's latest entry is damaged");
+    let (format, rest) = bytes.split_first_chunk().ok_or_else(damaged)?;
+    let (checksum, body) = rest.split_first_chunk().ok_or_else(damaged)?;
+    if format != FORMAT {
+        return Err(SqlState::NOT_SUPPORTED.error("the commit log is in another version's format"));
+    }
+    if u32::from_le_bytes(*checksum) != crc32fast::hash(body) {
+        return Err(damaged());
+    }
+    postcard::from_bytes(body).map_err(|_| damaged())
+}
+
+fn unavailable(error: impl std::fmt::Display) -> Error {
+    SqlState::UNAVAILABLE.error(format!("the commit log failed: {error}"))
+}

@@ -1,0 +1,123 @@
+//! The same tests for every register. Those of etcd start the `etcd` on the `PATH`.
+
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::join_all;
+use tempfile::TempDir;
+
+use super::folder::Folder;
+use super::*;
+
+fn entry(number: u64, leader: &str) -> Entry {
+    let leader = Incumbent { name: leader.into(), address: String::new(), started_at: SystemTime::UNIX_EPOCH };
+    Entry { number, generation: Generation(number), leader, partition_count: 8, commit: None }
+}
+
+/// Loses the answer to its first swap.
+struct Forgetful(Arc<dyn Register>, AtomicBool);
+
+#[async_trait]
+impl Register for Forgetful {
+    async fn read(&self) -> Result<Option<Vec<u8>>> {
+        self.0.read().await
+    }
+
+    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool> {
+        let won = self.0.swap(number, value).await;
+        if self.1.swap(true, Ordering::Relaxed) { won } else { Err(unavailable("the answer was lost")) }
+    }
+}
+
+/// `open` gives another client of the same log each time.
+async fn keeps_the_contract(open: impl Fn() -> CommitLog) {
+    let log = open();
+    assert_eq!(log.latest().await, Ok(None));
+    assert!(!log.append(&entry(2, "hasty")).await, "a number was skipped");
+
+    for number in 1..=20 {
+        let race = (0..8).map(|racer| {
+            let (log, entry) = (open(), entry(number, &format!("racer {racer}")));
+            tokio::spawn(async move { (log.append(&entry).await.then_some(entry), log.latest().await) })
+        });
+        let (winners, seen): (Vec<_>, Vec<_>) = join_all(race).await.into_iter().map(Result::unwrap).unzip();
+        let winners: Vec<_> = winners.into_iter().flatten().collect();
+        assert_eq!(winners.len(), 1, "winners of {number}");
+        assert!(seen.iter().all(|seen| *seen == Ok(Some(winners[0].clone()))));
+    }
+
+    for number in 1..=20 {
+        assert!(!log.append(&entry(number, "sleeper")).await, "{number} was won twice");
+    }
+
+    let forgetful = || CommitLog::new(Arc::new(Forgetful(open().register, AtomicBool::new(false))));
+    assert!(forgetful().append(&entry(21, "first")).await);
+    assert!(!forgetful().append(&entry(21, "second")).await);
+    assert_eq!(open().latest().await, Ok(Some(entry(21, "first"))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn memory_keeps_the_contract() {
+    let log = CommitLog::in_memory();
+    keeps_the_contract(|| log.clone()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_keeps_the_contract() {
+    let store = TempDir::new().unwrap();
+    keeps_the_contract(|| CommitLog::open(None, store.path().to_str().unwrap()).unwrap()).await;
+}
+
+struct Server(Child);
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn etcd_keeps_the_contract() {
+    let data = TempDir::new().unwrap();
+    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [client, peer, dead] = listeners.map(|listener| listener.local_addr().unwrap());
+    let server = Command::new("etcd")
+        .arg(format!("--data-dir={}", data.path().display()))
+        .args(["listen", "advertise"].map(|flag| format!("--{flag}-client-urls=http://{client}")))
+        .arg(format!("--listen-peer-urls=http://{peer}"))
+        .stderr(Stdio::null())
+        .spawn();
+    let mut server = Server(server.expect("etcd is installed"));
+
+    let behind_a_dead_member = CommitLog::open(Some(&format!("etcd://{dead},{client}/other")), "s3://bucket").unwrap();
+    while behind_a_dead_member.latest().await.is_err() {
+        assert!(server.0.try_wait().unwrap().is_none(), "etcd has exited");
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+    assert!(behind_a_dead_member.append(&entry(1, "another cluster")).await);
+    keeps_the_contract(|| CommitLog::open(Some(&format!("etcd://{client}/test")), "s3://bucket").unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_writer_paused_before_its_rename_cannot_win_a_trimmed_number() {
+    let meta = TempDir::new().unwrap();
+    let folder = Folder::open(meta.path()).unwrap();
+    let draft = folder.prepare(1, b"stale");
+    for number in 1..=10 {
+        assert!(folder.swap(number, vec![number as u8]).await.unwrap());
+    }
+    assert!(!meta.path().join("log/1").exists());
+    assert!(!folder.install(1, draft).unwrap());
+    assert_eq!(folder.read().await, Ok(Some(vec![10])));
+}
+
+#[test]
+fn no_damaged_entry_is_believed() {
+    let bytes = encode(&entry(1, "leader"));
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1;
+        assert!(decode(&flipped).is_err() && decode(&bytes[..at]).is_err());
+    }
+}
