@@ -1,0 +1,171 @@
+//! A cluster of our own: `seamline up` in a temporary folder, on cores that the load stays off.
+//!
+//! It never outlives this process, however that ends. Its nodes aren't restarted, so a crash can't pass unseen.
+
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use std::{fs, io, mem};
+
+use anyhow::{Context, Result, anyhow, bail};
+use serde::Deserialize;
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+
+use super::until;
+
+const SAMPLE_EVERY: Duration = Duration::from_millis(20);
+
+/// How large a cluster to start.
+#[derive(Clone, Debug)]
+pub struct Size {
+    /// How many workers.
+    pub workers: usize,
+    /// The threads of each.
+    pub threads: usize,
+    /// The memory of each, such as `4GiB`.
+    pub memory: String,
+}
+
+/// Some of the machine's cores.
+#[derive(Clone, Copy)]
+pub struct Cores(libc::cpu_set_t);
+
+impl Cores {
+    /// Sets `count` cores aside, and confines this thread and its future children to the others. None if that would
+    /// leave none.
+    pub fn set_aside(count: usize) -> io::Result<Option<Self>> {
+        // SAFETY: a set is plain bits, all indices are below its size, and the kernel is told that size.
+        unsafe {
+            let (mut others, mut aside): (libc::cpu_set_t, libc::cpu_set_t) = (mem::zeroed(), mem::zeroed());
+            check(libc::sched_getaffinity(0, size_of_val(&others), &mut others))?;
+            let allowed: Vec<_> =
+                (0..libc::CPU_SETSIZE as usize).filter(|&core| libc::CPU_ISSET(core, &others)).collect();
+            if allowed.len() <= count {
+                return Ok(None);
+            }
+            for &core in &allowed[allowed.len() - count..] {
+                libc::CPU_CLR(core, &mut others);
+                libc::CPU_SET(core, &mut aside);
+            }
+            Self(others).confine().map(|()| Some(Self(aside)))
+        }
+    }
+
+    fn confine(&self) -> io::Result<()> {
+        // SAFETY: the kernel only reads the set, and is told its size.
+        check(unsafe { libc::sched_setaffinity(0, size_of_val(&self.0), &self.0) })
+    }
+}
+
+/// A running `seamline up`. Dropping it stops the cluster and removes its folder.
+pub struct Local {
+    up: Child,
+    dir: TempDir,
+    url: String,
+    peak_rss_kib: Arc<AtomicU64>,
+    watch: Option<JoinHandle<anyhow::Error>>,
+}
+
+#[derive(Deserialize)]
+struct Listing {
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Node {
+    name: String,
+    pid: u32,
+    sql: Option<String>,
+}
+
+impl Local {
+    /// Returns once it serves SQL. Call it on the main thread: the cluster ends with the thread that started it.
+    pub async fn start(size: &Size, cores: Option<Cores>) -> Result<Self> {
+        let dir = tempfile::Builder::new().prefix("seamline-").tempdir()?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["up", "--no-restart", "--port", "0", "--memory", &size.memory, "--dir"]).arg(dir.path());
+        command.args(["--workers", &size.workers.to_string(), "--threads", &size.threads.to_string()]);
+        // In a group of its own, it doesn't hear the terminal's Ctrl-C: we decide when it stops.
+        command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
+        // SAFETY: between fork and exec there are only system calls.
+        unsafe {
+            command.pre_exec(move || {
+                check(libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGTERM))?;
+                cores.map_or(Ok(()), |cores| cores.confine())
+            });
+        }
+        let up = command.spawn().context("starting `seamline up`")?;
+        let mut local = Self { up, dir, url: String::new(), peak_rss_kib: Arc::default(), watch: None };
+
+        let listing = local.dir.path().join("cluster.json");
+        until("the cluster serves SQL", async || match local.up.try_wait()? {
+            Some(status) => bail!("`seamline up` ended with {status}"),
+            None => Ok(listing.exists()),
+        })
+        .await?;
+        let Listing { nodes } = serde_json::from_slice(&fs::read(listing)?)?;
+        local.url = nodes.iter().find_map(|node| node.sql.clone()).context("the cluster has no workers")?;
+        local.watch = Some(tokio::spawn(watch(nodes, local.dir.path().to_owned(), local.peak_rss_kib.clone())));
+        Ok(local)
+    }
+
+    /// The PostgreSQL URL of its first worker.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// The most memory that any one worker has been seen to hold, mapped files aside.
+    pub fn peak_rss_mib(&self) -> u64 {
+        self.peak_rss_kib.load(Relaxed).div_ceil(1024)
+    }
+
+    /// Runs `work`, unless a node dies first.
+    pub async fn guard<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            death = self.watch.as_mut().expect("a started cluster") => Err(death?),
+            outcome = work => outcome,
+        }
+    }
+}
+
+impl Drop for Local {
+    fn drop(&mut self) {
+        self.watch.iter().for_each(JoinHandle::abort);
+        if let Ok(None) = self.up.try_wait() {
+            // SAFETY: a plain system call. The child hasn't been waited for, so the id is still its own.
+            unsafe { libc::kill(self.up.id() as i32, libc::SIGTERM) };
+            self.up.wait().ok();
+        }
+    }
+}
+
+/// Samples the workers' memory until some node is gone, and then says which, with the end of its log.
+async fn watch(nodes: Vec<Node>, dir: PathBuf, peak_rss_kib: Arc<AtomicU64>) -> anyhow::Error {
+    loop {
+        for node in &nodes {
+            let Ok(status) = fs::read_to_string(format!("/proc/{}/status", node.pid)) else {
+                let log = fs::read_to_string(dir.join(format!("{}.log", node.name))).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                return anyhow!(
+                    "{} died. Its log ends:\n{}",
+                    node.name,
+                    lines[lines.len().saturating_sub(20)..].join("\n")
+                );
+            };
+            if node.sql.is_some() {
+                let lines = status.lines().filter(|line| line.starts_with("RssAnon:") || line.starts_with("RssShmem:"));
+                let kib = lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum();
+                peak_rss_kib.fetch_max(kib, Relaxed);
+            }
+        }
+        tokio::time::sleep(SAMPLE_EVERY).await;
+    }
+}
+
+fn check(result: i32) -> io::Result<()> {
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

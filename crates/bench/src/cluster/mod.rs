@@ -1,0 +1,115 @@
+//! The cluster from outside: its workers' SQL and Flight ports, and one of our own if none is given.
+
+mod local;
+mod producer;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+pub use local::{Cores, Local, Size};
+pub(crate) use producer::{Producer, Progress};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, SimpleQueryRow};
+
+/// How long a cluster may be unable to serve before the benchmark gives up on it.
+const OUTAGE: Duration = Duration::from_secs(120);
+const RETRY: Duration = Duration::from_millis(50);
+
+/// The workers of a cluster.
+#[derive(Clone)]
+pub struct Cluster {
+    workers: Vec<Worker>,
+}
+
+#[derive(Clone)]
+struct Worker {
+    sql: Config,
+    flight: String,
+}
+
+impl Cluster {
+    /// Asks the worker at a PostgreSQL URL for the addresses of all.
+    pub async fn discover(url: &str) -> Result<Self> {
+        let given: Config = url.parse().with_context(|| format!("{url} is not a PostgreSQL URL"))?;
+        let client = connect(&given).await.with_context(|| format!("can't connect to {url}"))?;
+        let query = "SELECT sql, flight FROM seamline.nodes WHERE role = 'worker' AND partitions > 0 ORDER BY name";
+        let mut workers = Vec::new();
+        for row in rows(&client, query).await? {
+            let (host, port) = text(&row, 0)?.rsplit_once(':').context("an address without a port")?;
+            let mut sql = Config::new();
+            sql.host(host.trim_matches(['[', ']'])).port(port.parse()?);
+            sql.user(given.get_user().unwrap_or("seamline")).dbname(given.get_dbname().unwrap_or("seamline"));
+            workers.push(Worker { sql, flight: format!("http://{}", text(&row, 1)?) });
+        }
+        ensure!(!workers.is_empty(), "the cluster at {url} has no workers");
+        Ok(Self { workers })
+    }
+
+    /// How many workers it has.
+    pub fn workers(&self) -> usize {
+        self.workers.len()
+    }
+
+    /// A new session on a worker. Any number names one: they wrap around.
+    pub async fn session(&self, worker: usize) -> Result<Client, tokio_postgres::Error> {
+        connect(&self.workers[worker % self.workers.len()].sql).await
+    }
+
+    /// Runs something that is safe to repeat in a session of its own, moving on from workers that can't serve.
+    pub async fn retrying<T>(&self, mut worker: usize, work: impl AsyncFn(&Client) -> Result<T>) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            match async { work(&self.session(worker).await?).await }.await {
+                Err(error) if is_passing(&error) && began.elapsed() < OUTAGE => tokio::time::sleep(RETRY).await,
+                outcome => return outcome,
+            }
+            worker += 1;
+        }
+    }
+
+    /// The rows of a query, as text.
+    pub async fn query(&self, sql: &str) -> Result<Vec<SimpleQueryRow>> {
+        self.retrying(0, async |client| rows(client, sql).await).await.with_context(|| format!("running `{sql}`"))
+    }
+}
+
+async fn connect(config: &Config) -> Result<Client, tokio_postgres::Error> {
+    let (client, connection) = config.connect(NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// The rows of all statements in `sql`, as text.
+pub(crate) async fn rows(client: &Client, sql: &str) -> Result<Vec<SimpleQueryRow>> {
+    let messages = client.simple_query(sql).await?.into_iter();
+    Ok(messages
+        .filter_map(|message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None })
+        .collect())
+}
+
+/// A value that isn't NULL.
+pub fn text(row: &SimpleQueryRow, column: usize) -> Result<&str> {
+    row.try_get(column)?.with_context(|| format!("{} is NULL", row.columns()[column].name()))
+}
+
+/// The SQLSTATE behind an error.
+pub(crate) fn state(error: &anyhow::Error) -> Option<&SqlState> {
+    error.downcast_ref::<tokio_postgres::Error>()?.code()
+}
+
+/// Whether the error is a lost connection, or a node's word that it can't serve now.
+pub(crate) fn is_passing(error: &anyhow::Error) -> bool {
+    error.is::<tokio_postgres::Error>() && state(error).is_none_or(|state| *state == SqlState::CANNOT_CONNECT_NOW)
+}
+
+/// Waits until `check` holds, which it must within ten minutes.
+pub(crate) async fn until(what: &str, mut check: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
+    let began = Instant::now();
+    while !check().await? {
+        if began.elapsed() > Duration::from_secs(600) {
+            bail!("gave up waiting until {what}");
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! `seamline bench`: set up a run, play a scenario, check the views, report.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use clap::builder::RangedU64ValueParser;
+
+use crate::cluster::{Cluster, Cores, Local, Size};
+use crate::report::{Line, Report, thousands};
+use crate::run::{Run, interrupted};
+use crate::scenario::Scenario;
+use crate::workload::{View, Workload};
+
+/// How long the load runs before the first view is created: longer than the usual time between commits.
+const WARM_UP: Duration = Duration::from_secs(3);
+
+/// The benchmark's flags. The defaults are the standard run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Rows of history
+    #[arg(long, default_value_t = 200_000_000)]
+    rows: u64,
+    /// Live changes a second
+    #[arg(long, default_value_t = 100_000)]
+    rate: u64,
+    /// How many standing views
+    #[arg(long, default_value_t = 30)]
+    standing: usize,
+    /// The new views to time, by name [default: all eight]
+    #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
+    views: Vec<String>,
+    /// Create the new views all at once, instead of in turn
+    #[arg(long)]
+    pub(crate) together: bool,
+    /// How many workers
+    #[arg(long, default_value_t = 4, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    workers: usize,
+    /// Threads for each worker
+    #[arg(long, default_value_t = 2, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    threads: usize,
+    /// Memory for each worker
+    #[arg(long, default_value = "4GiB")]
+    memory: String,
+    /// Decides all data [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Use the running cluster at this PostgreSQL URL. The tables are created there, and dropped at the end
+    #[arg(long, value_name = "URL")]
+    connect: Option<String>,
+    /// What happens while the new views are built
+    #[arg(long, value_enum, default_value_t = Scenario::Standard)]
+    scenario: Scenario,
+    /// How many changes pile up in the scenarios that hold commits
+    #[arg(long, default_value_t = 7_500_000)]
+    pub(crate) uncommitted: u64,
+}
+
+/// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
+pub fn bench(options: Options) -> Result<ExitCode> {
+    let views = chosen(&options.views)?;
+    let cores = if options.connect.is_none() { Cores::set_aside(options.workers * options.threads)? } else { None };
+    let runtime = tokio::runtime::Runtime::new()?;
+    let report = runtime.block_on(async {
+        let interrupted = interrupted()?;
+        let measure = async |cluster| {
+            tokio::select! {
+                () = interrupted => bail!("interrupted"),
+                report = measure(cluster, &views, &options) => report,
+            }
+        };
+        if let Some(url) = &options.connect {
+            let cluster = Cluster::discover(url).await?;
+            Run::create_tables(&cluster).await?;
+            let report = measure(cluster.clone()).await;
+            if let Err(error) = tidy(&cluster, options.scenario).await {
+                eprintln!("the benchmark's tables are left behind: {error:#}");
+            }
+            return report;
+        }
+        let Options { workers, threads, ref memory, .. } = options;
+        let place = if cores.is_some() { "on cores of their own" } else { "sharing too few cores with the load" };
+        println!("{workers} workers x {threads} threads with {memory} each, {place}");
+        let mut local = Local::start(&Size { workers, threads, memory: memory.clone() }, cores).await?;
+        let cluster = Cluster::discover(local.url()).await?;
+        Run::create_tables(&cluster).await?;
+        let report = local.guard(measure(cluster)).await?;
+        Ok(Report { peak_rss_mib: Some(local.peak_rss_mib()), ..report })
+    });
+    runtime.shutdown_background();
+    let report = report?;
+    println!("\n{report}");
+    Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The timed views with these names, and those that they read.
+fn chosen(names: &[String]) -> Result<Vec<View>> {
+    let all = View::timed();
+    let mut wanted = Vec::new();
+    for name in names {
+        let known = || all.iter().map(|view| view.name.as_str()).collect::<Vec<_>>().join(", ");
+        let view = all.iter().find(|view| view.name == *name);
+        wanted.extend(view.with_context(|| format!("there is no view {name}; the views are {}", known()))?.upstream);
+        wanted.push(name);
+    }
+    Ok(all.iter().filter(|view| names.is_empty() || wanted.contains(&view.name.as_str())).cloned().collect())
+}
+
+async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<Report> {
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let [rows, rate] = [options.rows, options.rate].map(thousands);
+    println!("{rows} rows, {rate} changes a second, {} standing views, seed {seed}", options.standing);
+    let workload = Arc::new(Workload::new(seed, options.rows));
+    let families = workload.standing_views(options.standing);
+    let standing = families.concat();
+
+    let began = Instant::now();
+    Run::load_history(&cluster, &workload, |_| ()).await?;
+    eprintln!("the history is loaded after {:.1} s", began.elapsed().as_secs_f64());
+    let began = Instant::now();
+    Run::create_standing(&cluster, &standing, || ()).await?;
+    eprintln!("the standing views are ready after {:.1} s", began.elapsed().as_secs_f64());
+
+    Run::under_load(cluster, workload, standing, options.rate, async |run| {
+        let began = Instant::now();
+        tokio::time::sleep(WARM_UP).await;
+        let built = options.scenario.play(run, views, options).await?;
+        // A change that a backfill held up goes on ageing after it.
+        run.catch_up().await?;
+        let ended = Instant::now();
+
+        let new =
+            built.iter().map(|built| (&built.view, Some((built.took(), run.staleness_during(built.span.clone())))));
+        let sample = families.iter().map(|family| (&family[seed as usize % family.len()], None));
+        let mut views = Vec::new();
+        for (view, build) in new.chain(sample) {
+            views.push(Line { name: view.name.clone(), build, verdict: run.check(view).await? });
+        }
+        let [staleness, staleness_in_checks] =
+            [began..ended, ended..Instant::now()].map(|span| run.staleness_during(span));
+        Ok(Report { views, staleness, staleness_in_checks, peak_rss_mib: None })
+    })
+    .await
+}
+
+/// Leaves someone else's cluster as it was found, even after a scenario that was cut short.
+async fn tidy(cluster: &Cluster, scenario: Scenario) -> Result<()> {
+    if scenario != Scenario::Standard {
+        cluster.query("ALTER SYSTEM SET hold_commits = off").await?;
+    }
+    Run::drop_tables(cluster).await
+}

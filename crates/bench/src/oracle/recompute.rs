@@ -1,0 +1,176 @@
+//! A query, run from scratch over the tables as they are after given counts of changes.
+//!
+//! No row is stored: a table is the latest version of each key, four bytes apiece, and values are drawn again when they
+//! are needed. Nothing here is incremental, so it can't share a mistake with the engine.
+
+use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use super::Row;
+use crate::workload::{Aggregate, DAY_SECONDS, Field, Query, Shape, Stamp, Table, Term, Workload};
+
+const DELETED: u32 = u32::MAX;
+const CHUNK_ROWS: u64 = 1 << 18;
+const SHARDS: usize = 251;
+
+type Pair = [i64; 2];
+
+/// The rows of `query` once `changes[table]` changes have been applied to each table.
+pub(crate) fn recompute(workload: &Workload, query: &Query, changes: [u64; 4]) -> Vec<Row> {
+    let contents = |table: Table| Contents::after(workload, table, changes[table as usize]);
+    let join = query.join.map(|table| (query.from.field(table.id().name()), contents(table)));
+    Source { workload, query, from: contents(query.from), join }.rows(&query.shape)
+}
+
+/// Which version of each key a table holds.
+struct Contents {
+    keys: u64,
+    /// Empty for a table that only grows.
+    versions: Vec<u32>,
+    history: u64,
+}
+
+impl Contents {
+    fn after(workload: &Workload, table: Table, changes: u64) -> Self {
+        let keys = workload.keys(table, changes);
+        let mut versions = Vec::new();
+        if table != Table::Tracking {
+            assert!(changes < u64::from(DELETED), "more changes than a version can count");
+            versions = vec![0; keys as usize];
+            for change in (0..changes).map(|before| workload.change(table, before)) {
+                versions[change.stamp.key as usize] = if change.delete { DELETED } else { change.stamp.version as u32 };
+            }
+        }
+        Self { keys, versions, history: workload.history(table) }
+    }
+
+    fn get(&self, key: u64) -> Option<Stamp> {
+        match self.versions.get(key as usize) {
+            Some(&DELETED) => None,
+            Some(&version) => Some(Stamp { key, version: version.into() }),
+            None => (key < self.keys).then(|| Stamp { key, version: (key + 1).saturating_sub(self.history) }),
+        }
+    }
+}
+
+/// A query's FROM and WHERE.
+struct Source<'a> {
+    workload: &'a Workload,
+    query: &'a Query,
+    from: Contents,
+    join: Option<(Field, Contents)>,
+}
+
+/// A row of the first table, and its match in the joined one.
+#[derive(Clone, Copy)]
+struct Match(Stamp, Stamp);
+
+impl Source<'_> {
+    fn rows(&self, shape: &Shape) -> Vec<Row> {
+        match shape {
+            Shape::Rows(terms) => {
+                self.chunks().flat_map_iter(|chunk| chunk.map(|row| self.terms(terms, row))).collect()
+            }
+            Shape::Groups(keys, aggregates) => {
+                let alone = |row| {
+                    padded(aggregates.iter().map(|aggregate| match *aggregate {
+                        Aggregate::Count => 1,
+                        Aggregate::Sum(term) | Aggregate::Min(term) => self.term(term, row),
+                    }))
+                };
+                let merge = |totals: &mut Pair, other: Pair| {
+                    for ((total, other), aggregate) in totals.iter_mut().zip(other).zip(aggregates) {
+                        *total = if let Aggregate::Min(_) = aggregate { other.min(*total) } else { *total + other };
+                    }
+                };
+                let pairs = self.chunks().map(|chunk| chunk.map(|row| (self.terms(keys, row), alone(row))));
+                group(pairs, merge)
+                    .map(|(key, totals)| padded(key[..keys.len()].iter().copied().chain(totals)))
+                    .collect()
+            }
+            Shape::TopThree { group: key, by } => {
+                // Absent places sort last.
+                let alone = |row| [Some((self.value(*by, row), Reverse(self.value(by.table.id(), row)))), None, None];
+                let merge = |top: &mut [_; 3], other: [_; 3]| {
+                    let mut both = [*top, other];
+                    both.as_flattened_mut().sort_unstable_by_key(|&place| Reverse(place));
+                    *top = both[0];
+                };
+                let pairs = self.chunks().map(|chunk| chunk.map(|row| ([self.value(*key, row), 0], alone(row))));
+                let places = group(pairs, merge).flat_map(|([key, _], top)| {
+                    top.into_iter().flatten().map(move |(by, Reverse(id))| [key, id, by, 0])
+                });
+                places.collect()
+            }
+            Shape::Tally { of, column } => {
+                let rows = self.rows(of);
+                let pairs =
+                    rows.par_chunks(CHUNK_ROWS as usize).map(|rows| rows.iter().map(|row| ([row[*column], 0], 1)));
+                group(pairs, |count, other| *count += other).map(|([value, _], count)| [value, count, 0, 0]).collect()
+            }
+        }
+    }
+
+    fn chunks(&self) -> impl ParallelIterator<Item = impl Iterator<Item = Match>> {
+        let keys = self.from.keys;
+        (0..keys.div_ceil(CHUNK_ROWS))
+            .into_par_iter()
+            .map(move |chunk| (chunk * CHUNK_ROWS..keys.min((chunk + 1) * CHUNK_ROWS)).filter_map(|key| self.find(key)))
+    }
+
+    fn find(&self, key: u64) -> Option<Match> {
+        let stamp = self.from.get(key)?;
+        let row = match &self.join {
+            Some((on, other)) => Match(stamp, other.get(self.workload.value(*on, stamp) as u64)?),
+            None => Match(stamp, stamp),
+        };
+        self.query.filter.as_ref().is_none_or(|(field, range)| range.contains(&self.value(*field, row))).then_some(row)
+    }
+
+    fn terms<const N: usize>(&self, terms: &[Term], row: Match) -> [i64; N] {
+        padded(terms.iter().map(|&term| self.term(term, row)))
+    }
+
+    fn term(&self, term: Term, row: Match) -> i64 {
+        match term {
+            Term::Field(field) => self.value(field, row),
+            Term::Day(field) => self.value(field, row) / DAY_SECONDS * DAY_SECONDS,
+            Term::Difference(left, right) => self.value(left, row) - self.value(right, row),
+        }
+    }
+
+    fn value(&self, field: Field, Match(from, joined): Match) -> i64 {
+        self.workload.value(field, if field.table == self.query.from { from } else { joined })
+    }
+}
+
+fn padded<const N: usize>(mut values: impl Iterator<Item = i64>) -> [i64; N] {
+    std::array::from_fn(|_| values.next().unwrap_or(0))
+}
+
+/// Merges the values of each key: within a chunk first, which tames hot keys, and then in shards that all share.
+fn group<V: Send>(
+    chunks: impl ParallelIterator<Item = impl Iterator<Item = (Pair, V)>>,
+    merge: impl Fn(&mut V, V) + Sync,
+) -> impl Iterator<Item = (Pair, V)> {
+    let add = |groups: &mut HashMap<Pair, V>, (key, value)| match groups.entry(key) {
+        Entry::Occupied(mut entry) => merge(entry.get_mut(), value),
+        Entry::Vacant(entry) => drop(entry.insert(value)),
+    };
+    let shards: Vec<Mutex<HashMap<Pair, V>>> = (0..SHARDS).map(|_| Mutex::default()).collect();
+    chunks.for_each(|chunk| {
+        let mut groups = HashMap::default();
+        chunk.for_each(|pair| add(&mut groups, pair));
+        let mut parts: Vec<_> = (0..SHARDS).map(|_| Vec::new()).collect();
+        groups.into_iter().for_each(|(key, value)| parts[key[0] as usize % SHARDS].push((key, value)));
+        for (shard, part) in shards.iter().zip(parts) {
+            let mut shard = shard.lock();
+            part.into_iter().for_each(|pair| add(&mut shard, pair));
+        }
+    });
+    shards.into_iter().flat_map(Mutex::into_inner)
+}

@@ -1,0 +1,68 @@
+//! What a run found, as a table for people and a last line for scripts.
+
+use std::fmt::{self, Display};
+use std::time::Duration;
+
+use crate::oracle::Verdict;
+use crate::staleness::Ages;
+
+pub(crate) struct Report {
+    pub(crate) views: Vec<Line>,
+    /// From the start of the load until all that was due during the backfills had been shown.
+    pub(crate) staleness: Ages,
+    /// Afterwards, while whole views were read.
+    pub(crate) staleness_in_checks: Ages,
+    /// None for a cluster whose processes aren't ours to see.
+    pub(crate) peak_rss_mib: Option<u64>,
+}
+
+pub(crate) struct Line {
+    pub(crate) name: String,
+    /// For a new view, its time to ready and the staleness meanwhile.
+    pub(crate) build: Option<(Duration, Ages)>,
+    pub(crate) verdict: Verdict,
+}
+
+impl Report {
+    pub(crate) fn is_exact(&self) -> bool {
+        self.views.iter().all(|line| line.verdict.is_exact())
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(out, "{:<26}{:>9}{:>17}{:>13}  check", "view", "ready_s", "staleness_max_s", "rows")?;
+        for Line { name, build, verdict } in &self.views {
+            let [ready, stale] = build.map_or(["-".into(), "-".into()], |(took, ages)| [took, ages.max].map(seconds));
+            let check = if verdict.is_exact() { "exact".into() } else { format!("{} WRONG ROWS", verdict.wrong_rows) };
+            writeln!(out, "{name:<26}{ready:>9}{stale:>17}{:>13}  {check}", thousands(verdict.rows as u64))?;
+            verdict.examples.iter().try_for_each(|example| writeln!(out, "    {example}"))?;
+        }
+        writeln!(
+            out,
+            "While these were read and checked, staleness was at most {} s.",
+            seconds(self.staleness_in_checks.max)
+        )?;
+
+        let times = || self.views.iter().filter_map(|line| Some(line.build?.0));
+        write!(
+            out,
+            "exact={} staleness_p99_s={} staleness_max_s={} peak_rss_mib={} ready_max_s={} ready_total_s={}",
+            self.is_exact(),
+            seconds(self.staleness.p99),
+            seconds(self.staleness.max),
+            self.peak_rss_mib.map_or("nan".into(), |mib| mib.to_string()),
+            seconds(times().max().unwrap_or_default()),
+            seconds(times().sum()),
+        )
+    }
+}
+
+fn seconds(duration: Duration) -> String {
+    format!("{:.2}", duration.as_secs_f64())
+}
+
+/// A number with its digits in threes: `7,500,000`.
+pub fn thousands(number: u64) -> String {
+    if number < 1000 { number.to_string() } else { format!("{},{:03}", thousands(number / 1000), number % 1000) }
+}

@@ -1,0 +1,199 @@
+//! A run: a cluster under Quarrymint's load, in which views can be created, timed and checked.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio_postgres::SimpleQueryMessage;
+use tokio_postgres::error::SqlState;
+
+use crate::cluster::{Cluster, rows, state, text, until};
+use crate::load::{Load, READ_OFFSETS, offsets, send_history};
+use crate::oracle::{Reading, Verdict, recompute};
+use crate::staleness::{Ages, Staleness};
+use crate::workload::{Table, View, Workload, table_definitions};
+
+/// How many standing views are backfilled at a time.
+const STANDING_AT_ONCE: usize = 4;
+
+/// A cluster with Quarrymint's history in it.
+pub struct Run {
+    /// The cluster.
+    pub cluster: Cluster,
+    pub(crate) workload: Arc<Workload>,
+    pub(crate) load: Arc<Load>,
+    pub(crate) staleness: Arc<Staleness>,
+    standing: Vec<View>,
+}
+
+/// A view that has become ready.
+#[derive(Clone, Debug)]
+pub struct Built {
+    /// The view.
+    pub view: View,
+    /// From sending its statement to reading its first row on another worker.
+    pub span: Range<Instant>,
+}
+
+impl Built {
+    /// Its time to ready.
+    pub fn took(&self) -> Duration {
+        self.span.end - self.span.start
+    }
+}
+
+impl Run {
+    /// Creates the tables, unless the cluster has any of them: then they aren't ours to write to, or to drop.
+    pub async fn create_tables(cluster: &Cluster) -> Result<()> {
+        for table in Table::ALL.map(Table::name) {
+            match cluster.query(&format!("SELECT * FROM {table} LIMIT 0")).await {
+                Ok(_) => bail!("the cluster already has a table {table}; drop it, or use another cluster"),
+                Err(error) if state(&error) == Some(&SqlState::UNDEFINED_TABLE) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        for sql in table_definitions() {
+            cluster.query(&sql).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes the tables, and every view on them.
+    pub(crate) async fn drop_tables(cluster: &Cluster) -> Result<()> {
+        cluster
+            .query(&format!("DROP TABLE IF EXISTS {} CASCADE", Table::ALL.map(Table::name).join(", ")))
+            .await
+            .map(drop)
+    }
+
+    /// Fills the tables. `sent` hears of the rows as they go.
+    pub async fn load_history(
+        cluster: &Cluster,
+        workload: &Arc<Workload>,
+        sent: impl Fn(u64) + Send + Sync + 'static,
+    ) -> Result<()> {
+        send_history(cluster, workload, Arc::new(sent)).await
+    }
+
+    /// Creates the standing views. `ready` hears of each.
+    pub async fn create_standing(cluster: &Cluster, views: &[View], ready: impl Fn()) -> Result<()> {
+        let creations = stream::iter(views).map(|view| cluster.query(&view.sql)).buffer_unordered(STANDING_AT_ONCE);
+        creations
+            .try_for_each(async |_| {
+                ready();
+                Ok(())
+            })
+            .await
+    }
+
+    /// Runs `work` while `rate` changes a second flow, and the staleness of the first standing view is measured.
+    pub async fn under_load<T>(
+        cluster: Cluster,
+        workload: Arc<Workload>,
+        standing: Vec<View>,
+        rate: u64,
+        work: impl AsyncFnOnce(&Run) -> Result<T>,
+    ) -> Result<T> {
+        let staleness = Arc::new(Staleness::new(Instant::now()));
+        let load = Arc::new(Load::new(workload.clone(), rate));
+        let run = Arc::new(Self { cluster, workload, load, staleness, standing });
+
+        // Tasks of their own, so that nothing in `work` can make them late.
+        let mut tasks = JoinSet::new();
+        let (clock, probe) = (run.clone(), run.clone());
+        tasks.spawn(async move { clock.load.tick().await });
+        tasks.spawn(async move {
+            let relation = probe.standing.first().map_or(Table::Carriers.name(), |view| &view.name);
+            probe.staleness.probe(&probe.cluster, &probe.load, relation).await
+        });
+        for (table, run) in Table::ALL.map(|table| (table, run.clone())) {
+            tasks.spawn(async move { run.load.send(&run.cluster, table).await });
+        }
+        tokio::select! {
+            Some(Ok(Err(error))) = tasks.join_next() => Err(error),
+            outcome = work(&run) => outcome,
+        }
+    }
+
+    /// Creates a view in a session that has first run `settings`, and times it.
+    pub async fn create(&self, view: &View, settings: &str) -> Result<Built> {
+        let creation = async {
+            let (creator, reader) = (self.cluster.session(0).await?, self.cluster.session(1).await?);
+            creator.batch_execute(settings).await?;
+            if let Some(upstream) = view.upstream {
+                // It may have been sent a moment ago, by another session. Waiting for it to be *ready* is timed.
+                let defined = async || match rows(&creator, &format!("SELECT * FROM {upstream} LIMIT 0")).await {
+                    Err(error) if state(&error) == Some(&SqlState::UNDEFINED_TABLE) => Ok(false),
+                    _ => Ok(true),
+                };
+                until("its upstream is defined", defined).await?;
+            }
+            let sent = Instant::now();
+            creator.batch_execute(&view.sql).await?;
+            rows(&reader, &format!("SELECT * FROM {} LIMIT 1", view.name)).await?;
+            anyhow::Ok(Built { view: view.clone(), span: sent..Instant::now() })
+        };
+        creation.await.with_context(|| format!("creating {}", view.name))
+    }
+
+    /// How many upstream rows a view has scanned, and the cluster's estimate of all. None if it isn't listed yet.
+    pub async fn scanned(&self, view: &View) -> Result<Option<(u64, u64)>> {
+        let sql = format!("SELECT rows_scanned, rows_total FROM seamline.views WHERE name = '{}'", view.name);
+        let rows = self.cluster.query(&sql).await?;
+        rows.first().map(|row| Ok((text(row, 0)?.parse()?, text(row, 1)?.parse()?))).transpose()
+    }
+
+    /// Compares a view with a recomputation, at whichever epoch is the latest. The load goes on meanwhile.
+    pub async fn check(&self, view: &View) -> Result<Verdict> {
+        let read = self.cluster.retrying(1, async |client| {
+            let offsets = offsets(&rows(client, &format!("BEGIN READ ONLY; {READ_OFFSETS}")).await?)?;
+            let mut reading = Reading::new(view.query.shape.kinds());
+            let mut messages = pin!(client.simple_query_raw(&format!("SELECT * FROM {}", view.name)).await?);
+            while let Some(message) = messages.try_next().await? {
+                if let SimpleQueryMessage::Row(row) = message {
+                    reading.push((0..row.len()).map(|column| row.get(column)));
+                }
+            }
+            client.batch_execute("COMMIT").await?;
+            Ok((offsets, reading))
+        });
+        let (offsets, reading) = read.await.with_context(|| format!("reading {}", view.name))?;
+        let changes = self.load.changes(offsets).with_context(|| format!("offsets {offsets:?} were never sent"))?;
+        let (workload, query) = (self.workload.clone(), view.query.clone());
+        Ok(tokio::task::spawn_blocking(move || reading.compare(recompute(&workload, &query, changes))).await?)
+    }
+
+    /// The standing views' staleness at this moment.
+    pub fn staleness_now(&self) -> Duration {
+        self.staleness.shown_until().elapsed()
+    }
+
+    /// Their staleness over a stretch of the past.
+    pub fn staleness_during(&self, span: Range<Instant>) -> Ages {
+        self.staleness.during(span)
+    }
+
+    /// Waits until they show all changes that are due by now.
+    pub async fn catch_up(&self) -> Result<()> {
+        self.staleness.catch_up().await
+    }
+}
+
+/// Resolves on Ctrl-C, SIGTERM or a hang-up. From this call on, they no longer end the process by themselves.
+pub fn interrupted() -> Result<impl Future<Output = ()>> {
+    let [interrupt, terminate, hangup] =
+        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
+    let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            _ = hangup.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,158 @@
+//! What the benchmark sends, as `quarrymint.sql` describes it.
+//!
+//! A table's keys are the numbers from 0. A row is a pure function of the seed, its key and its version: 0 in the
+//! history, and n once the n-th change to the table has written it. The n-th change is itself a pure function of the
+//! seed and n. So a table's contents follow from one number, the count of changes applied.
+
+mod batch;
+mod draw;
+mod standing;
+mod table;
+mod view;
+
+use draw::{Zipf, hash, uniform};
+use table::Draw;
+pub use table::Table;
+pub(crate) use table::{Field, Kind};
+pub use view::View;
+pub(crate) use view::{Aggregate, Query, Shape, Term, table_definitions};
+
+const CARRIERS: u64 = 50_000;
+const SHIPPERS: u64 = 100_000;
+const LANES: u64 = 5_000;
+const PINGS_PER_SHIPMENT: u64 = 5;
+pub(crate) const DAY_SECONDS: i64 = 24 * 60 * 60;
+
+/// One instance of Quarrymint.
+pub struct Workload {
+    seed: u64,
+    shipments: u64,
+    carriers: Zipf,
+    shippers: Zipf,
+    lanes: Zipf,
+}
+
+/// One version of one key: all that it takes to make a row.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stamp {
+    pub(crate) key: u64,
+    pub(crate) version: u64,
+}
+
+/// One row sent to a table.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Change {
+    pub(crate) stamp: Stamp,
+    pub(crate) delete: bool,
+}
+
+impl Workload {
+    /// A workload with `rows` rows of history in its three large tables.
+    pub fn new(seed: u64, rows: u64) -> Self {
+        let [carriers, shippers, lanes] = [CARRIERS, SHIPPERS, LANES].map(Zipf::new);
+        Self { seed, shipments: (rows / 10).max(1), carriers, shippers, lanes }
+    }
+
+    /// How many rows a table has before any change.
+    pub fn history(&self, table: Table) -> u64 {
+        match table {
+            Table::Carriers => CARRIERS,
+            Table::Shipments => self.shipments,
+            Table::Bids => self.shipments * 4,
+            Table::Tracking => self.shipments * PINGS_PER_SHIPMENT,
+        }
+    }
+
+    /// How many of the first `changes`, which took `seconds`, go to a table. Those to carriers come on top.
+    pub(crate) fn share(table: Table, changes: u64, seconds: f64) -> u64 {
+        match table {
+            Table::Carriers => (seconds * 10.0) as u64,
+            Table::Shipments => changes / 10,
+            Table::Bids => changes * 3 / 10,
+            Table::Tracking => changes * 6 / 10,
+        }
+    }
+
+    /// How many keys a table has ever had, after this many changes to it.
+    pub(crate) fn keys(&self, table: Table, changes: u64) -> u64 {
+        self.history(table)
+            + match table {
+                Table::Carriers => 0,
+                Table::Shipments | Table::Bids => changes.div_ceil(2),
+                Table::Tracking => changes,
+            }
+    }
+
+    /// The change to a table that follows `before` others. An update that hits a deleted key brings it back.
+    pub(crate) fn change(&self, table: Table, before: u64) -> Change {
+        let keys = self.keys(table, before);
+        let dice = |throw| hash(hash(hash(!self.seed, table as u64), before), throw);
+        let inserts = self.keys(table, before + 1) > keys;
+        let key = if inserts {
+            keys
+        } else if table != Table::Carriers && uniform(dice(0), 5) < 4 {
+            keys - 1 - uniform(dice(1), keys.div_ceil(20))
+        } else {
+            uniform(dice(1), keys)
+        };
+        let delete = !inserts && table != Table::Carriers && uniform(dice(2), 10) == 0;
+        Change { stamp: Stamp { key, version: before + 1 }, delete }
+    }
+
+    /// One value of a row.
+    pub(crate) fn value(&self, field: Field, Stamp { key, version }: Stamp) -> i64 {
+        let fixed = || hash(hash(self.seed, (field.table as u64) << 8 | field.index as u64), key);
+        let fresh = || hash(fixed(), version);
+        let history = self.history(field.table);
+        (match field.column().draw {
+            Draw::Key => key,
+            Draw::ShipmentOfPing => key / PINGS_PER_SHIPMENT,
+            Draw::SeqOfPing => key % PINGS_PER_SHIPMENT,
+            // Any that existed when the bid was placed: a shipment is inserted for every three bids.
+            Draw::ShipmentOfBid => uniform(fixed(), self.shipments + key.saturating_sub(history) / 3),
+            Draw::Clock => key * 365 * DAY_SECONDS as u64 / history,
+            Draw::Fixed => fixed(),
+            Draw::Uniform(low, high) => return low + uniform(fresh(), (high - low + 1) as u64) as i64,
+            Draw::Carrier => self.carriers.draw(fresh()),
+            Draw::Shipper => self.shippers.draw(fresh()),
+            Draw::Lane => self.lanes.draw(fresh()),
+        }) as i64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_near(count: usize, of: usize, share: f64) {
+        let found = count as f64 / of as f64;
+        assert!((found / share - 1.0).abs() < 0.05, "a share of {found}, not {share}");
+    }
+
+    #[test]
+    fn changes_come_in_the_stated_mix() {
+        let workload = Workload::new(1, 10_000_000);
+        let (mut inserts, mut deletes, mut recent) = (0, 0, 0);
+        for before in 0..200_000 {
+            let (change, keys) = (workload.change(Table::Bids, before), workload.keys(Table::Bids, before));
+            assert!(change.stamp.key <= keys);
+            inserts += usize::from(change.stamp.key == keys);
+            deletes += usize::from(change.delete);
+            recent += usize::from((keys * 95 / 100..keys).contains(&change.stamp.key));
+        }
+        assert_near(inserts, 200_000, 0.5);
+        assert_near(deletes, 200_000, 0.05);
+        assert_near(recent, 100_000, 0.8 + 0.2 * 0.05);
+    }
+
+    #[test]
+    fn lanes_follow_zipf() {
+        let workload = Workload::new(1, 10_000_000);
+        let lane = |key| workload.value(Table::Shipments.field("lane_id"), Stamp { key, version: 0 });
+        let total: f64 = (1..=LANES).map(|rank| (rank as f64).powf(-1.1)).sum();
+        for rank in [1, 2, 10] {
+            let count = (0..500_000).filter(|&key| lane(key) == rank - 1).count();
+            assert_near(count, 500_000, (rank as f64).powf(-1.1) / total);
+        }
+    }
+}

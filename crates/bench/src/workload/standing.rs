@@ -1,0 +1,212 @@
+//! The standing views: variations on the timed ones, in a fixed mix, each with a filter of its own.
+//!
+//! Their shapes and the shares of rows that they pass depend only on how many there are, so that runs compare. The
+//! seed decides which rows those are.
+
+use super::draw::{hash, uniform};
+use super::table::Draw;
+use super::{Aggregate, Field, Kind, Query, Shape, Table, Term, View, Workload};
+use Table::{Bids, Carriers, Shipments, Tracking};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Family {
+    FewGroups,
+    Filter,
+    SmallJoin,
+    Distinct,
+    TopN,
+    ManyGroups,
+    LargeJoin,
+}
+
+/// Each family's name, its percentage of the views, and the tables that it takes in turn.
+const MIX: [(Family, &str, usize, &[Table]); 7] = [
+    (Family::FewGroups, "few_groups", 60, &[Bids, Tracking, Shipments]),
+    (Family::Filter, "filter", 15, &[Tracking, Shipments, Bids]),
+    (Family::SmallJoin, "small_join", 10, &[Tracking, Bids, Shipments]),
+    (Family::Distinct, "distinct", 5, &[Shipments, Bids, Tracking]),
+    (Family::TopN, "top_n", 5, &[Shipments, Bids]),
+    (Family::ManyGroups, "many_groups", 3, &[Bids, Tracking]),
+    (Family::LargeJoin, "large_join", 2, &[Bids]),
+];
+
+/// The columns of a table that views filter, sum and group by.
+struct Roles {
+    filter: &'static str,
+    measures: &'static [&'static str],
+    /// The first has only a handful of groups.
+    groups: &'static [&'static [&'static str]],
+}
+
+fn roles(table: Table) -> Roles {
+    match table {
+        Shipments => Roles {
+            filter: "price_cents",
+            measures: &["price_cents", "weight_kg"],
+            groups: &[
+                &["status", "equipment"],
+                &["lane_id"],
+                &["carrier_id", "status"],
+                &["created_at", "equipment"],
+                &["lane_id", "equipment"],
+                &["shipper_id"],
+                &["created_at", "status"],
+            ],
+        },
+        Bids => Roles {
+            filter: "amount_cents",
+            measures: &["amount_cents"],
+            groups: &[&["state"], &["carrier_id"], &["placed_at", "state"], &["carrier_id", "state"], &["placed_at"]],
+        },
+        Tracking => Roles {
+            filter: "lat",
+            measures: &["speed_kph"],
+            groups: &[
+                &["seq"],
+                &["carrier_id"],
+                &["recorded_at"],
+                &["speed_kph", "seq"],
+                &["carrier_id", "seq"],
+                &["recorded_at", "seq"],
+            ],
+        },
+        Carriers => unreachable!("standing views are spread over the large tables"),
+    }
+}
+
+impl Workload {
+    /// This many standing views, in one list for each family. The first view of all is the smallest.
+    pub fn standing_views(&self, count: usize) -> Vec<Vec<View>> {
+        // Each view goes to a family that has none yet, or else to the one furthest below its share.
+        let mut families = vec![Vec::new(); MIX.len()];
+        for number in 0..count {
+            let need = |&at: &usize| {
+                let have = families[at].len();
+                (have == 0, (MIX[at].2 * count) as i64 - have as i64 * 100)
+            };
+            let at = (0..MIX.len()).max_by_key(need).expect("a family");
+            let view = self.standing_view(at, families[at].len(), number);
+            families[at].push(view);
+        }
+        families.retain(|views| !views.is_empty());
+        families
+    }
+
+    /// The `turn`-th view of a family, which is the `number`-th of all.
+    fn standing_view(&self, family: usize, turn: usize, number: usize) -> View {
+        let (family, family_name, _, tables) = MIX[family];
+        let (from, variant) = (tables[turn % tables.len()], turn / tables.len());
+        let roles = roles(from);
+        let measure = from.field(roles.measures[variant % roles.measures.len()]);
+        let keys = |table: Table, names: &[&str]| names.iter().map(|name| key(table.field(name))).collect();
+        let totals = vec![Aggregate::Count, Aggregate::Sum(Term::Field(measure))];
+        let (group, other) = if from == Shipments { ("lane_id", "carrier_id") } else { ("carrier_id", "shipment_id") };
+        let (group, other) = (from.field(group), from.field(other));
+
+        let (join, shape) = match family {
+            Family::FewGroups => (None, Shape::Groups(keys(from, roles.groups[variant % roles.groups.len()]), totals)),
+            Family::Filter => {
+                let extra = from.field(roles.groups[variant % 2][0]);
+                (None, Shape::Rows([from.id(), measure, extra].map(Term::Field).into()))
+            }
+            Family::SmallJoin => {
+                let by = [Carriers.field(["region", "tier"][variant % 2]), from.field(roles.groups[0][0])];
+                (Some(Carriers), Shape::Groups(by.map(key).into(), totals))
+            }
+            Family::Distinct => (None, Shape::distinct(group, other)),
+            Family::TopN => (None, Shape::TopThree { group, by: measure }),
+            Family::ManyGroups => {
+                let aggregates = vec![Aggregate::Min(Term::Field(measure)), Aggregate::Count];
+                (None, Shape::Groups(keys(from, &["shipment_id"]), aggregates))
+            }
+            Family::LargeJoin => {
+                let by = ["lane_id", ["status", "equipment"][variant % 2]];
+                (Some(Shipments), Shape::Groups(keys(Shipments, &by), totals))
+            }
+        };
+
+        // Steps of the golden ratio spread the shares evenly over their range, and never repeat.
+        let step = ((number + 1) as f64 * 0.618_033_988_749_895).fract();
+        let share = if family == Family::Filter { 0.001 + 0.009 * step } else { 0.05 + 0.45 * step };
+        let field = from.field(roles.filter);
+        let Draw::Uniform(low, high) = field.column().draw else { unreachable!("filters are on uniform columns") };
+        let width = ((high - low) as f64 * share) as i64;
+        let start = low + uniform(hash(self.seed, number as u64), (high - low - width) as u64) as i64;
+        let query = Query { from, join, filter: Some((field, start..=start + width)), shape };
+
+        let name = format!("standing_{family_name}_{turn}");
+        View { sql: format!("CREATE MATERIALIZED VIEW {name} AS {}", select(&query)), name, upstream: None, query }
+    }
+}
+
+/// Timestamps are grouped by their day.
+fn key(field: Field) -> Term {
+    if matches!(field.kind(), Kind::Timestamp) { Term::Day(field) } else { Term::Field(field) }
+}
+
+fn select(Query { from, join, filter, shape }: &Query) -> String {
+    let mut source = from.name().to_owned();
+    if let Some(join) = join {
+        source += &format!(" JOIN {} ON {} = {}", join.name(), column(join.id()), column(from.field(join.id().name())));
+    }
+    if let Some((field, range)) = filter {
+        let [low, high] = [range.start(), range.end()].map(|&bound| field.kind().print(bound));
+        source += &format!(" WHERE {} BETWEEN {low} AND {high}", column(*field));
+    }
+    let list = |terms: &[Term]| terms.iter().map(term).collect::<Vec<_>>().join(", ");
+    match shape {
+        Shape::Rows(terms) => format!("SELECT {} FROM {source}", list(terms)),
+        Shape::Groups(keys, aggregates) => {
+            let aggregates = aggregates.iter().map(|aggregate| match aggregate {
+                Aggregate::Count => ", count(*) AS n".to_owned(),
+                Aggregate::Sum(of) => format!(", sum({}) AS total", term(of)),
+                Aggregate::Min(of) => format!(", min({}) AS lowest", term(of)),
+            });
+            format!("SELECT {0}{1} FROM {source} GROUP BY {0}", list(keys), aggregates.collect::<String>())
+        }
+        Shape::TopThree { group, by } => {
+            let (group, id, by) = (group.name(), from.id().name(), by.name());
+            format!(
+                "SELECT {group}, {id}, {by} FROM (SELECT {group}, {id}, {by}, row_number() OVER \
+                 (PARTITION BY {group} ORDER BY {by} DESC, {id}) AS place FROM {source}) ranked WHERE place <= 3"
+            )
+        }
+        Shape::Tally { of, .. } => {
+            let Shape::Groups(pair, _) = &**of else { unreachable!("a standing view's tally is a distinct count") };
+            format!("SELECT {0}, count(DISTINCT {1}) AS n FROM {source} GROUP BY {0}", term(&pair[0]), term(&pair[1]))
+        }
+    }
+}
+
+fn term(term: &Term) -> String {
+    match *term {
+        Term::Field(field) => column(field),
+        Term::Day(field) => format!("date_trunc('day', {})", column(field)),
+        Term::Difference(left, right) => format!("{} - {}", column(left), column(right)),
+    }
+}
+
+fn column(field: Field) -> String {
+    format!("{}.{}", field.table.name(), field.name())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn families_get_their_shares_and_one_each_at_least() {
+        let sizes = |count| Workload::new(1, 1000).standing_views(count).iter().map(Vec::len).collect::<Vec<_>>();
+        assert_eq!(sizes(900), [540, 135, 90, 45, 45, 27, 18]);
+        assert_eq!(sizes(30), [18, 4, 3, 1, 2, 1, 1]);
+        assert_eq!(sizes(7), [1; 7]);
+    }
+
+    #[test]
+    fn no_two_are_the_same() {
+        let views = Workload::new(1, 1000).standing_views(900).concat();
+        assert_eq!(views.iter().map(|view| select(&view.query)).collect::<HashSet<_>>().len(), 900);
+    }
+}

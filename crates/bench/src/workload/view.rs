@@ -1,0 +1,129 @@
+//! Views, each said twice: in SQL for the cluster, and as a [`Query`] for the oracle, which parses no SQL.
+
+use std::ops::RangeInclusive;
+
+use super::{Field, Kind, Table};
+
+/// A materialized view of the workload.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// Its name.
+    pub name: String,
+    /// The statement that creates it.
+    pub sql: String,
+    /// The view that it reads, if it doesn't read tables.
+    pub upstream: Option<&'static str>,
+    pub(crate) query: Query,
+}
+
+/// What a view holds, in terms of the tables.
+#[derive(Clone, Debug)]
+pub(crate) struct Query {
+    pub(crate) from: Table,
+    /// An inner join, from the column that is named after this table's id.
+    pub(crate) join: Option<Table>,
+    pub(crate) filter: Option<(Field, RangeInclusive<i64>)>,
+    pub(crate) shape: Shape,
+}
+
+/// What becomes of the rows that pass the join and the filter.
+#[derive(Clone, Debug)]
+pub(crate) enum Shape {
+    /// Up to four values of each.
+    Rows(Vec<Term>),
+    /// A row for each group: up to two keys, then up to two aggregates.
+    Groups(Vec<Term>, Vec<Aggregate>),
+    /// `(group, id, by)` for the three rows of each group that have the highest `by`, and then the lowest id.
+    TopThree { group: Field, by: Field },
+    /// `(value, count)` for each value in one column of another shape.
+    Tally { of: Box<Shape>, column: usize },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Term {
+    Field(Field),
+    Day(Field),
+    Difference(Field, Field),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Aggregate {
+    Count,
+    Sum(Term),
+    Min(Term),
+}
+
+impl Shape {
+    /// `count(DISTINCT value)` for each group.
+    pub(super) fn distinct(group: Field, value: Field) -> Self {
+        Self::Tally { of: Box::new(Self::Groups(vec![Term::Field(group), Term::Field(value)], vec![])), column: 0 }
+    }
+
+    /// What the values in each column stand for.
+    pub(crate) fn kinds(&self) -> Vec<Kind> {
+        let kind = |term: &Term| match *term {
+            Term::Field(field) | Term::Day(field) | Term::Difference(field, _) => field.kind(),
+        };
+        match self {
+            Self::Rows(terms) => terms.iter().map(kind).collect(),
+            Self::Groups(keys, aggregates) => {
+                keys.iter().map(kind).chain(aggregates.iter().map(|_| Kind::BigInt)).collect()
+            }
+            Self::TopThree { group, by } => vec![group.kind(), Kind::BigInt, by.kind()],
+            Self::Tally { of, column } => vec![of.kinds()[*column], Kind::BigInt],
+        }
+    }
+}
+
+impl View {
+    /// The eight views of `quarrymint.sql`, in order.
+    pub fn timed() -> Vec<Self> {
+        use Aggregate::{Count, Min, Sum};
+        use Table::{Bids, Carriers, Shipments, Tracking};
+        let [carrier, shipment, bid, ping] = Table::ALL.map(|table| move |name| Term::Field(table.field(name)));
+        let view = |name: &str, from, join, shape| {
+            let sql = statements().find(|sql| sql.starts_with(&format!("CREATE MATERIALIZED VIEW {name} AS")));
+            let query = Query { from, join, filter: None, shape };
+            Self { name: name.to_owned(), sql: sql.expect("a view of quarrymint.sql"), upstream: None, query }
+        };
+
+        let pings = Shape::Rows(["shipment_id", "seq", "carrier_id", "speed_kph"].map(ping).into());
+        let mut speeding = view("speeding", Tracking, None, pings);
+        speeding.query.filter = Some((Tracking.field("speed_kph"), 123..=i64::MAX));
+        let carrier_bids = Shape::Groups(vec![bid("carrier_id"), bid("state")], vec![Count, Sum(bid("amount_cents"))]);
+        let best_bid = Shape::Groups(vec![bid("shipment_id")], vec![Min(bid("amount_cents")), Count]);
+        let spread = Term::Difference(Bids.field("amount_cents"), Shipments.field("price_cents"));
+        let lane_market = Shape::Groups(vec![shipment("lane_id"), shipment("equipment")], vec![Count, Sum(spread)]);
+        let day = Term::Day(Tracking.field("recorded_at"));
+        let region_daily = Shape::Groups(vec![carrier("region"), day], vec![Count, Sum(ping("speed_kph"))]);
+        let lane = Shipments.field("lane_id");
+        let lane_top_loads = Shape::TopThree { group: lane, by: Shipments.field("price_cents") };
+        let bid_depth = Shape::Tally { of: Box::new(best_bid.clone()), column: 2 };
+        vec![
+            speeding,
+            view("carrier_bids", Bids, None, carrier_bids),
+            view("best_bid", Bids, None, best_bid),
+            view("lane_market", Bids, Some(Shipments), lane_market),
+            view("region_daily", Tracking, Some(Carriers), region_daily),
+            view("lane_shippers", Shipments, None, Shape::distinct(lane, Shipments.field("shipper_id"))),
+            view("lane_top_loads", Shipments, None, lane_top_loads),
+            Self { upstream: Some("best_bid"), ..view("bid_depth", Bids, None, bid_depth) },
+        ]
+    }
+
+    /// The tables that its rows come from.
+    pub(crate) fn tables(&self) -> impl Iterator<Item = Table> + use<> {
+        [self.query.from].into_iter().chain(self.query.join)
+    }
+}
+
+/// The `CREATE TABLE` statements.
+pub(crate) fn table_definitions() -> impl Iterator<Item = String> {
+    statements().filter(|sql| sql.starts_with("CREATE TABLE"))
+}
+
+fn statements() -> impl Iterator<Item = String> {
+    let lines = include_str!("quarrymint.sql").lines().map(|line| line.split_once("--").map_or(line, |(code, _)| code));
+    let script = lines.collect::<Vec<_>>().join("\n");
+    script.split(';').map(|sql| sql.trim().to_owned()).collect::<Vec<_>>().into_iter()
+}
