@@ -1,1 +1,114 @@
-//! The coordinator's decisions: messages and ticks in, actions out.
+//! The coordinator's decisions: events in, actions out. Nothing here does I/O or reads a clock.
+//!
+//! A [`Leader`] runs one generation after another. Each starts from the last commit with a fixed set of workers, and
+//! ends when that set has to change. So recovery, joining and draining are one mechanism; the last two merely commit
+//! first. Time decides only *when* things happen. *Whether* they count is up to the commit log.
+
+pub mod message;
+
+mod balance;
+mod builds;
+mod commands;
+mod garbage;
+mod leader;
+mod pace;
+mod roster;
+mod run;
+#[cfg(test)]
+mod scenarios;
+
+use std::time::{Duration, SystemTime};
+
+use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership};
+
+pub use garbage::{Garbage, Holdings};
+pub use leader::Leader;
+use message::{FromLeader, Introduction, ToLeader};
+
+/// How a cluster is run.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How many partitions a new cluster has. An existing one keeps its own.
+    pub partitions: usize,
+    /// How many workers a new cluster waits for.
+    pub expected_workers: usize,
+    /// The time between timed barriers.
+    pub barrier_interval: Duration,
+    /// How many timed barriers there are to a commit.
+    pub commit_every: u32,
+    /// Whether a waiting statement, or a view that is ready, brings the next commit forward.
+    pub early_commit: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let barrier_interval = Duration::from_millis(250);
+        Self { partitions: 1024, expected_workers: 1, barrier_interval, commit_every: 10, early_commit: true }
+    }
+}
+
+/// The time of an event.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Since the leader took over, by a clock that never goes back.
+    pub elapsed: Duration,
+    /// For people to read, and for [`seamline_core::Barrier::at`].
+    pub wall: SystemTime,
+}
+
+/// One connection between a node and the leader. It delivers in order, and once lost it is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkId(pub u64);
+
+/// What happens to a leader.
+#[derive(Debug)]
+pub enum Event {
+    /// [`Leader::deadline`] has come.
+    Tick,
+    /// A node has connected.
+    Arrived(LinkId, Introduction),
+    /// It has said something.
+    Heard(LinkId, ToLeader),
+    /// Its link has closed, or its heartbeats have stopped.
+    Lost(LinkId),
+    /// The log has taken an [`Action::Raise`].
+    Raised,
+    /// The log has taken an [`Action::Publish`].
+    Published(Commit),
+}
+
+/// What a leader wants done. One write to the log is pending at most; if it loses, the leader must be dropped.
+#[derive(Debug)]
+pub enum Action {
+    /// Sends a message on each of these links.
+    Send(Vec<LinkId>, FromLeader),
+    /// Closes a link.
+    Close(LinkId),
+    /// Records in the log that no earlier generation may commit.
+    Raise(Generation),
+    /// Records a commit in the log.
+    Publish(Proposal),
+}
+
+/// A [`Commit`] but for its catalog, which may have to be stored first.
+#[derive(Debug)]
+pub struct Proposal {
+    /// The catalog, unless it is that of the commit before.
+    pub new_catalog: Option<Catalog>,
+    /// See [`Commit::generation`].
+    pub generation: Generation,
+    /// See [`Commit::epoch`].
+    pub epoch: Epoch,
+    ownership: Ownership,
+    members: Vec<Member>,
+    barrier_at: SystemTime,
+    holdings: Holdings,
+}
+
+impl Proposal {
+    /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
+    pub fn complete(self, catalog: Extent) -> (Commit, Holdings) {
+        let Self { generation, epoch, ownership, members, barrier_at, holdings, .. } = self;
+        (Commit { generation, epoch, catalog, ownership, members, barrier_at }, holdings)
+    }
+}

@@ -1,0 +1,90 @@
+//! What a command does to the catalog.
+
+use std::collections::BTreeSet;
+
+use seamline_core::catalog::{Definition, Relation};
+use seamline_core::cluster::{Command, Outcome};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
+
+type Decision = (Vec<Definition>, Outcome);
+
+/// The definitions that carry `command` out, and what to tell the client once they are committed.
+pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
+    match command {
+        Command::Create { relation, if_not_exists } => create(catalog, relation, if_not_exists),
+        Command::Drop { names, views, if_exists, cascade } => {
+            let (mut named, mut notices) = (BTreeSet::new(), Vec::new());
+            for name in names {
+                match find(catalog, &name, views) {
+                    Ok(id) => drop(named.insert(id)),
+                    Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => {
+                        notices.push(format!("{}, skipping", error.message));
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            remove(catalog, named, cascade, notices)
+        }
+        Command::Cancel(id) => {
+            let unfinished = catalog.get(id).is_some_and(|view| !view.is_ready());
+            remove(catalog, unfinished.then_some(id).into_iter().collect(), true, Vec::new())
+        }
+        Command::SetRateLimit(name, limit) => {
+            Ok((vec![Definition::SetRateLimit(find(catalog, &name, true)?, limit)], Outcome::default()))
+        }
+        Command::Flush | Command::HoldCommits(_) => Ok(Decision::default()),
+    }
+}
+
+fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<Decision> {
+    if catalog.find(&relation.name).is_some() {
+        let taken = format!("relation \"{}\" already exists", relation.name);
+        let skipped = Outcome { relations: Vec::new(), notices: vec![format!("{taken}, skipping")] };
+        return if if_not_exists { Ok((Vec::new(), skipped)) } else { Err(SqlState::DUPLICATE_RELATION.error(taken)) };
+    }
+    if relation.upstream().into_iter().any(|id| id > RelationId::OFFSETS && catalog.get(id).is_none()) {
+        let gone = format!("a relation that \"{}\" reads has just been dropped", relation.name);
+        return Err(SqlState::UNDEFINED_RELATION.error(gone));
+    }
+    let id = catalog.next_id();
+    Ok((vec![Definition::Create(id, relation)], Outcome { relations: vec![id], notices: Vec::new() }))
+}
+
+fn remove(
+    catalog: &Catalog,
+    mut doomed: BTreeSet<RelationId>,
+    cascade: bool,
+    mut notices: Vec<String>,
+) -> Result<Decision> {
+    // A view comes after all that it reads, so one pass finds views on views too.
+    for (id, view) in catalog.iter() {
+        let Some(upstream) = view.upstream().into_iter().find(|upstream| doomed.contains(upstream)) else { continue };
+        if !doomed.insert(id) {
+            continue;
+        }
+        if !cascade {
+            return Err(depended_on(catalog.get(upstream).expect("a view's upstream"), view));
+        }
+        notices.push(format!("drop cascades to materialized view {}", view.name));
+    }
+    let definitions = doomed.iter().rev().map(|&id| Definition::Drop(id)).collect();
+    Ok((definitions, Outcome { relations: doomed.into_iter().collect(), notices }))
+}
+
+fn depended_on(upstream: &Relation, view: &Relation) -> Error {
+    let (kind, name, view) = (kind(upstream.view().is_some()), &upstream.name, &view.name);
+    let message = format!("cannot drop {kind} {name} because materialized view {view} depends on it; use CASCADE");
+    SqlState::HAS_DEPENDENTS.error(message)
+}
+
+fn find(catalog: &Catalog, name: &str, is_view: bool) -> Result<RelationId> {
+    match catalog.find(name) {
+        Some((id, relation)) if relation.view().is_some() == is_view => Ok(id),
+        Some(_) => Err(SqlState::WRONG_KIND.error(format!("\"{name}\" is not a {}", kind(is_view)))),
+        None => Err(SqlState::UNDEFINED_RELATION.error(format!("{} \"{name}\" does not exist", kind(is_view)))),
+    }
+}
+
+fn kind(is_view: bool) -> &'static str {
+    if is_view { "materialized view" } else { "table" }
+}

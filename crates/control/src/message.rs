@@ -1,0 +1,101 @@
+//! What a leader and the other nodes say to each other.
+
+use seamline_core::cluster::{Command, Outcome, Status};
+use seamline_core::{Addresses, Barrier, Commit, Epoch, EpochReport, Generation, Ownership, Result, Upload};
+use serde::{Deserialize, Serialize};
+
+/// What a node says of itself as it connects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Introduction {
+    /// Its name.
+    pub name: String,
+    /// What it is.
+    pub role: Role,
+    /// Where it is reached.
+    pub addresses: Addresses,
+}
+
+/// The kinds of node that follow a leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Owns partitions.
+    Worker,
+    /// A coordinator that would take over.
+    Standby,
+}
+
+/// Pairs a question with its answer, on one link.
+pub type Ticket = u64;
+
+/// From a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToLeader {
+    /// It is not reading, and will never read, a commit before this epoch.
+    Floor(Epoch),
+    /// News of its part in a generation. That of any other than the present one is ignored.
+    Progress(Generation, Progress),
+    /// A client's command.
+    Command(Ticket, Command),
+    /// A client's request for the [`Status`].
+    Status(Ticket),
+    /// It wants to hand its partitions over.
+    Drain,
+}
+
+/// A worker's news of one generation.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Progress {
+    /// It has run this epoch.
+    Ran(Epoch, EpochReport),
+    /// It has made the epoch being committed durable. This follows that epoch's `Ran`.
+    Uploaded(Upload),
+    /// It has work for the barrier after this epoch's, which shouldn't wait for the timer.
+    Hurry(Epoch),
+    /// A statement is waiting for the commit of this epoch.
+    Awaited(Epoch),
+    /// It can't connect to the member with this name.
+    Unreachable(String),
+    /// It can't go on, for this reason.
+    Failed(String),
+}
+
+/// From the leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromLeader {
+    /// Take part in a generation.
+    Start(Start),
+    /// Run an epoch.
+    Barrier(Generation, Barrier),
+    /// The log has taken this commit.
+    Committed(Generation, Epoch),
+    /// The generation is over, and all its commits have been announced.
+    Stop,
+    /// The answer to a command.
+    Outcome(Ticket, Result<Outcome>),
+    /// The answer to a request for the status.
+    Status(Ticket, Status),
+    /// A draining worker is no longer needed.
+    Released,
+    /// To a standby: there is no need to take over.
+    Leading,
+}
+
+/// The terms of a generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Start {
+    /// Its number.
+    pub generation: Generation,
+    /// Its members' names and peer addresses.
+    pub workers: Vec<(String, String)>,
+    /// Which of them holds each partition.
+    pub ownership: Ownership,
+    /// What it starts from, unless the cluster is new.
+    pub commit: Option<Commit>,
+}
+
+impl Start {
+    /// The epoch before the generation's first.
+    pub fn epoch(&self) -> Epoch {
+        self.commit.as_ref().map_or(Epoch(0), |commit| commit.epoch)
+    }
+}

@@ -1,0 +1,78 @@
+//! The nodes that are connected to the leader, and which of them the next generation should have.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::Epoch;
+
+use crate::LinkId;
+use crate::message::{Introduction, Role};
+
+/// How long the reads of a worker that has lost its link are still protected from garbage collection.
+const ABSENCE: Duration = Duration::from_secs(20);
+
+/// How long a worker that its peers can't reach is left out, before it is tried again.
+const EXCLUSION: Duration = Duration::from_secs(15);
+
+pub(crate) struct Node {
+    pub(crate) introduction: Introduction,
+    pub(crate) floor: Epoch,
+    pub(crate) draining: bool,
+    pub(crate) excluded_until: Duration,
+}
+
+pub(crate) struct Roster {
+    pub(crate) nodes: BTreeMap<LinkId, Node>,
+    /// The last floor of each worker that has gone lately, and when that was.
+    absent: BTreeMap<String, (Epoch, Duration)>,
+}
+
+impl Roster {
+    /// `expected` are workers that may be reading any commit, for all that a new leader knows.
+    pub(crate) fn new(expected: impl Iterator<Item = String>) -> Self {
+        Self { nodes: BTreeMap::new(), absent: expected.map(|name| (name, (Epoch(0), Duration::ZERO))).collect() }
+    }
+
+    pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction) {
+        self.absent.remove(&introduction.name);
+        self.nodes
+            .insert(link, Node { introduction, floor: Epoch(0), draining: false, excluded_until: Duration::ZERO });
+    }
+
+    pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
+        self.absent.retain(|_, (_, since)| now < *since + ABSENCE);
+        if let Some(node) = self.nodes.remove(&link).filter(|node| node.introduction.role == Role::Worker) {
+            self.absent.insert(node.introduction.name, (node.floor, now));
+        }
+    }
+
+    pub(crate) fn find(&self, name: &str) -> Option<(LinkId, &Node)> {
+        self.nodes.iter().find(|(_, node)| node.introduction.name == name).map(|(link, node)| (*link, node))
+    }
+
+    pub(crate) fn exclude(&mut self, name: &str, now: Duration) {
+        if let Some(node) = self.nodes.values_mut().find(|node| node.introduction.name == name) {
+            node.excluded_until = now + EXCLUSION;
+        }
+    }
+
+    pub(crate) fn links(&self, role: Role) -> Vec<LinkId> {
+        self.nodes.iter().filter(|(_, node)| node.introduction.role == role).map(|(link, _)| *link).collect()
+    }
+
+    /// The workers that should own partitions, in the order of their names.
+    pub(crate) fn candidates(&self, now: Duration) -> Vec<LinkId> {
+        let mut willing = self.links(Role::Worker);
+        willing.retain(|link| !self.nodes[link].draining);
+        willing.sort_by_key(|link| &self.nodes[link].introduction.name);
+        let reachable: Vec<_> = willing.iter().copied().filter(|link| self.nodes[link].excluded_until <= now).collect();
+        if reachable.is_empty() { willing } else { reachable }
+    }
+
+    /// No worker reads a commit before this epoch.
+    pub(crate) fn floor(&self, now: Duration) -> Epoch {
+        let present = self.links(Role::Worker).into_iter().map(|link| self.nodes[&link].floor);
+        let absent = self.absent.values().filter(|(_, since)| now < *since + ABSENCE).map(|(floor, _)| *floor);
+        present.chain(absent).min().unwrap_or_default()
+    }
+}

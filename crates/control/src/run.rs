@@ -1,0 +1,227 @@
+//! One generation, as its leader runs it: barriers out, reports and uploads in, commits proposed.
+//!
+//! A command is decided at once, against the catalog of the next barrier. Its answer, even a refusal, rests on
+//! definitions that a failure could still undo, so it is kept back until they are committed.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::time::{Duration, SystemTime};
+
+use seamline_core::catalog::{Definition, ViewState};
+use seamline_core::cluster::{Command, CommitStatus, Outcome};
+use seamline_core::{Barrier, Catalog, Epoch, EpochReport, Member, Result, SqlState, Upload, WorkerIndex};
+
+use crate::builds::{self, Builds};
+use crate::message::{FromLeader, Start, Ticket};
+use crate::pace::Pace;
+use crate::{Action, Holdings, LinkId, Now, Proposal, Settings, commands};
+
+/// Who asked something.
+pub(crate) type Asker = (LinkId, Ticket);
+
+pub(crate) fn answer((link, ticket): Asker, outcome: Result<Outcome>) -> Action {
+    Action::Send(vec![link], FromLeader::Outcome(ticket, outcome))
+}
+
+/// What has happened since the barrier of one commit, and goes into the next.
+#[derive(Default)]
+struct Uncommitted {
+    catalog_changed: bool,
+    row_count: u64,
+    answers: Vec<(Asker, Result<Outcome>)>,
+}
+
+/// The commit in flight.
+struct Committing {
+    epoch: Epoch,
+    barrier_at: SystemTime,
+    catalog: Catalog,
+    contents: Uncommitted,
+    uploads: BTreeMap<WorkerIndex, Upload>,
+    /// When it was handed to the log. From then on it can't be called off.
+    proposed_at: Option<Duration>,
+}
+
+#[derive(PartialEq)]
+enum Course {
+    Open,
+    /// The next barrier that commits is the last.
+    Closing,
+    /// No more barriers go out. It is over once the commit in flight, if any, is published.
+    Closed,
+}
+
+pub(crate) struct Run {
+    pub(crate) terms: Start,
+    /// The members' links, in the order of `terms.workers`.
+    pub(crate) links: Vec<LinkId>,
+    /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
+    pub(crate) catalog: Catalog,
+    definitions: Vec<Definition>,
+    pace: Pace,
+    course: Course,
+    reports: BTreeMap<Epoch, Vec<EpochReport>>,
+    uncommitted: Uncommitted,
+    committing: Option<Committing>,
+}
+
+impl Run {
+    pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
+        Self {
+            pace: Pace::new(settings, terms.epoch(), now),
+            uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
+            terms,
+            links,
+            catalog,
+            definitions: Vec::new(),
+            course: Course::Open,
+            reports: BTreeMap::new(),
+            committing: None,
+        }
+    }
+
+    /// Whether there will be another barrier.
+    pub(crate) fn goes_on(&self) -> bool {
+        self.course != Course::Closed
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        !self.goes_on() && self.committing.is_none()
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.pace.deadline().filter(|_| self.goes_on())
+    }
+
+    /// Since when the log has had a commit to decide, and whether that changes the catalog.
+    pub(crate) fn proposed(&self) -> Option<(Duration, bool)> {
+        let committing = self.committing.as_ref()?;
+        Some((committing.proposed_at?, committing.contents.catalog_changed))
+    }
+
+    /// Ends the generation with a commit, so that nothing is lost.
+    pub(crate) fn close(&mut self) {
+        if self.course == Course::Open {
+            self.course = Course::Closing;
+            self.pace.force_commit();
+        }
+    }
+
+    /// Ends the generation without another commit, but for one that the log already has.
+    pub(crate) fn abandon(&mut self) {
+        self.course = Course::Closed;
+        if let Some(called_off) = self.committing.take_if(|committing| committing.proposed_at.is_none()) {
+            self.uncommitted.answers.extend(called_off.contents.answers);
+        }
+    }
+
+    /// Tells everybody that it is over.
+    pub(crate) fn stop(self, out: &mut Vec<Action>) {
+        let undone = SqlState::UNAVAILABLE.error("the cluster had to recover before the command was committed");
+        out.extend(self.uncommitted.answers.into_iter().map(|(asker, _)| answer(asker, Err(undone.clone()))));
+        out.push(Action::Send(self.links, FromLeader::Stop));
+    }
+
+    pub(crate) fn command(&mut self, asker: Asker, command: Command, out: &mut Vec<Action>) {
+        if let Command::HoldCommits(held) = command {
+            self.pace.held = held;
+            return match &mut self.committing {
+                Some(last) if held => last.contents.answers.push((asker, Ok(Outcome::default()))),
+                _ => out.push(answer(asker, Ok(Outcome::default()))),
+            };
+        }
+        let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {
+            self.define(definitions);
+            outcome
+        });
+        self.uncommitted.answers.push((asker, outcome));
+        self.pace.await_commit(self.pace.sent().next());
+    }
+
+    fn define(&mut self, mut definitions: Vec<Definition>) {
+        while !definitions.is_empty() {
+            definitions.iter().for_each(|definition| self.catalog.apply(definition));
+            self.definitions.append(&mut definitions);
+            self.uncommitted.catalog_changed = true;
+            self.pace.hurry(self.pace.sent());
+            definitions = builds::startable(&self.catalog);
+        }
+    }
+
+    pub(crate) fn hurry(&mut self, after: Epoch) {
+        self.pace.hurry(after);
+    }
+
+    pub(crate) fn await_commit(&mut self, epoch: Epoch) {
+        self.pace.await_commit(epoch);
+    }
+
+    pub(crate) fn ran(&mut self, now: Duration, epoch: Epoch, report: EpochReport, builds: &mut Builds) {
+        let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
+        covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents).row_count += report.row_count;
+
+        let reports = self.reports.entry(epoch).or_default();
+        reports.push(report);
+        if reports.len() < self.links.len() {
+            return;
+        }
+        let steps = builds.observe(now, &self.catalog, reports);
+        self.reports.remove(&epoch);
+        self.pace.finish(epoch);
+        if steps.iter().any(|step| matches!(step, Definition::SetState(_, ViewState::Ready { .. }))) {
+            self.pace.await_commit(self.pace.sent().next());
+        }
+        self.define(steps);
+    }
+
+    pub(crate) fn uploaded(&mut self, now: Duration, worker: WorkerIndex, upload: Upload) -> Option<Action> {
+        let committing = self.committing.as_mut()?;
+        committing.uploads.insert(worker, upload);
+        if committing.uploads.len() < self.links.len() {
+            return None;
+        }
+        committing.proposed_at = Some(now);
+        let uploads: Vec<_> = take(&mut committing.uploads).into_values().collect();
+        let holdings = Holdings::of(&uploads);
+        let member = |((name, address), Upload { manifest, failing, .. })| Member { name, address, manifest, failing };
+        Some(Action::Publish(Proposal {
+            new_catalog: committing.contents.catalog_changed.then(|| committing.catalog.clone()),
+            generation: self.terms.generation,
+            epoch: committing.epoch,
+            ownership: self.terms.ownership.clone(),
+            members: self.terms.workers.iter().cloned().zip(uploads).map(member).collect(),
+            barrier_at: committing.barrier_at,
+            holdings,
+        }))
+    }
+
+    /// Answers those who waited for the commit in flight, and returns its catalog.
+    pub(crate) fn published(&mut self, now: Now, out: &mut Vec<Action>) -> (Catalog, CommitStatus) {
+        let Committing { epoch, barrier_at, catalog, contents, .. } = self.committing.take().expect("a proposal");
+        out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
+        (catalog, CommitStatus { epoch, barrier_at, committed_at: now.wall, row_count: contents.row_count })
+    }
+
+    /// The barrier that is due, if one is.
+    pub(crate) fn barrier(&mut self, now: Now) -> Option<Action> {
+        if !self.goes_on() {
+            return None;
+        }
+        let (epoch, commit) = self.pace.next(now.elapsed, self.committing.is_some())?;
+        if commit {
+            self.committing = Some(Committing {
+                epoch,
+                barrier_at: now.wall,
+                catalog: self.catalog.clone(),
+                contents: take(&mut self.uncommitted),
+                uploads: BTreeMap::new(),
+                proposed_at: None,
+            });
+            if self.course == Course::Closing {
+                self.course = Course::Closed;
+            }
+        }
+        let barrier = Barrier { epoch, at: now.wall, commit, definitions: take(&mut self.definitions) };
+        Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
+    }
+}

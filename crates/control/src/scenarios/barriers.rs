@@ -1,0 +1,44 @@
+use super::*;
+
+#[test]
+fn every_fourth_barrier_commits() {
+    Story::running(true).wait(2000).expect("2; 3; 4; 5!; committed 5; 6; 7; 8; 9!; committed 9");
+}
+
+#[test]
+fn slow_workers_get_two_barriers_and_then_no_burst_but_a_commit() {
+    let mut story = Story::running(true);
+    story.stall(RAN).wait(5000).expect("2; 3");
+    story.resume().expect("4!; committed 4");
+    story.wait(249).expect("").wait(1).expect("5");
+}
+
+#[test]
+fn barriers_go_on_while_a_commit_is_slow() {
+    let mut story = Story::running(true);
+    story.stall(UPLOADS).wait(2500).expect("2; 3; 4; 5!; 6; 7; 8; 9; 10; 11");
+    story.resume().wait(250).expect("committed 5; 12!; committed 12");
+}
+
+#[test]
+fn a_waiting_statement_brings_the_commit_forward_only_if_allowed() {
+    Story::running(true).report("a", Progress::Awaited(Epoch(2))).expect("2!; committed 2");
+    Story::running(false).report("a", Progress::Awaited(Epoch(2))).wait(1000).expect("2; 3; 4; 5!; committed 5");
+}
+
+#[test]
+fn hurried_barriers_do_not_bring_the_commit_forward() {
+    let mut story = Story::running(false);
+    (1..=5).for_each(|after| _ = story.report("a", Progress::Hurry(Epoch(after))));
+    story.report("b", Progress::Hurry(Epoch(5))).expect("2; 3; 4; 5; 6");
+    story.wait(1000).expect("7; 8; 9; 10!; committed 10");
+}
+
+#[test]
+fn a_hold_is_answered_once_the_last_commit_is_in() {
+    let mut story = Story::running(true);
+    story.stall(LOG).command(Command::Flush).command(Command::HoldCommits(true)).expect("2!");
+    story.resume().expect("committed 2; ok; ok");
+    story.command(Command::Flush).wait(1250).expect("3; 4; 5; 6; 7");
+    story.command(Command::HoldCommits(false)).expect("ok; 8!; committed 8; ok");
+}

@@ -1,0 +1,89 @@
+use super::*;
+
+#[test]
+fn a_new_cluster_waits_for_its_workers_and_commits_at_once() {
+    Story::new(true).connect("b").wait(60_000).expect("").connect("a").expect("start aaabbb from 0; 1!; committed 1");
+}
+
+#[test]
+fn a_lost_workers_partitions_go_to_the_others_and_uncommitted_epochs_are_void() {
+    let mut story = Story::running(true);
+    story.wait(500).lose("b").expect("2; 3; stop");
+    story.wait(500).expect("start aaaaaa from 1; 2!; committed 2");
+}
+
+#[test]
+fn a_worker_that_restarts_at_once_keeps_its_partitions() {
+    Story::running(true).lose("b").wait(200).connect("b").expect("stop; start aaabbb from 1; 2!; committed 2");
+}
+
+#[test]
+fn a_name_is_taken_over_only_from_the_same_address() {
+    let mut story = Story::running(true);
+    story.connect("b").expect("close link 1; stop; start aaabbb from 1; 2!; committed 2");
+    story.arrive("b", Introduction { name: "b".into(), ..introduce("elsewhere", Role::Worker) }).expect("close link 3");
+}
+
+#[test]
+fn a_join_commits_first_and_sends_no_barrier_after_that() {
+    let mut story = Story::running(false);
+    story.wait(250).stall(UPLOADS).connect("c").wait(2000).expect("2; 3!");
+    story.create("t", None).resume().expect("committed 3; stop; start aaccbb from 3; 4! +t; committed 4; ok");
+}
+
+#[test]
+fn a_draining_worker_stays_until_a_commit_names_its_successors() {
+    let mut story = Story::running(true);
+    story.say("b", ToLeader::Drain).wait(0).expect("2!; committed 2; stop; start aaaaaa from 2; 3!; committed 3");
+    story.wait(100).expect("release b");
+}
+
+#[test]
+fn workers_that_all_drain_commit_and_go() {
+    let mut story = Story::running(true);
+    story.say("a", ToLeader::Drain).say("b", ToLeader::Drain).wait(100);
+    story.expect("2!; committed 2; stop; release a; release b");
+}
+
+#[test]
+fn a_commit_that_the_log_has_outlives_a_loss_and_one_that_it_has_not_does_not() {
+    let mut story = Story::running(true);
+    story.stall(LOG).create("t", None).lose("b").wait(1000).expect("2! +t");
+    story.resume().wait(500).expect("committed 2; ok; stop; start aaaaaa from 2; 3!; committed 3");
+
+    let mut story = Story::running(true);
+    story.stall(UPLOADS).create("t", None).lose("b").expect("2! +t; 57P03; stop");
+    story.wait(500).expect("start aaaaaa from 1; 2!").resume().expect("committed 2");
+    story.create("t", None).expect("3! +t; committed 3; ok");
+}
+
+#[test]
+fn news_of_an_old_generation_is_ignored() {
+    let mut story = Story::running(true);
+    story.report("a", Progress::Failed("once".into())).expect("stop; start aaabbb from 1; 2!; committed 2");
+    story.say("b", ToLeader::Progress(Generation(1), Progress::Failed("late".into()))).expect("");
+}
+
+#[test]
+fn a_worker_that_its_peers_cannot_reach_is_left_out_for_a_while() {
+    let mut story = Story::running(true);
+    story.report("a", Progress::Unreachable("b".into())).expect("stop; start aaaaaa from 1; 2!; committed 2");
+    story.wait(14_900).skip().wait(100).expect("62!; committed 62; stop; start aaabbb from 62; 63!; committed 63");
+}
+
+#[test]
+fn a_leader_that_cannot_write_to_the_log_lets_a_standby_take_over() {
+    let mut story = Story::running(true);
+    story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(10_000);
+    assert_eq!(story.reassured_at.as_millis(), 2900);
+    assert_eq!(story.resume().wait(100).reassured_at.as_millis(), 10_100);
+}
+
+#[test]
+fn a_lost_workers_reads_hold_garbage_back_for_a_while() {
+    let mut story = Story::running(true);
+    story.say("a", ToLeader::Floor(Epoch(9))).say("b", ToLeader::Floor(Epoch(1))).lose("b").wait(10_000);
+    assert_eq!(story.leader.floor(story.clock()), Epoch(1));
+    story.wait(10_000);
+    assert_eq!(story.leader.floor(story.clock()), Epoch(9));
+}

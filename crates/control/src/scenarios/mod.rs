@@ -1,0 +1,255 @@
+//! Stories about a leader, and the trace of what it does in each. Its workers and its log answer at once, unless the
+//! story has stalled them.
+
+mod barriers;
+mod membership;
+mod views;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use seamline_core::catalog::{Definition, Kind, Placement, Relation, View, ViewState};
+use seamline_core::cluster::{Command, Status};
+use seamline_core::plan::Plan;
+use seamline_core::{Addresses, Barrier, BuildProgress, EpochReport, ObjectName, RelationId, Upload};
+
+use super::message::{Progress, Role};
+use super::*;
+
+const NOWHERE: Extent =
+    Extent { object: ObjectName { generation: Generation(0), writer: 0, sequence: 0 }, offset: 0, len: 0, checksum: 0 };
+
+const RAN: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Progress(_, Progress::Ran(..))));
+const UPLOADS: fn(&Event) -> bool =
+    |event| matches!(event, Event::Heard(_, ToLeader::Progress(_, Progress::Uploaded(_))));
+const LOG: fn(&Event) -> bool = |event| matches!(event, Event::Published(_));
+
+struct Story {
+    leader: Leader,
+    now: Duration,
+    /// Every node that has connected. Its place is its link.
+    names: Vec<&'static str>,
+    generation: Generation,
+    /// The workers' catalog, and how many stages each has finished of every view, which has two.
+    catalog: Catalog,
+    stages_done: BTreeMap<&'static str, u32>,
+    /// The catalog of the last commit proposed.
+    committed: Catalog,
+    stalls: fn(&Event) -> bool,
+    stalled: Vec<Event>,
+    trace: Vec<String>,
+    status: Option<Status>,
+    reassured_at: Duration,
+}
+
+impl Story {
+    /// A new cluster that expects two workers, and commits every fourth barrier.
+    fn new(early_commit: bool) -> Self {
+        let settings =
+            Settings { partitions: 6, expected_workers: 2, commit_every: 4, early_commit, ..Settings::default() };
+        Self {
+            leader: Leader::new(introduce("leader", Role::Standby), settings, Generation(0), None, Catalog::default()),
+            now: Duration::ZERO,
+            names: Vec::new(),
+            generation: Generation(0),
+            catalog: Catalog::default(),
+            stages_done: BTreeMap::new(),
+            committed: Catalog::default(),
+            stalls: |_| false,
+            stalled: Vec::new(),
+            trace: Vec::new(),
+            status: None,
+            reassured_at: Duration::ZERO,
+        }
+    }
+
+    /// The same, once workers `a` and `b` have committed epoch 1.
+    fn running(early_commit: bool) -> Self {
+        let mut story = Self::new(early_commit);
+        story.connect("a").connect("b").skip();
+        story
+    }
+
+    fn link(&self, name: &str) -> LinkId {
+        LinkId(self.names.iter().rposition(|known| *known == name).unwrap() as u64)
+    }
+
+    fn arrive(&mut self, name: &'static str, introduction: Introduction) -> &mut Self {
+        self.names.push(name);
+        self.happen(Event::Arrived(self.link(name), introduction))
+    }
+
+    fn connect(&mut self, name: &'static str) -> &mut Self {
+        self.arrive(name, introduce(name, Role::Worker))
+    }
+
+    fn lose(&mut self, name: &str) -> &mut Self {
+        self.happen(Event::Lost(self.link(name)))
+    }
+
+    fn say(&mut self, name: &str, message: ToLeader) -> &mut Self {
+        self.happen(Event::Heard(self.link(name), message))
+    }
+
+    fn report(&mut self, name: &str, progress: Progress) -> &mut Self {
+        self.say(name, ToLeader::Progress(self.generation, progress))
+    }
+
+    fn command(&mut self, command: Command) -> &mut Self {
+        self.say("a", ToLeader::Command(0, command))
+    }
+
+    /// A view over `upstream`, or with none, a table.
+    fn create(&mut self, name: &str, upstream: Option<u32>) -> &mut Self {
+        let kind = upstream.map_or(Kind::Table { key: Vec::new() }, |id| {
+            let plan = Arc::new(Plan::Scan { relation: RelationId(id), columns: Vec::new() });
+            let (state, placement) = (ViewState::Queued, Placement::Owner);
+            Kind::View(View { sql: String::new(), plan, state, rate_limit: None, placement })
+        });
+        let relation = Relation { name: name.into(), columns: Vec::new(), kind };
+        self.command(Command::Create { relation, if_not_exists: false })
+    }
+
+    fn drop_table(&mut self, name: &str, cascade: bool) -> &mut Self {
+        self.command(Command::Drop { names: vec![name.into()], views: false, if_exists: false, cascade })
+    }
+
+    fn finish_stages(&mut self, name: &'static str, stages: u32) -> &mut Self {
+        self.stages_done.insert(name, stages);
+        self
+    }
+
+    fn stall(&mut self, stalls: fn(&Event) -> bool) -> &mut Self {
+        self.stalls = stalls;
+        self
+    }
+
+    fn resume(&mut self) -> &mut Self {
+        self.stalls = |_| false;
+        let stalled = std::mem::take(&mut self.stalled);
+        self.play(stalled.into())
+    }
+
+    fn wait(&mut self, milliseconds: u64) -> &mut Self {
+        let end = self.now + Duration::from_millis(milliseconds);
+        while self.leader.deadline() <= end {
+            self.now = self.now.max(self.leader.deadline());
+            self.happen(Event::Tick);
+        }
+        self.now = end;
+        self
+    }
+
+    fn skip(&mut self) -> &mut Self {
+        self.trace.clear();
+        self
+    }
+
+    /// What the leader has done since the last look. A barrier is its epoch, with `!` if it commits.
+    #[track_caller]
+    fn expect(&mut self, trace: &str) -> &mut Self {
+        assert_eq!(self.trace.join("; "), trace);
+        self.skip()
+    }
+
+    #[track_caller]
+    fn expect_views(&mut self, views: &str) -> &mut Self {
+        let status = self.say("a", ToLeader::Status(0)).status.take().unwrap();
+        let rows = status.views.iter().map(|view| {
+            let (scanned, total, throttled_by) = (view.rows_scanned, view.rows_total, view.throttled_by.as_deref());
+            format!("{} {} {scanned}/{total} {}", view.name, describe(&view.state), throttled_by.unwrap_or("-"))
+        });
+        assert_eq!(rows.collect::<Vec<_>>().join("; "), views);
+        self
+    }
+
+    fn clock(&self) -> Now {
+        Now { elapsed: self.now, wall: SystemTime::UNIX_EPOCH + self.now }
+    }
+
+    fn happen(&mut self, event: Event) -> &mut Self {
+        self.play([event].into())
+    }
+
+    fn play(&mut self, mut events: VecDeque<Event>) -> &mut Self {
+        while let Some(event) = events.pop_front() {
+            if (self.stalls)(&event) {
+                self.stalled.push(event);
+                continue;
+            }
+            for action in self.leader.step(self.clock(), event) {
+                match action {
+                    Action::Send(to, message) => events.extend(self.deliver(&to, message)),
+                    Action::Close(link) => self.trace.push(format!("close link {}", link.0)),
+                    Action::Raise(_) => events.push_back(Event::Raised),
+                    Action::Publish(proposal) => {
+                        self.committed = proposal.new_catalog.as_ref().unwrap_or(&self.committed).clone();
+                        events.push_back(Event::Published(proposal.complete(NOWHERE).0));
+                    }
+                }
+            }
+        }
+        self
+    }
+
+    fn deliver(&mut self, to: &[LinkId], message: FromLeader) -> Vec<Event> {
+        match message {
+            FromLeader::Start(terms) => {
+                let owners: String = (0..6).map(|p| terms.workers[terms.ownership.owner(p)].0.as_str()).collect();
+                self.trace.push(format!("start {owners} from {}", terms.epoch()));
+                self.generation = terms.generation;
+                self.catalog = self.committed.clone();
+            }
+            FromLeader::Barrier(_, barrier) => return self.run_epoch(to, &barrier),
+            FromLeader::Committed(_, epoch) => self.trace.push(format!("committed {epoch}")),
+            FromLeader::Stop => self.trace.push("stop".into()),
+            FromLeader::Outcome(_, outcome) => {
+                self.trace.push(outcome.map_or_else(|e| e.state.as_str().into(), |_| "ok".into()))
+            }
+            FromLeader::Status(_, status) => self.status = Some(status),
+            FromLeader::Released => self.trace.push(format!("release {}", self.names[to[0].0 as usize])),
+            FromLeader::Leading => self.reassured_at = self.now,
+        }
+        Vec::new()
+    }
+
+    fn run_epoch(&mut self, workers: &[LinkId], barrier: &Barrier) -> Vec<Event> {
+        let mut line = format!("{}{}", barrier.epoch, if barrier.commit { "!" } else { "" });
+        for definition in &barrier.definitions {
+            let name = |id: &RelationId| &self.catalog.get(*id).unwrap().name;
+            line += &match definition {
+                Definition::Create(_, relation) => format!(" +{}", relation.name),
+                Definition::Drop(id) => format!(" -{}", name(id)),
+                Definition::SetState(id, state) => format!(" {}:{}", name(id), describe(state)),
+                Definition::SetRateLimit(id, limit) => format!(" {}:{limit:?}", name(id)),
+            };
+            self.catalog.apply(definition);
+        }
+        self.trace.push(line);
+
+        let mut news = Vec::new();
+        for &link in workers {
+            let done = self.stages_done.get(self.names[link.0 as usize]).copied().unwrap_or(0);
+            let builds = self.catalog.iter().filter_map(|(view, relation)| {
+                let ViewState::Backfilling { stage } = relation.view()?.state else { return None };
+                Some(BuildProgress { view, stage, stages: 2, stage_done: stage < done, rows_scanned: 5, rows_total: 8 })
+            });
+            news.push((link, Progress::Ran(barrier.epoch, EpochReport { row_count: 0, builds: builds.collect() })));
+            let upload = Upload { manifest: NOWHERE, failing: Vec::new(), held: Vec::new(), next_sequence: 0 };
+            news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload))));
+        }
+        news.into_iter().map(|(link, news)| Event::Heard(link, ToLeader::Progress(self.generation, news))).collect()
+    }
+}
+
+fn introduce(name: &str, role: Role) -> Introduction {
+    Introduction { name: name.into(), role, addresses: Addresses { peer: name.into(), sql: None, flight: None } }
+}
+
+fn describe(state: &ViewState) -> String {
+    match state {
+        ViewState::Backfilling { stage } => format!("stage{stage}"),
+        ViewState::Ready { .. } => "ready".into(),
+        other => format!("{other:?}").to_lowercase(),
+    }
+}

@@ -1,0 +1,66 @@
+use super::*;
+
+/// The table `t` has id 2, and the view `v` over it, which is backfilling, has id 3.
+fn backfilling(early_commit: bool) -> Story {
+    let mut story = Story::running(early_commit);
+    story.create("t", None).create("v", Some(2)).wait(1000).skip();
+    story
+}
+
+#[test]
+fn a_stage_ends_when_all_workers_have_finished_it_and_a_queued_view_starts_when_its_upstream_is_ready() {
+    let mut story = backfilling(true);
+    story.create("w", Some(3)).expect("8! +w; committed 8; ok");
+    story.expect_views("v stage0 10/16 -; w queued 0/0 upstream");
+    story.finish_stages("a", 2).wait(250).expect("9");
+    story.finish_stages("b", 1).wait(250).expect("10; 11 v:stage1");
+    story.finish_stages("b", 2).wait(250);
+    story.expect("12; 13! v:ready w:stage0; 14 w:stage1; 15 w:ready; committed 13; 16!; committed 16");
+}
+
+#[test]
+fn a_view_is_shown_as_ready_only_once_that_is_committed() {
+    let mut story = backfilling(false);
+    story.finish_stages("a", 2).finish_stages("b", 2).wait(250).expect("8; 9 v:stage1; 10 v:ready");
+    story.expect_views("v stage1 10/10 -").wait(750).expect_views("v ready 10/10 -");
+}
+
+#[test]
+fn a_backfill_starts_while_commits_are_held() {
+    let mut story = Story::running(true);
+    story.create("t", None).command(Command::HoldCommits(true)).skip();
+    story.create("v", Some(2)).expect("3 +v v:stage0");
+}
+
+#[test]
+fn a_recovery_keeps_the_figures_and_repeats_the_steps_that_were_not_committed() {
+    let mut story = backfilling(false);
+    story.finish_stages("a", 2).finish_stages("b", 2).wait(250).skip().lose("b");
+    story.expect_views("v stage0 10/16 -").wait(550);
+    story.expect("stop; start aaaaaa from 7; 8!; 9 v:stage1; 10 v:ready; committed 8");
+}
+
+#[test]
+fn a_rate_limit_is_shown() {
+    let mut story = backfilling(true);
+    story.command(Command::SetRateLimit("v".into(), Some(0))).expect_views("v stage0 10/16 paused");
+    story.command(Command::SetRateLimit("v".into(), Some(9))).expect_views("v stage0 10/16 rate limit");
+}
+
+#[test]
+fn commands_are_checked_against_the_catalog() {
+    let mut story = backfilling(true);
+    story.create("v", None).expect("8!; committed 8; 42P07");
+    story.drop_table("v", true).expect("9!; committed 9; 42809");
+    story.drop_table("t", false).expect("10!; committed 10; 2BP01");
+    story.create("w", Some(3)).skip().drop_table("t", true).expect("12! -w -v -t; committed 12; ok");
+    story.create("late", Some(2)).expect("13!; committed 13; 42P01");
+}
+
+#[test]
+fn cancelling_takes_the_queued_views_too_but_spares_a_view_that_is_ready() {
+    let mut story = backfilling(true);
+    story.create("w", Some(3)).skip().command(Command::Cancel(RelationId(3))).expect("9! -w -v; committed 9; ok");
+    story.finish_stages("a", 2).finish_stages("b", 2).create("x", Some(2));
+    story.command(Command::Cancel(RelationId(5))).expect_views("x ready 10/10 -");
+}
