@@ -3,11 +3,13 @@
 //! Changes add, in any order, and only their sum need be a real table.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::{FilterBuilder, concat, take};
 use arrow::datatypes::Int64Type;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ipc;
 
@@ -95,5 +97,21 @@ impl Changes {
     /// The rows without their weights.
     pub fn to_batch(&self) -> RecordBatch {
         ipc::batch_of(self.columns.clone(), self.len())
+    }
+}
+
+impl Serialize for Changes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut columns = self.columns.clone();
+        columns.push(Arc::new(Int64Array::new(self.weights.clone(), None)));
+        ipc::batch::serialize(&ipc::batch_of(columns, self.len()), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Changes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut columns = ipc::batch::deserialize(deserializer)?.columns().to_vec();
+        let weights = columns.pop().and_then(|last| Some(last.as_primitive_opt::<Int64Type>()?.values().clone()));
+        Ok(Self { columns, weights: weights.ok_or_else(|| serde::de::Error::custom("a batch without weights"))? })
     }
 }

@@ -1,7 +1,40 @@
-//! Arrangements as immutable runs in a bucket, and the commit log.
+//! The one state store: arrangements as immutable runs in a bucket, and the log in which commits are decided.
+//!
+//! An *arrangement* is a collection of changes, hash-partitioned and sorted as its [`Layout`] says. Tables, views and
+//! the state of joins and aggregates are all arrangements.
+//!
+//! ```text
+//!   Sorted  --append-->  State  --trace-->  Trace  --page, lookup-->  rows
+//!                          |                  |
+//!                  flush, compaction       Store: a local cache, then the Bucket
+//!                          |                  |
+//!                          +---> Manifest ----+        (named by a commit in the log)
+//! ```
 
 pub mod log;
 
+mod block;
 mod bucket;
+mod cache;
+mod consolidate;
+mod layout;
+mod lookup;
+mod manifest;
+mod order;
+mod run;
+mod sorted;
+mod state;
+mod store;
+mod task;
+mod trace;
 
 pub use bucket::Bucket;
+pub use layout::Layout;
+pub use lookup::Found;
+pub use manifest::{ArrangementId, Manifest};
+pub use order::{Key, Rows, Sorting, sort};
+pub use sorted::Sorted;
+pub use state::{Sizes, State};
+pub use store::Store;
+pub use task::{joined, persevere};
+pub use trace::{Page, Trace};

@@ -1,0 +1,170 @@
+//! Local copies of objects, as mapped files.
+//!
+//! The folder is trusted with nothing. A block that this process didn't write is checked against its checksum before
+//! its first use, and fetched again if it fails; so an empty, stale or damaged folder costs only time. Files are sparse:
+//! they hold the blocks that were asked for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use arrow::buffer::Buffer;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use seamline_core::{Extent, ObjectName, Result};
+
+use crate::{Sorted, block};
+
+/// Reads of the last commits may still want an object that the worker itself has replaced.
+const SWEEPS_OF_GRACE: u32 = 2;
+
+pub(crate) struct Cache {
+    /// Without one, objects are kept in memory.
+    folder: Option<PathBuf>,
+    capacity_bytes: u64,
+    index: Mutex<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    entries: BTreeMap<ObjectName, Entry>,
+    bytes: u64,
+    uses: u64,
+}
+
+#[derive(Default)]
+struct Entry {
+    object: Arc<Mutex<Object>>,
+    bytes: u64,
+    last_use: u64,
+    sweeps_unneeded: u32,
+}
+
+#[derive(Default)]
+struct Object {
+    /// The file, as far as it reached when it was last mapped.
+    contents: Option<Buffer>,
+    written_here: bool,
+    blocks: BTreeMap<u64, Sorted>,
+    /// Its path may now name another file.
+    evicted: bool,
+}
+
+impl Cache {
+    pub fn open(folder: Option<PathBuf>, capacity_bytes: u64) -> io::Result<Self> {
+        let cache = Self { folder, capacity_bytes, index: Mutex::default() };
+        if let Some(folder) = &cache.folder {
+            fs::create_dir_all(folder)?;
+            for file in fs::read_dir(folder)? {
+                let file = file?;
+                if let Some(name) = file.file_name().to_str().and_then(|name| name.parse().ok()) {
+                    cache.touch(name, file.metadata()?.blocks() * 512);
+                }
+            }
+        }
+        Ok(cache)
+    }
+
+    /// The block, if a sound copy is here.
+    pub fn get(&self, extent: Extent) -> Option<Sorted> {
+        let object = self.touch(extent.object, 0);
+        let mut object = object.lock();
+        object.blocks.get(&extent.offset).cloned().or_else(|| self.decode(&mut object, extent))
+    }
+
+    /// Keeps a block that was fetched and found sound, if there is room on the disk.
+    pub fn put_block(&self, extent: Extent, bytes: Bytes) -> Result<Sorted> {
+        let object = self.touch(extent.object, extent.len);
+        let mut object = object.lock();
+        let write = |path| File::options().create(true).write(true).truncate(false).open(path);
+        let kept = self.path(extent.object).filter(|_| !object.evicted).and_then(|path| {
+            write(path).and_then(|file| file.write_all_at(&bytes, extent.offset)).ok()?;
+            self.decode(&mut object, extent)
+        });
+        // SAFETY: the bucket checked them.
+        kept.map_or_else(|| unsafe { block::decode(bytes.into()) }, Ok)
+    }
+
+    /// Keeps an object that this process wrote, if there is room on the disk.
+    pub fn put_object(&self, name: ObjectName, bytes: Bytes) {
+        let object = self.touch(name, bytes.len() as u64);
+        let mut object = object.lock();
+        match self.path(name) {
+            None => object.contents = Some(bytes.into()),
+            Some(path) if !object.evicted && fs::write(&path, &bytes).is_ok() => {}
+            Some(_) => return,
+        }
+        object.written_here = true;
+    }
+
+    /// Drops the objects that have for a while been neither `needed` nor used.
+    pub fn sweep(&self, needed: &BTreeSet<ObjectName>) {
+        let mut unneeded = Vec::new();
+        for (name, entry) in &mut self.index.lock().entries {
+            entry.sweeps_unneeded = if needed.contains(name) { 0 } else { entry.sweeps_unneeded + 1 };
+            if entry.sweeps_unneeded > SWEEPS_OF_GRACE {
+                unneeded.push((*name, entry.object.clone()));
+            }
+        }
+        unneeded.into_iter().for_each(|(name, object)| self.evict(name, &object));
+    }
+
+    /// Notes a use of the object and `bytes` more of it, and makes room for them.
+    fn touch(&self, name: ObjectName, bytes: u64) -> Arc<Mutex<Object>> {
+        let object = {
+            let index = &mut *self.index.lock();
+            let entry = index.entries.entry(name).or_default();
+            index.uses += 1;
+            index.bytes += bytes;
+            entry.bytes += bytes;
+            (entry.last_use, entry.sweeps_unneeded) = (index.uses, 0);
+            entry.object.clone()
+        };
+        while let Some((name, object)) = (bytes > 0).then(|| self.victim()).flatten() {
+            self.evict(name, &object);
+        }
+        object
+    }
+
+    fn victim(&self) -> Option<(ObjectName, Arc<Mutex<Object>>)> {
+        let index = Some(self.index.lock()).filter(|index| index.bytes > self.capacity_bytes)?;
+        let (name, entry) = index.entries.iter().min_by_key(|(_, entry)| entry.last_use)?;
+        Some((*name, entry.object.clone()))
+    }
+
+    /// Rows that are still in use stay mapped, as the file is only unlinked.
+    fn evict(&self, name: ObjectName, object: &Mutex<Object>) {
+        let mut object = object.lock();
+        if std::mem::replace(&mut object.evicted, true) {
+            return;
+        }
+        self.path(name).map(fs::remove_file);
+        let mut index = self.index.lock();
+        index.bytes -= index.entries.remove(&name).map_or(0, |entry| entry.bytes);
+    }
+
+    fn decode(&self, object: &mut Object, extent: Extent) -> Option<Sorted> {
+        let (offset, len) = (extent.offset as usize, extent.len as usize);
+        let reaches = |contents: &Buffer| offset + len <= contents.len();
+        if !object.contents.as_ref().is_some_and(reaches) && !object.evicted {
+            let file = File::open(self.path(extent.object)?).ok()?;
+            // SAFETY: the folder is this process's alone, and it never shortens a file or changes a sound block.
+            object.contents = Some(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }.ok()?).into());
+        }
+        let bytes = object.contents.as_ref().filter(|contents| reaches(contents))?.slice_with_length(offset, len);
+        if !object.written_here && crc32fast::hash(&bytes) != extent.checksum {
+            return None;
+        }
+        // SAFETY: they were written by this process, or have just passed their checksum.
+        let rows = unsafe { block::decode(bytes) }.ok()?;
+        object.blocks.insert(extent.offset, rows.clone());
+        Some(rows)
+    }
+
+    fn path(&self, name: ObjectName) -> Option<PathBuf> {
+        self.folder.as_ref().map(|folder| folder.join(name.to_string()))
+    }
+}

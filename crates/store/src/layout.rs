@@ -1,0 +1,92 @@
+//! The shape of an arrangement's rows.
+
+use arrow::array::{ArrayRef, new_empty_array};
+use arrow::datatypes::DataType;
+use seamline_core::plan::SortKey;
+use seamline_core::{Changes, Partition};
+use serde::{Deserialize, Serialize};
+
+use crate::order::{Column, Key};
+
+/// Which columns an arrangement has, and how its rows are placed and added.
+///
+/// The *key* picks a row's partition and leads its order. Rows that agree in all ordered columns are the same row, and
+/// their weights add. Any columns after the ordered ones are *sums*, which add as the weights do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    types: Vec<DataType>,
+    order: Vec<SortKey>,
+    key_len: usize,
+}
+
+impl Layout {
+    /// Rows ordered by `key`, then by `then`, then by their other columns.
+    pub fn new(types: Vec<DataType>, key: &[usize], then: &[SortKey]) -> Self {
+        let mut order: Vec<_> = key.iter().copied().map(SortKey::ascending).collect();
+        for by in then.iter().copied().chain((0..types.len()).map(SortKey::ascending)) {
+            if order.iter().all(|earlier| earlier.column != by.column) {
+                order.push(by);
+            }
+        }
+        Self { types, order, key_len: key.len() }
+    }
+
+    /// With sums of these types after its other columns: `Int64`, `Decimal128`, or `Binary` for terms.
+    pub fn with_sums(mut self, sums: impl IntoIterator<Item = DataType>) -> Self {
+        self.types.extend(sums);
+        self
+    }
+
+    /// The layout of its keys alone.
+    pub fn of_key(&self) -> Self {
+        let types = self.key().iter().map(|by| self.types[by.column].clone()).collect();
+        Self::new(types, &(0..self.key_len).collect::<Vec<_>>(), &[])
+    }
+
+    /// The type of each column.
+    pub fn types(&self) -> &[DataType] {
+        &self.types
+    }
+
+    /// The whole order of a partition's rows.
+    pub fn order(&self) -> &[SortKey] {
+        &self.order
+    }
+
+    /// The part of the order that is the key.
+    pub fn key(&self) -> &[SortKey] {
+        &self.order[..self.key_len]
+    }
+
+    /// The part of the order after the key.
+    pub fn rest(&self) -> &[SortKey] {
+        &self.order[self.key_len..]
+    }
+
+    /// The columns of the key.
+    pub fn key_columns(&self) -> Vec<usize> {
+        self.key().iter().map(|by| by.column).collect()
+    }
+
+    /// The partition of each row, out of `partition_count`.
+    pub fn partitions(&self, rows: &Changes, partition_count: usize) -> Vec<Partition> {
+        let mut hashes = vec![0; rows.len()];
+        self.key().iter().for_each(|&by| Column::new(&rows.columns, by).hash_into(&mut hashes));
+        hashes.into_iter().map(|hash| (((hash >> 32) * partition_count as u64) >> 32) as Partition).collect()
+    }
+
+    /// No rows.
+    pub fn nothing(&self) -> Changes {
+        let columns: Vec<ArrayRef> = self.types.iter().map(new_empty_array).collect();
+        Changes { columns, weights: Vec::new().into() }
+    }
+
+    /// The values of the key at a place, for people to read.
+    pub fn describe(&self, place: &Key) -> String {
+        place.describe(self.key().iter().map(|by| &self.types[by.column]))
+    }
+
+    pub(crate) fn first_sum(&self) -> usize {
+        self.order.iter().map(|by| by.column + 1).max().unwrap_or(0)
+    }
+}

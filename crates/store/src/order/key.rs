@@ -1,0 +1,118 @@
+//! A place in the order of rows, as bytes. Keys are stored, as block bounds and as scan positions.
+//!
+//! A key is the partition in two bytes, then any number of leading columns. No column's encoding is a prefix of
+//! another value's, so a shorter key sorts just before all the rows that begin with it.
+
+use std::ops::Range;
+
+use arrow::datatypes::DataType;
+use seamline_core::Partition;
+use serde::{Deserialize, Serialize};
+
+use super::column::{Column, float_order};
+
+const NULL_FIRST: u8 = 0;
+const VALUE: u8 = 1;
+const NULL_LAST: u8 = 2;
+/// Above any byte that can start a column.
+const BEYOND: u8 = 0xff;
+/// In a byte string, a zero is followed by this; two zeros end the string.
+const ESCAPE: u8 = 1;
+
+/// A place in the order of an arrangement's rows. Ranges of keys include their start and not their end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key(Vec<u8>);
+
+impl Key {
+    /// The range of all rows.
+    pub fn everything() -> Range<Self> {
+        Self::default()..Self::start_of(Partition::MAX)
+    }
+
+    /// Just before all rows of `partition`.
+    pub fn start_of(partition: Partition) -> Self {
+        Self(partition.to_be_bytes().into())
+    }
+
+    /// Just after all rows that begin with this key.
+    pub fn successor(mut self) -> Self {
+        self.0.push(BEYOND);
+        self
+    }
+
+    /// The same place in another partition.
+    pub fn in_partition(&self, partition: Partition) -> Self {
+        Self([&partition.to_be_bytes(), &self.0[2..]].concat())
+    }
+
+    /// The partition that it lies in.
+    pub fn partition(&self) -> Partition {
+        self.0.first_chunk().map_or(0, |bytes| Partition::from_be_bytes(*bytes))
+    }
+
+    /// A range with short bounds that holds all from `first` to `last`.
+    pub(crate) fn enclosing(mut first: Self, last: Self) -> Range<Self> {
+        const BOUND_BYTES: usize = 64;
+        let mut end = last.successor();
+        first.0.truncate(BOUND_BYTES);
+        if end.0.len() > BOUND_BYTES {
+            let raised = end.0[..BOUND_BYTES].iter().rposition(|&byte| byte < u8::MAX).expect("a partition's byte");
+            end.0.truncate(raised + 1);
+            end.0[raised] += 1;
+        }
+        first..end
+    }
+
+    pub(super) fn restart(&mut self, partition: Partition) {
+        self.0.clear();
+        self.0.extend(partition.to_be_bytes());
+    }
+
+    pub(super) fn push(&mut self, column: &Column, row: usize) {
+        if column.is_null(row) {
+            return self.0.push(if column.nulls_first { NULL_FIRST } else { NULL_LAST });
+        }
+        self.0.push(VALUE);
+        let start = self.0.len();
+        if let Some(width) = column.width() {
+            self.0.extend(&column.integer(row).to_be_bytes()[16 - width..]);
+            self.0[start] ^= 0x80;
+        } else {
+            for &byte in column.bytes(row) {
+                self.0.push(byte);
+                if byte == 0 {
+                    self.0.push(ESCAPE);
+                }
+            }
+            self.0.extend([0, 0]);
+        }
+        if column.descending {
+            self.0[start..].iter_mut().for_each(|byte| *byte = !*byte);
+        }
+    }
+
+    /// The values of its leading columns, which are ascending and have these types, for people to read.
+    pub(crate) fn describe<'a>(&self, types: impl Iterator<Item = &'a DataType>) -> String {
+        let mut bytes = self.0.iter().copied().skip(2);
+        let values = types.map_while(|data_type| match bytes.next()? {
+            VALUE => Some(describe_value(&mut bytes, data_type)),
+            BEYOND => None,
+            _ => Some("NULL".to_owned()),
+        });
+        format!("({})", values.collect::<Vec<_>>().join(", "))
+    }
+}
+
+fn describe_value(bytes: &mut impl Iterator<Item = u8>, data_type: &DataType) -> String {
+    let Some(width) = data_type.primitive_width().or((*data_type == DataType::Boolean).then_some(1)) else {
+        let unescaped = || bytes.next().filter(|&byte| byte != 0 || bytes.next() == Some(ESCAPE));
+        return String::from_utf8_lossy(&std::iter::from_fn(unescaped).collect::<Vec<_>>()).escape_debug().to_string();
+    };
+    let sign = i128::from((bytes.next().unwrap_or_default() ^ 0x80) as i8);
+    let integer = bytes.take(width - 1).fold(sign, |integer, byte| integer << 8 | i128::from(byte));
+    match data_type {
+        DataType::Float32 => f32::from_bits((float_order((integer as i64) << 32) >> 32) as u32).to_string(),
+        DataType::Float64 => f64::from_bits(float_order(integer as i64) as u64).to_string(),
+        _ => integer.to_string(),
+    }
+}

@@ -1,0 +1,97 @@
+//! Merges stored runs, so that reads visit few of them and the store's size follows the live rows.
+//!
+//! Runs fall into tiers by size, each four times the last, and four runs of a tier are merged: a row is rewritten once
+//! for each tier. Two more rules reclaim space that tiers alone would leave for ever: see [`due`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use seamline_core::{ObjectName, Result};
+
+use super::{Arrangement, Shared};
+use crate::run::{Block, Run};
+
+const FAN_IN: usize = 4;
+
+/// Which merges a task takes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lane {
+    /// All the small ones that are due, together, so that their runs share objects.
+    Small,
+    /// One large one at a time.
+    Large,
+}
+
+pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
+    let mut stored = shared.stored.subscribe();
+    while stored.changed().await.is_ok() {
+        let merges = claim(&shared, lane);
+        if merges.is_empty() {
+            continue;
+        }
+        let traces = merges.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())).collect();
+        for ((arrangement, inputs), merged) in merges.into_iter().zip(shared.objects.write(traces).await?) {
+            let mut runs = arrangement.runs.lock();
+            runs.stored.retain(|run| !contains(&inputs, run));
+            runs.merging.retain(|run| !contains(&inputs, run));
+            runs.stored.extend(merged);
+        }
+        shared.stored.send_replace(());
+    }
+    Ok(())
+}
+
+fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Vec<Arc<Run>>)> {
+    let arrangements: Vec<_> = shared.arrangements.lock().values().cloned().collect();
+    let mut live_bytes = BTreeMap::new();
+    for arrangement in &arrangements {
+        for extent in arrangement.runs.lock().stored.iter().flat_map(|run| &run.blocks).filter_map(Block::extent) {
+            *live_bytes.entry(extent.object).or_default() += extent.len;
+        }
+    }
+    let in_lane = |runs: &Vec<Arc<Run>>| (rows(runs) < shared.objects.sizes.small_merge_rows) == (lane == Lane::Small);
+    let claim = |arrangement: Arc<Arrangement>| {
+        let mut runs = arrangement.runs.lock();
+        let free: Vec<_> = runs.stored.iter().filter(|run| !contains(&runs.merging, run)).cloned().collect();
+        let inputs = due(&free, runs.merging.is_empty(), &live_bytes).into_iter().find(in_lane)?;
+        runs.merging.extend(inputs.iter().cloned());
+        drop(runs);
+        Some((arrangement, inputs))
+    };
+    arrangements.into_iter().filter_map(claim).take(if lane == Lane::Small { usize::MAX } else { 1 }).collect()
+}
+
+/// The sets of `runs` that are worth merging, the most pressing first. `whole` says that they are all the stored runs
+/// of their arrangement.
+fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -> Vec<Vec<Arc<Run>>> {
+    let mut due = Vec::new();
+
+    // A retraction and the row that it cancels are both dead, so this is half of all rows.
+    let retractions: u64 = runs.iter().map(|run| run.size.retractions).sum();
+    if whole && runs.len() > 1 && retractions * 4 >= rows(runs) {
+        due.push(runs.to_vec());
+    }
+
+    let mut tiers = BTreeMap::<_, Vec<_>>::new();
+    for run in runs {
+        tiers.entry(run.size.rows.max(256).ilog(FAN_IN as u64)).or_default().push(run.clone());
+    }
+    due.extend(tiers.into_values().filter(|tier| tier.len() >= FAN_IN));
+
+    // A small run can be all that keeps a large shared object alive.
+    let strands = |run: &Arc<Run>| {
+        let is_mostly_dead = |name, bytes: u64| live_bytes.get(name).is_some_and(|live| live * 4 < bytes);
+        run.objects.iter().any(|(name, bytes)| run.size.bytes < *bytes && is_mostly_dead(name, *bytes))
+    };
+    let stranding: Vec<_> = runs.iter().filter(|run| strands(run)).cloned().collect();
+    due.extend((!stranding.is_empty()).then_some(stranding));
+    due
+}
+
+fn rows(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.size.rows).sum()
+}
+
+fn contains(runs: &[Arc<Run>], run: &Arc<Run>) -> bool {
+    runs.iter().any(|other| Arc::ptr_eq(other, run))
+}

@@ -1,0 +1,62 @@
+//! Moves runs from memory to the bucket, and writes manifests.
+//!
+//! Flushes are done one at a time and in order, and nothing else makes rows stored. So when a checkpoint's flush ends,
+//! the stored runs add up to just its epoch, however far the worker has run ahead.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use seamline_core::{RelationId, Result, Upload};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Arrangement, Shared};
+use crate::run::Run;
+use crate::{ArrangementId, Manifest, persevere};
+
+pub(super) struct Flush {
+    pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
+    pub checkpoint: Option<Checkpoint>,
+}
+
+pub(super) struct Checkpoint {
+    /// Those that existed at its epoch.
+    pub arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
+    pub scans: Bytes,
+    pub failing: Vec<RelationId>,
+    pub done: oneshot::Sender<Upload>,
+}
+
+pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Flush>) -> Result<()> {
+    while let Some(Flush { runs, checkpoint }) = queue.recv().await {
+        let traces: Vec<_> = runs.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())).collect();
+        for ((arrangement, flushed), stored) in runs.into_iter().zip(shared.objects.write(traces).await?) {
+            let mut runs = arrangement.runs.lock();
+            runs.memory.drain(..flushed.len());
+            runs.flushing -= flushed.len();
+            runs.stored.extend(stored);
+            shared.unflushed_bytes.fetch_sub(flushed.iter().map(|run| run.size.bytes).sum(), Ordering::Relaxed);
+        }
+        if let Some(checkpoint) = checkpoint {
+            write_manifest(&shared, checkpoint).await?;
+        }
+        shared.stored.send_replace(());
+    }
+    Ok(())
+}
+
+async fn write_manifest(shared: &Shared, checkpoint: Checkpoint) -> Result<()> {
+    let Checkpoint { arrangements, scans, failing, done } = checkpoint;
+    let traces =
+        arrangements.iter().map(|(id, arrangement)| (*id, arrangement.trace(arrangement.runs.lock().stored.clone())));
+    let manifest = Manifest { traces: traces.filter(|(_, trace)| !trace.is_blank()).collect(), scans };
+
+    let (store, name) = (&shared.objects.store, shared.objects.next_name());
+    let extent = persevere(|| store.bucket().put_document(*name, &manifest)).await?;
+    // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
+    let (held, next_sequence) = shared.objects.held();
+    let _ = done.send(Upload { manifest: extent, failing, held: held.iter().copied().collect(), next_sequence });
+    store.cache.sweep(&held);
+    Ok(())
+}

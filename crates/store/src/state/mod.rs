@@ -1,0 +1,208 @@
+//! One worker's arrangements, and the work that makes them durable and keeps them quick to read.
+//!
+//! Each epoch appends runs in memory. The [`flush`] task turns them into stored runs, and the [`compaction`] tasks
+//! merge stored runs. Both only ever swap runs for others with the same sum, so an arrangement's contents depend on
+//! its appends alone, and none of this work is on a barrier's path.
+
+mod compaction;
+mod flush;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use seamline_core::{Error, Generation, Partition, RelationId, Result, SqlState, Upload, WorkerIndex};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+
+use self::compaction::Lane;
+use self::flush::{Checkpoint, Flush};
+use self::writer::Objects;
+use crate::run::Run;
+use crate::{ArrangementId, Layout, Sorted, Store, Trace, joined};
+
+/// How large stored things are. Tests shrink these, so that a few rows take every path.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// The unit of fetching and checking.
+    pub block_bytes: usize,
+    /// An object is closed once it has this much.
+    pub object_bytes: usize,
+    /// Runs in memory are flushed before their commit if they come to this much.
+    pub flush_bytes: u64,
+    /// Merges of fewer rows have a lane of their own, so that they never wait for a large one.
+    pub small_merge_rows: u64,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Self { block_bytes: 2 << 20, object_bytes: 32 << 20, flush_bytes: 64 << 20, small_merge_rows: 1 << 19 }
+    }
+}
+
+/// While commits stall, this many epochs' runs are flushed together, as lookups slow down with each.
+const MAX_EPOCHS_IN_MEMORY: u32 = 16;
+
+/// The arrangements of one worker in one generation. Dropping it stops its tasks.
+pub struct State {
+    shared: Arc<Shared>,
+    /// Its length is bounded by the push-back on [`State::unflushed_bytes`].
+    flushes: mpsc::UnboundedSender<Flush>,
+    fresh_bytes: u64,
+    fresh_epochs: u32,
+    tasks: JoinSet<Result<()>>,
+}
+
+struct Shared {
+    objects: Objects,
+    arrangements: Mutex<BTreeMap<ArrangementId, Arc<Arrangement>>>,
+    unflushed_bytes: AtomicU64,
+    /// Touched by each flush and each compaction, as either may make a compaction due.
+    stored: watch::Sender<()>,
+}
+
+struct Arrangement {
+    layout: Arc<Layout>,
+    runs: Mutex<Runs>,
+}
+
+#[derive(Default)]
+struct Runs {
+    stored: Vec<Arc<Run>>,
+    /// Those of `stored` that a compaction is merging.
+    merging: Vec<Arc<Run>>,
+    /// In memory, oldest first. The first `flushing` are with the flush task.
+    memory: Vec<Arc<Run>>,
+    flushing: usize,
+}
+
+impl Arrangement {
+    fn trace(&self, runs: Vec<Arc<Run>>) -> Trace {
+        Trace { layout: self.layout.clone(), runs }
+    }
+}
+
+impl State {
+    /// No arrangements yet. What a commit may wait for runs on `foreground`, and large merges on `background`.
+    pub fn new(
+        store: Store,
+        (generation, worker): (Generation, WorkerIndex),
+        sizes: Sizes,
+        foreground: &Handle,
+        background: &Handle,
+    ) -> Self {
+        let shared = Arc::new(Shared {
+            objects: Objects::new(store, generation, worker, sizes),
+            arrangements: Mutex::default(),
+            unflushed_bytes: AtomicU64::new(0),
+            stored: watch::Sender::new(()),
+        });
+        let (flushes, queue) = mpsc::unbounded_channel();
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(flush::run(shared.clone(), queue), foreground);
+        tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), foreground);
+        tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), background);
+        Self { shared, flushes, fresh_bytes: 0, fresh_epochs: 0, tasks }
+    }
+
+    /// Adds an empty arrangement.
+    pub fn create(&mut self, id: ArrangementId, layout: Arc<Layout>) {
+        self.shared.arrangements.lock().insert(id, Arc::new(Arrangement { layout, runs: Mutex::default() }));
+    }
+
+    /// Takes over the partitions `kept` of a committed trace, out of those that its worker `had`.
+    pub fn adopt(&mut self, id: ArrangementId, trace: &Trace, kept: &BTreeSet<Partition>, had: &BTreeSet<Partition>) {
+        let arrangement = self.arrangement(id);
+        assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
+        for mut run in trace.runs.iter().filter_map(|run| run.restricted_to(kept, had)) {
+            run.holds = run.objects.iter().map(|&(name, _)| self.shared.objects.hold(name)).collect();
+            arrangement.runs.lock().stored.push(Arc::new(run));
+        }
+    }
+
+    /// Removes a relation's arrangements. A checkpoint that is under way still has them.
+    pub fn remove(&mut self, relation: RelationId) {
+        self.shared.arrangements.lock().retain(|id, arrangement| {
+            if id.relation == relation {
+                let runs = arrangement.runs.lock();
+                let fresh_bytes = runs.memory[runs.flushing..].iter().map(|run| run.size.bytes).sum();
+                self.fresh_bytes -= fresh_bytes;
+                self.shared.unflushed_bytes.fetch_sub(fresh_bytes, Ordering::Relaxed);
+            }
+            id.relation != relation
+        });
+    }
+
+    /// An arrangement as it is now.
+    pub fn trace(&self, id: ArrangementId) -> Trace {
+        let arrangement = self.arrangement(id);
+        let runs = arrangement.runs.lock();
+        arrangement.trace([&runs.stored[..], &runs.memory].concat())
+    }
+
+    /// Adds changes to an arrangement.
+    pub fn append(&mut self, id: ArrangementId, changes: Sorted) {
+        if !changes.is_empty() {
+            let run = Run::in_memory(changes);
+            self.fresh_bytes += run.size.bytes;
+            self.shared.unflushed_bytes.fetch_add(run.size.bytes, Ordering::Relaxed);
+            self.arrangement(id).runs.lock().memory.push(Arc::new(run));
+        }
+    }
+
+    /// The bytes of runs that are only in memory.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.shared.unflushed_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Ends an epoch that is not to be committed. Its runs may be stored all the same, unseen by any manifest.
+    pub fn seal(&mut self) {
+        self.fresh_epochs += 1;
+        let due =
+            self.fresh_bytes >= self.shared.objects.sizes.flush_bytes || self.fresh_epochs >= MAX_EPOCHS_IN_MEMORY;
+        if due && self.fresh_bytes > 0 {
+            self.flush(None);
+        }
+    }
+
+    /// Ends an epoch that is to be committed. Resolves once a manifest of just this moment is durable.
+    pub fn checkpoint(&mut self, scans: Bytes, failing: Vec<RelationId>) -> BoxFuture<'static, Result<Upload>> {
+        let (done, upload) = oneshot::channel();
+        let arrangements = self.shared.arrangements.lock().clone();
+        self.flush(Some(Checkpoint { arrangements, scans, failing, done }));
+        upload.map(|upload| upload.map_err(|_| SqlState::UNAVAILABLE.error("the upload was abandoned"))).boxed()
+    }
+
+    /// Says whether a flush or a compaction has failed for good.
+    pub fn check(&mut self) -> Result<()> {
+        self.tasks.try_join_next().map_or(Ok(()), joined)
+    }
+
+    /// Waits until a flush or a compaction has failed for good. It is safe to cancel.
+    pub async fn failure(&mut self) -> Error {
+        let failure = self.tasks.join_next().await.and_then(|task| joined(task).err());
+        failure.unwrap_or_else(|| SqlState::UNAVAILABLE.error("the worker is stopping"))
+    }
+
+    fn flush(&mut self, checkpoint: Option<Checkpoint>) {
+        let freeze = |arrangement: &Arc<Arrangement>| {
+            let runs = &mut *arrangement.runs.lock();
+            let fresh = runs.memory[std::mem::replace(&mut runs.flushing, runs.memory.len())..].to_vec();
+            (!fresh.is_empty()).then(|| (arrangement.clone(), fresh))
+        };
+        let runs = self.shared.arrangements.lock().values().filter_map(freeze).collect();
+        (self.fresh_bytes, self.fresh_epochs) = (0, 0);
+        // If the task has gone, `failure` says why.
+        let _ = self.flushes.send(Flush { runs, checkpoint });
+    }
+
+    fn arrangement(&self, id: ArrangementId) -> Arc<Arrangement> {
+        self.shared.arrangements.lock().get(&id).unwrap_or_else(|| panic!("{id:?} doesn't exist")).clone()
+    }
+}

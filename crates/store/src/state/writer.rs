@@ -1,0 +1,144 @@
+//! Writes runs. Many small ones share an object and a large one spans several, so the number of objects follows the
+//! bytes written and not the number of arrangements.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
+use tokio::task::JoinSet;
+
+use super::Sizes;
+use crate::run::{Block, Data, Hold, Run, Size, highest_key};
+use crate::{Key, Layout, Sorted, Store, Trace, block, joined, persevere};
+
+/// A merge takes this many blocks' worth of rows at a time.
+const BLOCKS_IN_A_PAGE: usize = 4;
+const UPLOADS_AT_ONCE: usize = 4;
+
+/// The objects of one worker in one generation: their names, and which are still needed.
+pub(super) struct Objects {
+    pub store: Store,
+    pub sizes: Sizes,
+    names: Mutex<Names>,
+}
+
+struct Names {
+    next: ObjectName,
+    holds: Vec<Weak<ObjectName>>,
+}
+
+impl Names {
+    fn hold(&mut self, name: ObjectName) -> Hold {
+        let hold = Arc::new(name);
+        self.holds.push(Arc::downgrade(&hold));
+        hold
+    }
+}
+
+impl Objects {
+    pub fn new(store: Store, generation: Generation, worker: WorkerIndex, sizes: Sizes) -> Self {
+        let next = ObjectName { generation, writer: worker as u32, sequence: 0 };
+        Self { store, sizes, names: Mutex::new(Names { next, holds: Vec::new() }) }
+    }
+
+    pub fn hold(&self, name: ObjectName) -> Hold {
+        self.names.lock().hold(name)
+    }
+
+    /// A name is held from the moment that it is given out, so an object being written is never taken for an orphan.
+    pub fn next_name(&self) -> Hold {
+        let mut names = self.names.lock();
+        let name = names.next;
+        names.next.sequence += 1;
+        names.hold(name)
+    }
+
+    /// The objects that are held, and the first sequence number that is not yet given out.
+    pub fn held(&self) -> (BTreeSet<ObjectName>, u64) {
+        let mut names = self.names.lock();
+        names.holds.retain(|hold| hold.strong_count() > 0);
+        (names.holds.iter().filter_map(|hold| Some(*hold.upgrade()?)).collect(), names.next.sequence)
+    }
+
+    /// Stores the sum of each trace as one run, or as none if it comes to nothing.
+    pub async fn write(&self, traces: Vec<Trace>) -> Result<Vec<Option<Arc<Run>>>> {
+        let mut writer = Writer { objects: self, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() };
+        let mut runs = Vec::new();
+        for trace in &traces {
+            runs.push(writer.merge(trace).await?);
+        }
+        writer.close_object();
+        writer.wait_for_uploads(0).await?;
+        let finish = |mut run: Run| {
+            run.objects = run.holds.iter().map(|name| (**name, writer.lengths[&**name])).collect();
+            (!run.blocks.is_empty()).then(|| Arc::new(run))
+        };
+        Ok(runs.into_iter().map(finish).collect())
+    }
+}
+
+struct Writer<'a> {
+    objects: &'a Objects,
+    open: Option<(Hold, Vec<u8>)>,
+    lengths: BTreeMap<ObjectName, u64>,
+    uploads: JoinSet<Result<()>>,
+}
+
+impl Writer<'_> {
+    async fn merge(&mut self, trace: &Trace) -> Result<Run> {
+        let mut run =
+            Run { blocks: Vec::new(), size: Size::default(), highest: None, objects: Vec::new(), holds: Vec::new() };
+        let block_rows = trace.rows_in(self.objects.sizes.block_bytes);
+        let mut range = Key::everything();
+        while !range.is_empty() {
+            let page = persevere(|| trace.page(&self.objects.store, &range, block_rows * BLOCKS_IN_A_PAGE)).await?;
+            let rows = Sorted::merge(&trace.layout, &page.parts);
+            let blocks = rows.len().div_ceil(block_rows);
+            for index in 0..blocks {
+                let block = rows.slice(rows.len() * index / blocks..rows.len() * (index + 1) / blocks);
+                self.append(&trace.layout, &block, &mut run);
+            }
+            range.start = page.end;
+            self.wait_for_uploads(UPLOADS_AT_ONCE).await?;
+            // Epochs share these threads.
+            tokio::task::yield_now().await;
+        }
+        Ok(run)
+    }
+
+    fn append(&mut self, layout: &Layout, sorted: &Sorted, run: &mut Run) {
+        let (name, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), Vec::new()));
+        let extent = block::append(**name, bytes, sorted);
+        let rows = sorted.rows(layout);
+        let bounds = Key::enclosing(rows.key(0), rows.key(sorted.len() - 1));
+        run.blocks.push(Block { bounds, data: Data::Stored(extent, BTreeSet::new()) });
+        run.size.add(sorted);
+        run.highest = run.highest.take().max(highest_key(layout, sorted));
+        if run.holds.last() != Some(name) {
+            run.holds.push(name.clone());
+        }
+        if bytes.len() >= self.objects.sizes.object_bytes {
+            self.close_object();
+        }
+    }
+
+    fn close_object(&mut self) {
+        let Some((name, bytes)) = self.open.take() else { return };
+        let (store, name, bytes) = (self.objects.store.clone(), *name, Bytes::from(bytes));
+        self.lengths.insert(name, bytes.len() as u64);
+        self.uploads.spawn(async move {
+            let upload = persevere(|| store.bucket().put(name, bytes.clone()));
+            let keep = async { store.cache.put_object(name, bytes.clone()) };
+            futures::join!(upload, keep).0
+        });
+    }
+
+    async fn wait_for_uploads(&mut self, at_most: usize) -> Result<()> {
+        while self.uploads.len() > at_most {
+            joined(self.uploads.join_next().await.expect("an upload"))?;
+        }
+        Ok(())
+    }
+}
