@@ -1,1 +1,34 @@
-//! Writes, operators, the exchange and the one backfill.
+//! One worker's share of the computation: writes become changes, and changes flow through views.
+//!
+//! * A view is lowered to a `graph` of *flows*. A flow reads arrangements through an `operator`, maps the result
+//!   row by row, and adds it to other arrangements, through the `exchange`.
+//! * Each flow starts by `backfill`: one rule, whatever its operator and whatever it reads.
+//! * [`Dataflow`] runs all flows, one epoch at a time, after applying that epoch's writes to the tables.
+//! * [`read()`] serves committed epochs from the store, and needs no [`Dataflow`].
+//!
+//! The network is passed in, as [`Peers`] and [`Caller`].
+
+pub mod offsets;
+
+mod backfill;
+mod dataflow;
+mod exchange;
+mod graph;
+mod host;
+mod operator;
+mod output;
+mod read;
+mod request;
+mod round;
+mod scalar;
+mod scheduler;
+mod selection;
+mod view;
+mod write;
+
+pub use dataflow::{Assignment, Dataflow, Sealed};
+pub use exchange::{Frame, Peers};
+pub use host::{Host, Tuning};
+pub use read::read;
+pub use request::{Caller, Request, Response, serve};
+pub use view::Scans;

@@ -1,0 +1,314 @@
+//! One worker's part of one generation: from a commit, through epoch after epoch.
+//!
+//! An epoch applies its barrier's definitions, turns its writes into changes, runs those through the flows, and only
+//! then appends everything to the arrangements. So between epochs, all arrangements and all scan positions are of one
+//! moment, and that is when read-aheads start, flows attach and checkpoints are taken.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, poll_fn, try_join_all};
+use seamline_core::catalog::{Definition, Placement, ViewState};
+use seamline_core::write::Write;
+use seamline_core::{
+    Barrier, Catalog, Changes, Commit, EpochReport, Generation, Ownership, Partition, RelationId, Result, SqlState,
+    Upload, WorkerIndex,
+};
+use seamline_store::{ArrangementId, Sorted, State, persevere};
+
+use crate::backfill::{Backfill, Pace, Progress};
+use crate::exchange::Exchange;
+use crate::graph::{Graphs, errors_of, rows_of};
+use crate::round::{Delta, Rounds};
+use crate::scheduler::Scheduler;
+use crate::view::{Build, UpstreamScan, View};
+use crate::write::{Writer, Written};
+use crate::{Caller, Host, Peers, Scans};
+
+/// How often scans that wait for a flush look again.
+const FLUSH_POLL: Duration = Duration::from_millis(5);
+
+/// The scan positions in a manifest, by view and flow.
+type Positions = BTreeMap<(RelationId, usize), BTreeMap<Partition, Progress>>;
+
+/// A worker's place in a generation.
+pub struct Assignment {
+    /// The generation.
+    pub generation: Generation,
+    /// Which of the `workers` this one is.
+    pub me: WorkerIndex,
+    /// The name and the peer address of each worker.
+    pub workers: Vec<(String, String)>,
+    /// Their partitions.
+    pub ownership: Ownership,
+    /// What to resume from, unless the cluster is new. State and scan positions follow their partitions.
+    pub commit: Option<Commit>,
+}
+
+/// An epoch that this worker has run.
+pub struct Sealed {
+    /// For the coordinator.
+    pub report: EpochReport,
+    /// For each write, the rows that it wrote or why it did nothing.
+    pub outcomes: Vec<Result<u64>>,
+    /// If the epoch is to be committed, this resolves once it is durable. Later epochs needn't wait for it.
+    pub upload: Option<BoxFuture<'static, Result<Upload>>>,
+}
+
+/// All of a worker's tables and views. Dropping it stops its background work.
+pub struct Dataflow {
+    host: Host,
+    exchange: Exchange,
+    names: Vec<String>,
+    partitions: Vec<Partition>,
+    catalog: Catalog,
+    graphs: Graphs,
+    state: State,
+    views: BTreeMap<RelationId, View>,
+    scheduler: Scheduler,
+    /// Whether a barrier has been asked for since the last one.
+    hurried: bool,
+}
+
+impl Dataflow {
+    /// Resumes from the assignment's commit. It reads manifests, and no rows.
+    pub async fn open(
+        host: Host,
+        assignment: Assignment,
+        peers: Arc<dyn Peers>,
+        caller: Arc<dyn Caller>,
+    ) -> Result<Self> {
+        let Assignment { generation, me, workers, ownership, commit } = assignment;
+        let other = (workers.len() > 1).then(|| workers[next_worker(me, workers.len())].1.clone());
+        let mut dataflow = Self {
+            partitions: ownership.partitions_of(me).collect(),
+            catalog: Catalog::default(),
+            graphs: Graphs::default(),
+            state: State::new(
+                host.store.clone(),
+                (generation, me),
+                host.tuning.sizes,
+                &host.foreground,
+                &host.background,
+            ),
+            views: BTreeMap::new(),
+            scheduler: Scheduler::new(host.clone(), caller, other, ownership.partition_count()),
+            exchange: Exchange { peers, me, workers: workers.len(), ownership },
+            names: workers.into_iter().map(|(name, _)| name).collect(),
+            hurried: false,
+            host,
+        };
+        dataflow.create_arrangements(RelationId::UNIT);
+        dataflow.create_arrangements(RelationId::OFFSETS);
+        match commit {
+            Some(commit) => dataflow.resume(&commit).await?,
+            None => dataflow.seed_unit(),
+        }
+        Ok(dataflow)
+    }
+
+    /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
+    pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
+        barrier.definitions.iter().for_each(|definition| self.define(definition));
+        let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
+        let writer = Writer { host, exchange, catalog: &self.catalog, state, epoch: barrier.epoch };
+        let Written { changes, outcomes } = writer.apply(writes).await?;
+        let user_changes = changes.iter().filter(|(table, _)| **table != RelationId::OFFSETS);
+        let row_count = user_changes.flat_map(|(_, changes)| changes).map(|changes| changes.len() as u64).sum();
+
+        if let Poll::Ready(outcome) = self.scheduler.poll(&mut self.views, &mut Context::from_waker(Waker::noop())) {
+            outcome?;
+        }
+        let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
+        for (id, changes) in (Rounds { host, exchange, state, views: &mut self.views }).run(delta).await? {
+            changes.into_iter().for_each(|changes| self.state.append(id, changes));
+        }
+
+        for view in self.views.values_mut() {
+            view.attach(&self.state, &self.partitions);
+            if let Some(build) = &mut view.build {
+                build.pace.fill(barrier.at);
+                build.backfills.values_mut().for_each(|backfill| backfill.keep_at_most(self.host.memory_bytes / 4));
+            }
+        }
+        let upload = if barrier.commit {
+            Some(self.checkpoint())
+        } else {
+            self.state.seal();
+            None
+        };
+        self.hurried = false;
+        self.scheduler.launch(&mut self.views, &self.state);
+        self.state.check()?;
+        let builds = self.views.iter().filter_map(|(id, view)| view.progress(*id)).collect();
+        Ok(Sealed { report: EpochReport { row_count, builds }, outcomes, upload })
+    }
+
+    /// Keeps read-aheads going between epochs. Returns when a barrier now would move a backfill on, at most once for
+    /// each epoch; or with an error that ends the generation. It is safe to cancel.
+    pub async fn idle(&mut self) -> Result<()> {
+        loop {
+            let waits_for_flush = self.scheduler.launch(&mut self.views, &self.state);
+            if !self.hurried && self.scheduler.wants_step(&self.views) {
+                self.hurried = true;
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                error = self.state.failure() => return Err(error),
+                finished = poll_fn(|context| self.scheduler.poll(&mut self.views, context)) => finished?,
+                () = tokio::time::sleep(FLUSH_POLL), if waits_for_flush => {}
+            }
+        }
+    }
+
+    /// The bytes of state that are not yet in the bucket.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.state.unflushed_bytes()
+    }
+
+    /// Where this worker's scans stand, to be turned into rows if anyone asks.
+    pub fn scans(&self) -> Scans {
+        let name = |id| self.catalog.get(id).expect("a relation that is in use").name.clone();
+        let mut scans = Vec::new();
+        for (id, view) in &self.views {
+            let worker = match view.build.as_ref().map(|build| build.placement) {
+                Some(Placement::Other) => next_worker(self.exchange.me, self.exchange.workers),
+                _ => self.exchange.me,
+            };
+            scans.extend(view.upstream_backfills().map(|(upstream, backfill)| UpstreamScan {
+                view: name(*id),
+                upstream: name(upstream),
+                worker: self.names[worker].clone(),
+                layout: self.state.trace(rows_of(upstream)).layout().clone(),
+                progress: backfill.progress().clone(),
+            }));
+        }
+        Scans(Arc::new(scans))
+    }
+
+    fn define(&mut self, definition: &Definition) {
+        self.catalog.apply(definition);
+        match *definition {
+            Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
+            Definition::Drop(id) => self.remove(id),
+            Definition::SetRateLimit(id, limit) => {
+                let pace = self.pace(limit);
+                if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
+                    // They were started under the old limit, and would move a paused scan.
+                    build.backfills.values_mut().for_each(Backfill::abandon_read_aheads);
+                    build.pace = pace;
+                }
+            }
+        }
+    }
+
+    /// Brings a relation to the state that the catalog gives it.
+    fn follow_catalog(&mut self, id: RelationId) {
+        let relation = self.catalog.get(id).expect("just defined").clone();
+        let Some(definition) = relation.view() else { return self.create_arrangements(id) };
+        let stage = match definition.state {
+            ViewState::Queued => return,
+            ViewState::Failed(_) => return self.remove(id),
+            ViewState::Backfilling { stage } => Some(stage),
+            ViewState::Ready { .. } => None,
+        };
+        if !self.views.contains_key(&id) {
+            self.create_arrangements(id);
+            let (pace, placement) = (self.pace(definition.rate_limit), definition.placement);
+            let build = Some(Build { stage: 0, backfills: BTreeMap::new(), pace, placement });
+            self.views.insert(id, View { graph: self.graphs.get(&self.catalog, id), build });
+        }
+        let view = self.views.get_mut(&id).expect("just added");
+        let build = view.build.take().expect("a view that was not ready");
+        assert!(stage == Some(build.stage) || build.backfills.values().all(Backfill::is_done), "a stage was cut short");
+        view.build = stage.map(|stage| Build { stage, ..build });
+    }
+
+    fn create_arrangements(&mut self, relation: RelationId) {
+        for (index, layout) in (0..).zip(&self.graphs.get(&self.catalog, relation).layouts) {
+            self.state.create(ArrangementId { relation, index }, layout.clone());
+        }
+    }
+
+    fn remove(&mut self, id: RelationId) {
+        self.views.remove(&id);
+        self.graphs.forget(id);
+        self.state.remove(id);
+    }
+
+    fn pace(&self, rate_limit: Option<u64>) -> Pace {
+        Pace::new(rate_limit, self.partitions.len() as f64 / self.exchange.ownership.partition_count() as f64)
+    }
+
+    fn seed_unit(&mut self) {
+        let (unit, ownership) = (self.graphs.get(&self.catalog, RelationId::UNIT), &self.exchange.ownership);
+        let row = Sorted::new(
+            unit.layout(),
+            &Changes { columns: Vec::new(), weights: vec![1].into() },
+            ownership.partition_count(),
+        );
+        if ownership.owner(row.partitions()[0]) == self.exchange.me {
+            self.state.append(rows_of(RelationId::UNIT), row);
+        }
+    }
+
+    fn checkpoint(&mut self) -> BoxFuture<'static, Result<Upload>> {
+        let mut positions = Positions::new();
+        for (id, view) in &self.views {
+            let backfills = view.build.iter().flat_map(|build| &build.backfills);
+            positions.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
+        }
+        let failing =
+            self.views.keys().copied().filter(|&view| !self.state.trace(errors_of(view)).is_blank()).collect();
+        self.state.checkpoint(postcard::to_stdvec(&positions).expect("writing to memory").into(), failing)
+    }
+
+    /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
+    async fn resume(&mut self, commit: &Commit) -> Result<()> {
+        let store = self.host.store.clone();
+        self.catalog = persevere(|| store.bucket().get_document(commit.catalog)).await?;
+        for id in self.catalog.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.follow_catalog(id);
+        }
+
+        let mut inherited = BTreeMap::<_, BTreeSet<_>>::new();
+        for &partition in &self.partitions {
+            inherited.entry(commit.ownership.owner(partition)).or_default().insert(partition);
+        }
+        let manifests = inherited.keys().map(|&owner| {
+            let store = &store;
+            persevere(move || store.manifest(commit.members[owner].manifest))
+        });
+        let mut positions = Positions::new();
+        for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
+            let had = commit.ownership.partitions_of(owner).collect();
+            manifest.traces.iter().for_each(|(id, trace)| self.state.adopt(*id, trace, kept, &had));
+            let theirs: Positions =
+                postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
+            for (flow, progress) in theirs {
+                positions
+                    .entry(flow)
+                    .or_default()
+                    .extend(progress.into_iter().filter(|(partition, _)| kept.contains(partition)));
+            }
+        }
+
+        for (id, view) in &mut self.views {
+            let Some(build) = &mut view.build else { continue };
+            for (index, flow) in view.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
+                let progress = positions.remove(&(*id, index)).unwrap_or_default();
+                assert!(progress.keys().eq(&self.partitions), "a partition was committed without its scan position");
+                build.backfills.insert(index, Backfill::resume(&self.state.trace(flow.inputs[0]), progress));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The worker that runs the scans that `worker` is not to run itself.
+fn next_worker(worker: WorkerIndex, workers: usize) -> WorkerIndex {
+    (worker + 1) % workers
+}

@@ -1,0 +1,126 @@
+//! What a table or a view is made of: arrangements, and the flows between them.
+//!
+//! ```text
+//! SELECT lane, min(price) FROM loads WHERE open GROUP BY lane
+//!
+//!             stage 0                                             stage 1
+//!   [loads] --Pass--+-- filter, count --> [lane]         --+--Reduce--> [rows]
+//!                   +-- filter ---------> [lane, price]  --+
+//! ```
+//!
+//! All state is in arrangements, and operators keep none of their own. A graph is not stored: every node derives the
+//! same one from the catalog, so a change to [`lower`] is a change of the stored format.
+
+mod lower;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use seamline_core::catalog::Kind;
+use seamline_core::{Catalog, RelationId};
+use seamline_store::{ArrangementId, Layout};
+use serde::{Deserialize, Serialize};
+
+use crate::operator::Operator;
+use crate::output::Step;
+
+/// The type of the last column, and the key, of a table that was given no key.
+pub(crate) const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
+
+/// The arrangement of a relation's own rows.
+pub(crate) fn rows_of(relation: RelationId) -> ArrangementId {
+    ArrangementId { relation, index: 0 }
+}
+
+/// The arrangement of the errors that a view's query raises: `(sqlstate, message)`, weighted as the rows that fail are.
+pub(crate) fn errors_of(relation: RelationId) -> ArrangementId {
+    ArrangementId { relation, index: 1 }
+}
+
+/// A table or a view, as it is run.
+pub(crate) struct Graph {
+    /// Of each arrangement, by its index.
+    pub layouts: Vec<Arc<Layout>>,
+    /// Each flow, after all those that feed it. A table has none.
+    pub flows: Vec<Arc<Flow>>,
+}
+
+/// Reads arrangements through an operator, and feeds others.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Flow {
+    pub operator: Operator,
+    /// They have keys of the same types, and so lie in the same partitions.
+    pub inputs: Vec<ArrangementId>,
+    pub sinks: Vec<Sink>,
+    pub errors: Target,
+    /// The round of each epoch in which it runs: after all flows that feed its inputs, in any view.
+    pub round: u32,
+    /// The flows of a stage are backfilled together, once all earlier stages of their view are complete.
+    pub stage: u32,
+}
+
+/// One use of a flow's output.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sink {
+    pub steps: Vec<Step>,
+    pub target: Target,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub id: ArrangementId,
+    pub layout: Arc<Layout>,
+}
+
+impl Graph {
+    /// The layout of the relation's own rows.
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layouts[0]
+    }
+
+    fn of_table(types: Vec<DataType>, key: &[usize]) -> Self {
+        Self { layouts: vec![Arc::new(Layout::new(types, key, &[]))], flows: Vec::new() }
+    }
+}
+
+impl Flow {
+    /// The user's table or view that it scans, if it does. Such scans are the ones that are counted and rate-limited.
+    pub fn upstream(&self) -> Option<RelationId> {
+        let relation = self.inputs[0].relation;
+        (matches!(self.operator, Operator::Pass) && relation != RelationId::UNIT).then_some(relation)
+    }
+}
+
+/// The graphs of some of a catalog's relations, each made when first asked for.
+#[derive(Default)]
+pub(crate) struct Graphs(BTreeMap<RelationId, Arc<Graph>>);
+
+impl Graphs {
+    /// The graph of a relation that is built in, or in `catalog`.
+    pub fn get(&mut self, catalog: &Catalog, id: RelationId) -> Arc<Graph> {
+        if let Some(graph) = self.0.get(&id) {
+            return graph.clone();
+        }
+        let graph = Arc::new(match id {
+            RelationId::UNIT => Graph::of_table(Vec::new(), &[]),
+            RelationId::OFFSETS => Graph::of_table(vec![DataType::Int64, DataType::Utf8, DataType::Int64], &[0, 1]),
+            _ => {
+                let relation = catalog.get(id).expect("a relation of this catalog");
+                let types = relation.columns.iter().map(|column| column.data_type.clone());
+                match &relation.kind {
+                    Kind::Table { key } if key.is_empty() => {
+                        Graph::of_table(types.chain([HIDDEN_KEY]).collect(), &[relation.columns.len()])
+                    }
+                    Kind::Table { key } => Graph::of_table(types.collect(), key),
+                    Kind::View(view) => lower::lower(id, &view.plan, &mut |upstream| self.get(catalog, upstream)),
+                }
+            }
+        });
+        self.0.entry(id).or_insert(graph).clone()
+    }
+
+    pub fn forget(&mut self, id: RelationId) {
+        self.0.remove(&id);
+    }
+}

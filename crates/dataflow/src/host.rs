@@ -1,0 +1,55 @@
+//! What a worker process lends to the dataflow.
+
+use std::sync::Arc;
+
+use seamline_core::Result;
+use seamline_core::expr::Compiler;
+use seamline_store::{Sizes, Store, joined};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+/// A worker's store and threads. It outlives generations.
+#[derive(Clone)]
+pub struct Host {
+    /// The bucket, behind this worker's cache.
+    pub store: Store,
+    /// Compiles the expressions in plans.
+    pub compiler: Arc<dyn Compiler>,
+    /// Runs the work that a barrier or a commit waits for.
+    pub foreground: Handle,
+    /// Runs scans and large merges. Its threads should have a lower priority.
+    pub background: Handle,
+    /// How many threads each of the two has.
+    pub threads: usize,
+    /// The memory that the worker may use.
+    pub memory_bytes: u64,
+    /// The sizes of things.
+    pub tuning: Tuning,
+}
+
+/// The sizes of units of work. Tests shrink these, so that a few rows take every path.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Those of stored things.
+    pub sizes: Sizes,
+    /// The most rows that one read-ahead scans.
+    pub read_ahead_rows: usize,
+    /// The most rows that an operator takes or gives at a time.
+    pub batch_rows: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { sizes: Sizes::default(), read_ahead_rows: 1 << 19, batch_rows: 1 << 16 }
+    }
+}
+
+/// Starts `work` on `pool` at once. Dropping the future stops it.
+pub(crate) fn run_on<T, F>(pool: &Handle, work: F) -> impl Future<Output = Result<T>> + use<T, F>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let task = AbortOnDropHandle::new(pool.spawn(work));
+    async { joined(task.await) }
+}

@@ -1,0 +1,35 @@
+//! Source offsets, as rows of the built-in table [`RelationId::OFFSETS`]. They commit, move and are read like any rows.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, StringArray};
+use seamline_core::cluster::Read;
+use seamline_core::expr::{Pin, Selection};
+use seamline_core::write::Put;
+use seamline_core::{Catalog, Changes, Partition, RelationId, ipc};
+
+use crate::graph::Graphs;
+
+/// The partition of a producer's offset. Its owner is the producer's home.
+pub fn home(table: RelationId, producer: &str, partition_count: usize) -> Partition {
+    let graph = Graphs::default().get(&Catalog::default(), RelationId::OFFSETS);
+    graph.layout().partitions(&Changes::of(&put(table, producer, 0).rows, 1), partition_count)[0]
+}
+
+/// The write that records an offset. It must be in the same epoch as the batch.
+pub fn put(table: RelationId, producer: &str, offset: u64) -> Put {
+    let mut columns = key(table, producer).to_vec();
+    columns.push(Arc::new(Int64Array::from(vec![offset as i64])));
+    Put { table: RelationId::OFFSETS, rows: ipc::batch_of(columns, 1), deletes: Vec::new() }
+}
+
+/// The read of a producer's last offset: no row, or one with one `Int64` column.
+pub fn read(table: RelationId, producer: &str) -> Read {
+    let pin = |(column, value)| Pin { column, values: ipc::batch_of(vec![value], 1) };
+    let pins = key(table, producer).into_iter().enumerate().map(pin).collect();
+    Read { relation: RelationId::OFFSETS, selection: Selection { filter: None, pins }, columns: vec![2] }
+}
+
+fn key(table: RelationId, producer: &str) -> [ArrayRef; 2] {
+    [Arc::new(Int64Array::from(vec![i64::from(table.0)])), Arc::new(StringArray::from(vec![producer]))]
+}

@@ -1,0 +1,113 @@
+//! The stateful half of a flow. An operator is a function of its input arrangements, and keeps nothing itself.
+//!
+//! Each is *local*: cut the order of its first input anywhere that it allows, and its output is the sum of its outputs
+//! over the pieces. So two verbs are all that a backfill needs of it:
+//!
+//! * [`Operator::scan`] emits its output over a range, as of one moment.
+//! * [`Operator::update`] emits what some changes do to its output over a [`Region`].
+
+mod join;
+mod reduce;
+mod region;
+mod top_n;
+
+use std::ops::Range;
+
+use seamline_core::{Changes, Result};
+use seamline_store::{Key, Sorted, Store, Trace};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::join::Join;
+pub(crate) use self::reduce::{Reading, Reduce};
+pub(crate) use self::region::Region;
+pub(crate) use self::top_n::TopN;
+use crate::output::Output;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Operator {
+    /// Its one input, as it is.
+    Pass,
+    Join(Join),
+    Reduce(Reduce),
+    TopN(TopN),
+}
+
+/// Changes to an operator's inputs, and the part of its output that they are to reach.
+pub(crate) struct Update {
+    /// Each input, as of the end of some epoch.
+    pub before: Vec<Trace>,
+    /// For each input, all its changes in one or more epochs after that.
+    pub changes: Vec<Vec<Sorted>>,
+    pub region: Region,
+}
+
+/// How far one call of [`Operator::scan`] came.
+pub(crate) struct Advance {
+    pub end: Key,
+    /// The rows that it read, whatever their weights.
+    pub rows_read: usize,
+    /// The sum of their weights.
+    pub net_rows: i64,
+}
+
+impl Operator {
+    /// Emits its output from the start of `range` on, for about `max_rows` rows of its first input.
+    pub async fn scan(
+        &self,
+        inputs: &[Trace],
+        range: &Range<Key>,
+        max_rows: usize,
+        output: &mut Output<'_>,
+    ) -> Result<Advance> {
+        let (store, layout) = (&output.host.store, inputs[0].layout());
+        let page = inputs[0].page(store, range, max_rows).await?;
+        let net_rows = page.parts.iter().map(|part| part.changes().net_rows()).sum();
+        let mut advance = Advance { rows_read: page.rows(), net_rows, end: page.end };
+        match self {
+            _ if page.parts.is_empty() => {}
+            // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
+            Self::Pass => page.parts.iter().for_each(|part| output.emit(part.changes())),
+            Self::Join(join) => join.probe(layout, &Sorted::merge(layout, &page.parts), &inputs[1], output).await?,
+            Self::Reduce(_) | Self::TopN(_) => {
+                let keys = Sorted::keys(layout, &page.parts);
+                output.emit(&self.of_groups(store, inputs, &keys).await?);
+                // The page may end inside a group, which has been emitted whole.
+                let after_last = keys.rows(&layout.of_key()).key(keys.len() - 1).successor();
+                if advance.end < range.end {
+                    advance.end = after_last;
+                }
+            }
+        }
+        Ok(advance)
+    }
+
+    /// Emits the difference that the update makes to its output.
+    pub async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {
+        let Update { before, changes, region } = update;
+        let (store, layout) = (&output.host.store, before[0].layout());
+        let added_up =
+            || Vec::from_iter(before.iter().zip(changes).map(|(input, parts)| Sorted::merge(input.layout(), parts)));
+        match self {
+            Self::Pass => changes[0].iter().for_each(|part| output.emit(region.select(layout, part).changes())),
+            Self::Join(join) => join.update(before, &added_up(), region, output).await?,
+            Self::Reduce(_) | Self::TopN(_) => {
+                let (changes, layout) = (added_up(), layout.of_key());
+                let keys = before.iter().zip(&changes).map(|(input, changes)| Sorted::keys(input.layout(), [changes]));
+                let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
+                let after: Vec<_> = before.iter().zip(&changes).map(|(input, changes)| input.with(changes)).collect();
+                output.emit(&self.of_groups(store, before, &keys).await?.negated());
+                output.emit(&self.of_groups(store, &after, &keys).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// The whole output for some keys, of an operator whose input can be cut only between keys.
+    async fn of_groups(&self, store: &Store, inputs: &[Trace], keys: &Sorted) -> Result<Changes> {
+        match self {
+            Self::Reduce(reduce) => reduce.of_groups(store, inputs, keys).await,
+            Self::TopN(top_n) => top_n.of_groups(store, &inputs[0], keys).await,
+            Self::Pass | Self::Join(_) => unreachable!("its output is by rows"),
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! A part of the order of an operator's first input.
+
+use std::ops::Range;
+
+use arrow::array::{BooleanArray, BooleanBufferBuilder};
+use seamline_store::{Key, Layout, Rows, Sorted};
+
+/// All that lies inside some ranges, or all that lies outside them.
+pub(crate) struct Region {
+    /// They rise, and don't overlap.
+    ranges: Vec<Range<Key>>,
+    inside: bool,
+}
+
+impl Region {
+    pub fn inside(ranges: Vec<Range<Key>>) -> Self {
+        assert!(ranges.is_sorted_by(|a, b| a.end <= b.start), "ranges out of order");
+        Self { ranges, inside: true }
+    }
+
+    pub fn outside(ranges: Vec<Range<Key>>) -> Self {
+        Self { inside: false, ..Self::inside(ranges) }
+    }
+
+    /// The rows that lie in it.
+    pub fn select(&self, layout: &Layout, rows: &Sorted) -> Sorted {
+        rows.filter(&self.contains(&rows.rows(layout), rows.len()))
+    }
+
+    /// Whether each of `len` rows lies in it.
+    pub fn contains(&self, rows: &Rows, len: usize) -> BooleanArray {
+        let mut mask = BooleanBufferBuilder::new(len);
+        for within in self.ranges.iter().map(|range| rows.within(range)) {
+            mask.append_n(within.start - mask.len(), !self.inside);
+            mask.append_n(within.len(), self.inside);
+        }
+        mask.append_n(len - mask.len(), !self.inside);
+        mask.finish().into()
+    }
+}

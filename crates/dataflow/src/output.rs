@@ -1,0 +1,176 @@
+//! The stateless half of a flow: from an operator's output to sorted batches for arrangements.
+//!
+//! Every step treats a row the same way whatever its weight and whatever is beside it, so a retraction undoes just
+//! what its row did. That goes for failing too: an error is a weighted row of the view's errors.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Decimal128Array, Int64Array, StringArray};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
+use seamline_core::{Changes, Error, terms};
+use seamline_store::{ArrangementId, Sorted};
+use serde::{Deserialize, Serialize};
+
+use crate::Host;
+use crate::graph::{Flow, Target};
+use crate::scalar::{Scalar, truth};
+
+/// Batches to be added to arrangements, in whichever partitions their rows belong.
+pub(crate) type Pieces = Vec<(ArrangementId, Sorted)>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Filter(Scalar),
+    /// Keeps the rows with a value in each of these columns.
+    NotNull(Vec<usize>),
+    Project(Vec<Scalar>),
+    /// Keeps these columns, and adds a sum for each measure.
+    Measure(Vec<usize>, Vec<Measure>),
+}
+
+/// What a row adds to a sum, times its weight.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Measure {
+    /// 1 if this column has a value.
+    Count(usize),
+    /// This column's value, if any.
+    Sum(usize),
+}
+
+/// Takes what a flow's operator emits.
+pub(crate) struct Output<'a> {
+    pub host: &'a Host,
+    flow: &'a Flow,
+    partition_count: usize,
+    /// For each sink, the rows that have yet to be sorted, and their number.
+    unsorted: Vec<(Vec<Changes>, usize)>,
+    errors: BTreeMap<(String, String), i64>,
+    pieces: Pieces,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(host: &'a Host, flow: &'a Flow, partition_count: usize) -> Self {
+        let unsorted = vec![(Vec::new(), 0); flow.sinks.len()];
+        Self { host, flow, partition_count, unsorted, errors: BTreeMap::new(), pieces: Vec::new() }
+    }
+
+    pub fn emit(&mut self, changes: &Changes) {
+        if changes.is_empty() {
+            return;
+        }
+        for (index, sink) in self.flow.sinks.iter().enumerate() {
+            let changes = sink.steps.iter().fold(changes.clone(), |changes, step| self.apply(step, changes));
+            let (parts, rows) = &mut self.unsorted[index];
+            *rows += changes.len();
+            parts.push(changes);
+            // Sorting adds up equal rows, so an aggregate's output stays small however much is emitted.
+            if *rows >= self.host.tuning.read_ahead_rows {
+                self.sort(index);
+            }
+        }
+    }
+
+    /// The value of `scalar` for each row. A row that fails gets NULL, which nobody sees while its error stands.
+    pub fn evaluate(&mut self, scalar: &Scalar, rows: &Changes) -> ArrayRef {
+        scalar.evaluate_each(&*self.host.compiler, rows, &mut |error: Error, weight| {
+            *self.errors.entry((error.state.as_str().to_owned(), error.message)).or_default() += weight;
+        })
+    }
+
+    pub fn finish(mut self) -> Pieces {
+        (0..self.flow.sinks.len()).for_each(|sink| self.sort(sink));
+        if !self.errors.is_empty() {
+            let states = StringArray::from_iter_values(self.errors.keys().map(|(state, _)| state));
+            let messages = StringArray::from_iter_values(self.errors.keys().map(|(_, message)| message));
+            let weights = self.errors.values().copied().collect();
+            self.push(&self.flow.errors, &Changes { columns: vec![Arc::new(states), Arc::new(messages)], weights });
+        }
+        self.pieces
+    }
+
+    fn apply(&mut self, step: &Step, changes: Changes) -> Changes {
+        let columns = match step {
+            Step::Filter(predicate) => return changes.filter(&truth(&self.evaluate(predicate, &changes))),
+            Step::NotNull(columns) => {
+                let add =
+                    |all: Option<NullBuffer>, &c: &usize| NullBuffer::union(all.as_ref(), changes.columns[c].nulls());
+                return match columns.iter().fold(None, add) {
+                    Some(nulls) => changes.filter(&BooleanArray::from(nulls.into_inner())),
+                    None => changes,
+                };
+            }
+            Step::Project(scalars) => scalars.iter().map(|scalar| self.evaluate(scalar, &changes)).collect(),
+            Step::Measure(kept, measures) => {
+                let kept = kept.iter().map(|&column| changes.columns[column].clone());
+                kept.chain(measures.iter().map(|measure| measure.of(&changes))).collect()
+            }
+        };
+        Changes { columns, weights: changes.weights }
+    }
+
+    fn sort(&mut self, sink: usize) {
+        let (parts, rows) = std::mem::take(&mut self.unsorted[sink]);
+        if rows > 0 {
+            self.push(&self.flow.sinks[sink].target, &Changes::concat(&parts));
+        }
+    }
+
+    fn push(&mut self, target: &Target, changes: &Changes) {
+        self.pieces.push((target.id, Sorted::new(&target.layout, changes, self.partition_count)));
+    }
+}
+
+impl Measure {
+    pub fn data_type(self, input: &[DataType]) -> DataType {
+        match self {
+            Self::Count(_) => DataType::Int64,
+            Self::Sum(column) => sum_type(&input[column]),
+        }
+    }
+
+    fn of(self, changes: &Changes) -> ArrayRef {
+        let (Self::Count(column) | Self::Sum(column)) = self;
+        let column = changes.columns[column].as_ref();
+        let weights = match column.nulls() {
+            Some(nulls) => changes.weights.iter().zip(nulls).map(|(weight, valid)| weight * i64::from(valid)).collect(),
+            None => changes.weights.clone(),
+        };
+        match (self, column.data_type()) {
+            (Self::Count(_), _) => Arc::new(Int64Array::new(weights, None)),
+            (_, DataType::Int16) => weigh::<Int16Type>(column, &weights),
+            (_, DataType::Int32) => weigh::<Int32Type>(column, &weights),
+            (_, DataType::Int64) => weigh::<Int64Type>(column, &weights),
+            (_, DataType::Binary) => weigh_terms(column, &weights),
+            _ => weigh::<Decimal128Type>(column, &weights),
+        }
+    }
+}
+
+fn sum_type(addend: &DataType) -> DataType {
+    match addend {
+        DataType::Binary => DataType::Binary,
+        DataType::Decimal128(_, scale) => DataType::Decimal128(38, *scale),
+        _ => DataType::Decimal128(38, 0),
+    }
+}
+
+fn weigh<T: ArrowPrimitiveType<Native: Into<i128>>>(column: &dyn Array, weights: &[i64]) -> ArrayRef {
+    let values = column.as_primitive::<T>().values().iter().zip(weights);
+    let products = values.map(|(&value, &weight)| value.into().wrapping_mul(weight.into()));
+    Arc::new(Decimal128Array::from_iter_values(products).with_data_type(sum_type(column.data_type())))
+}
+
+fn weigh_terms(column: &dyn Array, weights: &[i64]) -> ArrayRef {
+    let (mut products, mut terms, mut encoded) = (BinaryBuilder::new(), Vec::new(), Vec::new());
+    for (value, &weight) in column.as_binary::<i32>().iter().zip(weights) {
+        let weigh = |(bucket, amount): terms::Term| (bucket, amount.wrapping_mul(weight.into()));
+        terms.clear();
+        terms.extend(terms::decode(value.unwrap_or_default()).map(weigh));
+        encoded.clear();
+        terms::encode(&mut terms, &mut encoded);
+        products.append_value(&encoded);
+    }
+    Arc::new(products.finish())
+}

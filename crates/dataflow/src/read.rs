@@ -1,0 +1,164 @@
+//! Reads of a committed epoch.
+//!
+//! A read follows one commit record to its manifests, so all that it sees is of that epoch. Each manifest's pages are
+//! asked of the worker that wrote it only because its cache is warm: if it doesn't answer, they are read here.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use seamline_core::catalog::ViewState;
+use seamline_core::cluster::Read;
+use seamline_core::expr::Selection;
+use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, RelationId, Result, SqlState};
+use seamline_store::{ArrangementId, Key};
+use serde::{Deserialize, Serialize};
+
+use crate::graph::{Graphs, errors_of, rows_of};
+use crate::host::run_on;
+use crate::request::{Ask, Reply};
+use crate::selection::{Selected, Selector};
+use crate::{Caller, Host, Request};
+
+/// Scans of more rows than this give way to epochs.
+const LARGE_READ_ROWS: u64 = 1 << 20;
+/// The most rows in a batch that a read returns.
+const BATCH_ROWS: usize = 8192;
+
+/// The selected rows of a relation at `commit`, whose catalog is `catalog`: one stream for each worker that has any.
+pub async fn read(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    commit: &Commit,
+    catalog: &Catalog,
+    read: Read,
+) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
+    let reader = Reader { host: host.clone(), caller: caller.clone() };
+    let (mut graphs, partition_count) = (Graphs::default(), commit.ownership.partition_count());
+    if read.relation != RelationId::OFFSETS {
+        check_ready(catalog, read.relation)?;
+    }
+    for view in with_all_upstream(catalog, read.relation) {
+        for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
+            let everything = Selector::new(&Selection::default(), &graphs.get(catalog, view).layouts[1], 1);
+            let mut errors = reader.pages(member, errors_of(view), everything, vec![0, 1]).boxed();
+            if let Some(errors) = errors.try_next().await? {
+                let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
+                return Err(SqlState::new(state).error(message));
+            }
+        }
+    }
+
+    let selector = Selector::new(&read.selection, graphs.get(catalog, read.relation).layout(), partition_count);
+    let owners: BTreeSet<_> = match &selector.keys {
+        Some(keys) => keys.partitions().iter().map(|&partition| commit.ownership.owner(partition)).collect(),
+        None => (0..commit.members.len()).collect(),
+    };
+    let stream_of = |owner: usize| {
+        let pages =
+            reader.pages(&commit.members[owner], rows_of(read.relation), selector.clone(), read.columns.clone());
+        pages.map_ok(|rows| stream::iter(copies(rows).map(Ok))).try_flatten().boxed()
+    };
+    Ok(owners.into_iter().map(stream_of).collect())
+}
+
+fn check_ready(catalog: &Catalog, id: RelationId) -> Result<()> {
+    let relation = catalog.get(id).ok_or_else(|| SqlState::UNDEFINED_RELATION.error("the relation does not exist"))?;
+    let why = match relation.view().map(|view| &view.state) {
+        None | Some(ViewState::Ready { .. }) => return Ok(()),
+        Some(ViewState::Failed(reason)) => format!("has failed: {reason}"),
+        Some(_) => "is not ready; seamline.views shows its progress".to_owned(),
+    };
+    Err(SqlState::NOT_READY.error(format!("materialized view \"{}\" {why}", relation.name)))
+}
+
+/// A view fails if any that it is built on does. Those come first, as they are the cause.
+fn with_all_upstream(catalog: &Catalog, id: RelationId) -> BTreeSet<RelationId> {
+    let (mut found, mut open) = (BTreeSet::new(), vec![id]);
+    while let Some(id) = open.pop() {
+        if found.insert(id) {
+            open.extend(catalog.get(id).iter().flat_map(|relation| relation.upstream()));
+        }
+    }
+    found
+}
+
+/// Each row as many times as its weight says.
+fn copies(rows: Changes) -> impl Iterator<Item = RecordBatch> {
+    let weights = rows.weights.clone();
+    assert!(weights.iter().all(|&weight| weight > 0), "a committed epoch has a row that was never added");
+    let mut indices = (0..rows.len()).flat_map(move |row| std::iter::repeat_n(row as u32, weights[row] as usize));
+    std::iter::from_fn(move || {
+        let batch = UInt32Array::from(indices.by_ref().take(BATCH_ROWS).collect::<Vec<_>>());
+        (!batch.is_empty()).then(|| rows.take(&batch).to_batch())
+    })
+}
+
+#[derive(Clone)]
+struct Reader {
+    host: Host,
+    caller: Arc<dyn Caller>,
+}
+
+impl Reader {
+    /// A member's selected rows, in batches that aren't empty. A page is asked for only once the last has been taken.
+    fn pages(
+        &self,
+        member: &Member,
+        arrangement: ArrangementId,
+        selector: Selector,
+        columns: Vec<usize>,
+    ) -> impl Stream<Item = Result<Changes>> + use<> {
+        let first = PageRead { manifest: member.manifest, arrangement, selector, columns, from: Key::default() };
+        let reader = self.clone();
+        let pages = stream::try_unfold(Some((Some(member.address.clone()), first)), move |next| {
+            let reader = reader.clone();
+            async move {
+                let Some((mut owner, read)) = next else { return Ok::<_, Error>(None) };
+                let page = reader.page(&mut owner, &read).await?;
+                Ok(Some((page.rows, page.next.map(|from| (owner, PageRead { from, ..read })))))
+            }
+        });
+        pages.map_ok(|rows| stream::iter(rows).map(Ok)).try_flatten()
+    }
+
+    /// Asks `owner`, and forgets it if it doesn't answer.
+    async fn page(&self, owner: &mut Option<String>, read: &PageRead) -> Result<Selected> {
+        if let Some(address) = owner {
+            match self.caller.call(address, Request(Ask::Read(read.clone()))).await.map(|response| response.0) {
+                Ok(Reply::Read(page)) => return Ok(page),
+                Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a read")),
+                Err(error) if error.state == SqlState::UNAVAILABLE => *owner = None,
+                Err(error) => return Err(error),
+            }
+        }
+        read.clone().run(&self.host).await
+    }
+}
+
+/// One page of a read.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PageRead {
+    manifest: Extent,
+    arrangement: ArrangementId,
+    selector: Selector,
+    columns: Vec<usize>,
+    from: Key,
+}
+
+impl PageRead {
+    pub async fn run(self, host: &Host) -> Result<Selected> {
+        let Some(trace) = host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).cloned() else {
+            return Ok(Selected { rows: Vec::new(), next: None });
+        };
+        let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
+        let lent = host.clone();
+        let page = async move {
+            let page = self.selector.page(&lent, &trace, self.from).await?;
+            Ok(Selected { rows: page.rows.iter().map(|rows| rows.project(&self.columns)).collect(), ..page })
+        };
+        run_on(if is_large { &host.background } else { &host.foreground }, page).await
+    }
+}

@@ -1,0 +1,65 @@
+//! What one worker can ask of another outside epochs. A request names immutable data and nothing else, so any worker,
+//! of any generation, gives the same answer.
+
+use std::fmt;
+
+use async_trait::async_trait;
+use seamline_core::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::Host;
+use crate::backfill::scan::{Scan, Scanned};
+use crate::host::run_on;
+use crate::read::PageRead;
+use crate::selection::Selected;
+
+/// A page of a read, or a backfill's scan.
+#[derive(Serialize, Deserialize)]
+pub struct Request(pub(crate) Ask);
+
+/// The answer to a [`Request`].
+#[derive(Serialize, Deserialize)]
+pub struct Response(pub(crate) Reply);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Ask {
+    Scan(Scan),
+    Read(PageRead),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Scanned(Scanned),
+    Read(Selected),
+}
+
+/// Reaches other workers.
+#[async_trait]
+pub trait Caller: Send + Sync {
+    /// Has the worker at this peer address [`serve`] the request.
+    async fn call(&self, address: &str, request: Request) -> Result<Response>;
+}
+
+/// Answers a request, on the threads that suit it.
+pub async fn serve(host: &Host, request: Request) -> Result<Response> {
+    let reply = match request.0 {
+        Ask::Read(read) => Reply::Read(read.run(host).await?),
+        Ask::Scan(scan) => {
+            let lent = host.clone();
+            Reply::Scanned(run_on(&host.background, async move { scan.run(&lent).await }).await?)
+        }
+    };
+    Ok(Response(reply))
+}
+
+impl fmt::Debug for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Request").finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for Response {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Response").finish_non_exhaustive()
+    }
+}

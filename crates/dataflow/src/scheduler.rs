@@ -1,0 +1,139 @@
+//! Which read-aheads run, and where. Views take turns, so a small one doesn't wait behind a large one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use seamline_core::catalog::Placement;
+use seamline_core::{RelationId, Result};
+use seamline_store::State;
+
+use crate::backfill::scan::{Scan, Scanned};
+use crate::backfill::{Backfill, Ticket};
+use crate::host::run_on;
+use crate::view::View;
+use crate::{Caller, Host};
+
+type Views = BTreeMap<RelationId, View>;
+
+/// Scans wait while this many flushes' worth of rows are in memory, which bounds what a commit has to wait for.
+const FLUSHES_AHEAD: u64 = 3;
+
+pub(crate) struct Scheduler {
+    host: Host,
+    caller: Arc<dyn Caller>,
+    /// The address of the worker that runs the scans that are not to run here.
+    other: Option<String>,
+    partition_count: usize,
+    running: Vec<Running>,
+    next_ticket: Ticket,
+    /// The view that last had a turn.
+    turn: RelationId,
+}
+
+struct Running {
+    view: RelationId,
+    flow: usize,
+    ticket: Ticket,
+    /// The rows set aside for it under the view's rate limit, if it counts toward that.
+    reserved: Option<usize>,
+    result: BoxFuture<'static, Result<Scanned>>,
+}
+
+impl Scheduler {
+    pub fn new(host: Host, caller: Arc<dyn Caller>, other: Option<String>, partition_count: usize) -> Self {
+        Self { host, caller, other, partition_count, running: Vec::new(), next_ticket: 0, turn: RelationId::UNIT }
+    }
+
+    /// Starts as many read-aheads as there is room for, between two epochs. Says whether any wait for a flush.
+    pub fn launch(&mut self, views: &mut Views, state: &State) -> bool {
+        self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
+        if state.unflushed_bytes() + finished_bytes(views) >= FLUSHES_AHEAD * self.host.tuning.sizes.flush_bytes {
+            return backfills(views).any(Backfill::has_unclaimed);
+        }
+        // Twice the threads, as none is started during an epoch.
+        while self.running.len() < 2 * self.host.threads {
+            let mut turns: Vec<_> = views.iter_mut().filter(|(_, view)| view.build.is_some()).collect();
+            turns.sort_by_key(|(id, _)| **id <= self.turn);
+            let Some(running) = turns.into_iter().find_map(|(id, view)| self.start(*id, view, state)) else { break };
+            self.turn = running.view;
+            self.running.push(running);
+        }
+        false
+    }
+
+    /// Hands finished read-aheads to their backfills. It is ready if there were any.
+    pub fn poll(&mut self, views: &mut Views, context: &mut Context) -> Poll<Result<()>> {
+        let mut outcome = Poll::Pending;
+        self.running.retain_mut(|running| {
+            let Poll::Ready(scanned) = running.result.poll_unpin(context) else { return true };
+            if !matches!(outcome, Poll::Ready(Err(_))) {
+                outcome = Poll::Ready(scanned.map(|scanned| running.finish(views, scanned)));
+            }
+            false
+        });
+        outcome
+    }
+
+    /// Whether a barrier now would end a stage, or make room for more read-aheads.
+    pub fn wants_step(&self, views: &Views) -> bool {
+        let ends_stage = |view: &View| {
+            let backfills = || view.build.iter().flat_map(|build| build.backfills.values());
+            backfills().all(Backfill::is_scanned) && !backfills().all(Backfill::is_done)
+        };
+        views.values().any(ends_stage) || finished_bytes(views) >= self.host.tuning.sizes.flush_bytes
+    }
+
+    fn start(&mut self, id: RelationId, view: &mut View, state: &State) -> Option<Running> {
+        let build = view.build.as_mut().filter(|build| !build.pace.is_paused())?;
+        let is_limited = |flow: usize| view.graph.flows[flow].upstream().is_some();
+        let allowance = |flow: usize| if is_limited(flow) { build.pace.allowance() } else { usize::MAX };
+        let (&flow, backfill) =
+            build.backfills.iter_mut().find(|(flow, backfill)| backfill.has_unclaimed() && allowance(**flow) > 0)?;
+
+        let max_rows = allowance(flow).min(self.host.tuning.read_ahead_rows);
+        let inputs: Vec<_> = view.graph.flows[flow].inputs.iter().map(|&input| state.trace(input)).collect();
+        let ticket = self.next_ticket;
+        self.next_ticket += 1;
+        let ranges = backfill.claim(ticket, inputs.clone(), max_rows);
+        let reserved = is_limited(flow).then_some(max_rows);
+        build.pace.spend(reserved.unwrap_or(0) as i64);
+
+        let scan = Scan {
+            flow: view.graph.flows[flow].clone(),
+            inputs,
+            ranges,
+            max_rows,
+            partition_count: self.partition_count,
+        };
+        let other = self.other.clone().filter(|_| build.placement == Placement::Other);
+        let (host, other) = (self.host.clone(), other.map(|address| (self.caller.clone(), address)));
+        let result = run_on(&self.host.background, async move { scan.run_at(&host, other).await }).boxed();
+        Some(Running { view: id, flow, ticket, reserved, result })
+    }
+}
+
+impl Running {
+    fn backfill<'a>(&self, views: &'a mut Views) -> Option<&'a mut Backfill> {
+        views.get_mut(&self.view)?.build.as_mut()?.backfills.get_mut(&self.flow)
+    }
+
+    fn finish(&self, views: &mut Views, scanned: Scanned) {
+        let Some(build) = views.get_mut(&self.view).and_then(|view| view.build.as_mut()) else { return };
+        if let Some(backfill) = build.backfills.get_mut(&self.flow).filter(|backfill| backfill.awaits(self.ticket)) {
+            let rows: u64 = scanned.ranges.iter().map(|(_, rows)| rows).sum();
+            build.pace.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
+            backfill.finish(self.ticket, scanned);
+        }
+    }
+}
+
+fn backfills(views: &Views) -> impl Iterator<Item = &Backfill> {
+    views.values().flat_map(|view| &view.build).flat_map(|build| build.backfills.values())
+}
+
+fn finished_bytes(views: &Views) -> u64 {
+    backfills(views).map(Backfill::finished_bytes).sum()
+}

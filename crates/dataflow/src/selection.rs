@@ -1,0 +1,79 @@
+//! Finding the rows that a read or an edit is about. Unlike a flow, these see only rows that really are there.
+
+use arrow::array::UInt32Array;
+use arrow::compute::take;
+use seamline_core::expr::{Expr, Pin, Selection};
+use seamline_core::{Changes, Result};
+use seamline_store::{Key, Layout, Sorted, Trace};
+use serde::{Deserialize, Serialize};
+
+use crate::Host;
+use crate::scalar::{Scalar, truth};
+
+/// With more keys than this, a scan is no worse.
+const MAX_PINNED_KEYS: usize = 100_000;
+const PAGE_BYTES: usize = 8 << 20;
+
+/// A [`Selection`], with its pins turned into keys where they can be.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Selector {
+    pub keys: Option<Sorted>,
+    filter: Option<Expr>,
+}
+
+/// Some of the selected rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Selected {
+    pub rows: Vec<Changes>,
+    /// Where to go on for the rest, if there may be more.
+    pub next: Option<Key>,
+}
+
+impl Selector {
+    pub fn new(selection: &Selection, layout: &Layout, partition_count: usize) -> Self {
+        let keys =
+            pinned_keys(&selection.pins, layout).map(|keys| Sorted::new(&layout.of_key(), &keys, partition_count));
+        Self { keys, filter: selection.filter.clone() }
+    }
+
+    /// The selected rows in a page of `trace` that starts at `from`.
+    pub async fn page(&self, host: &Host, trace: &Trace, from: Key) -> Result<Selected> {
+        let mut selected = match &self.keys {
+            Some(keys) => Selected { rows: vec![trace.lookup(&host.store, keys).await?.changes], next: None },
+            None => {
+                let range = from..Key::everything().end;
+                let mut page = trace.page(&host.store, &range, trace.rows_in(PAGE_BYTES)).await?;
+                if page.parts.iter().any(|part| part.changes().weights.iter().any(|&weight| weight < 0)) {
+                    page.parts = vec![Sorted::merge(trace.layout(), &page.parts)];
+                }
+                let rows = page.parts.iter().map(|part| part.changes().clone()).collect();
+                Selected { rows, next: (page.end < range.end).then_some(page.end) }
+            }
+        };
+        if let Some(filter) = self.filter.as_ref().map(Scalar::from) {
+            for rows in &mut selected.rows {
+                *rows = rows.filter(&truth(&filter.evaluate(&*host.compiler, rows)?));
+            }
+        }
+        selected.rows.retain(|rows| !rows.is_empty());
+        Ok(selected)
+    }
+}
+
+/// Every combination of the key columns' values, if each is pinned.
+fn pinned_keys(pins: &[Pin], layout: &Layout) -> Option<Changes> {
+    let values_of = |column: usize| {
+        let values = pins.iter().find(|pin| pin.column == column)?.values.column(0);
+        (*values.data_type() == layout.types()[column]).then_some(values)
+    };
+    let values: Vec<_> = layout.key_columns().into_iter().map(values_of).collect::<Option<_>>()?;
+    let count = values.iter().try_fold(1usize, |count, values| count.checked_mul(values.len()));
+    let count = count.filter(|&count| count <= MAX_PINNED_KEYS)?;
+    let (mut columns, mut period) = (Vec::new(), 1);
+    for values in values {
+        let rows = UInt32Array::from_iter_values((0..count).map(|key| (key / period % values.len()) as u32));
+        columns.push(take(values, &rows, None).ok()?);
+        period *= values.len();
+    }
+    Some(Changes { columns, weights: vec![1; count].into() })
+}

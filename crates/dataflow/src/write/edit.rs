@@ -1,0 +1,162 @@
+//! `UPDATE`, `DELETE` and `ON CONFLICT`: statements that depend on the rows that are there.
+//!
+//! Every worker evaluates the statement against its latest rows, sends the new rows to their owners, and votes. It
+//! takes effect only if no vote is an error. If it can change keys, a second vote says whether they are still unique.
+
+use arrow::array::{BooleanArray, UInt32Array};
+use seamline_core::catalog::Relation;
+use seamline_core::expr::{Expr, Selection};
+use seamline_core::write::{Action, ConflictUpdate};
+use seamline_core::{Changes, Result, SqlState};
+use seamline_store::{ArrangementId, Key, Sorted, Trace, persevere};
+
+use super::put::one_for_each_key;
+use crate::Host;
+use crate::exchange::Exchange;
+use crate::scalar::{Scalar, truth};
+use crate::selection::Selector;
+
+pub(super) struct Editor<'a> {
+    pub host: &'a Host,
+    pub exchange: &'a Exchange,
+    pub table: &'a Relation,
+    pub id: ArrangementId,
+    /// This worker's rows, after all earlier writes.
+    pub latest: Trace,
+}
+
+/// One worker's part of a statement.
+#[derive(Default)]
+struct Proposal {
+    old: Vec<Changes>,
+    new: Vec<Changes>,
+    row_count: u64,
+}
+
+impl Editor<'_> {
+    /// The inner result is the statement's, and the same on all workers: the rows that it wrote in all, and the changes
+    /// here. The outer one is the exchange's.
+    pub async fn apply(&self, action: &Action) -> Result<Result<(u64, Sorted)>> {
+        let layout = self.latest.layout();
+        let sorted = |rows: &Changes| Sorted::new(layout, rows, self.partition_count());
+        let (vote, proposal) = match persevere(|| self.propose(action)).await {
+            Ok(proposal) => (Ok(proposal.row_count), proposal),
+            Err(error) => (Err(error), Proposal::default()),
+        };
+        let new = proposal.new.iter().map(|rows| (self.id, sorted(rows))).collect();
+        let (mut verdict, new) = self.exchange.vote(vote, new).await?;
+
+        let new = new.into_iter().map(|(_, rows)| rows);
+        let changes = Sorted::merge(
+            layout,
+            &proposal.old.iter().map(|rows| sorted(&rows.negated())).chain(new).collect::<Vec<_>>(),
+        );
+        if verdict.is_ok() && self.may_change_keys(action) {
+            let vote = persevere(|| self.check_unique(&changes)).await.map(|()| proposal.row_count);
+            (verdict, _) = self.exchange.vote(vote, Vec::new()).await?;
+        }
+        Ok(verdict.map(|row_count| (row_count, changes)))
+    }
+
+    async fn propose(&self, action: &Action) -> Result<Proposal> {
+        let count = |rows: &[Changes]| rows.iter().map(|rows| rows.len() as u64).sum();
+        Ok(match action {
+            Action::Delete(selection) => {
+                let old = self.select(selection).await?;
+                Proposal { row_count: count(&old), old, new: Vec::new() }
+            }
+            Action::Update(selection, row) => {
+                let old = self.select(selection).await?;
+                let new = old.iter().map(|old| self.new_rows(row, old, old)).collect::<Result<_>>()?;
+                Proposal { row_count: count(&old), old, new }
+            }
+            Action::Insert { rows, on_conflict } => {
+                let (old, new) = self.insert(&Changes::of(rows, 1), on_conflict.as_ref()).await?;
+                Proposal { row_count: count(&new), old, new }
+            }
+        })
+    }
+
+    async fn select(&self, selection: &Selection) -> Result<Vec<Changes>> {
+        let selector = Selector::new(selection, self.latest.layout(), self.partition_count());
+        let (mut rows, mut next) = (Vec::new(), Some(Key::default()));
+        while let Some(from) = next {
+            let page = selector.page(self.host, &self.latest, from).await?;
+            rows.extend(page.rows);
+            next = page.next;
+        }
+        Ok(rows)
+    }
+
+    /// The rows that go, and those that come.
+    async fn insert(
+        &self,
+        rows: &Changes,
+        on_conflict: Option<&ConflictUpdate>,
+    ) -> Result<(Vec<Changes>, Vec<Changes>)> {
+        let layout = self.latest.layout();
+        let proposed = one_for_each_key(layout, rows, self.partition_count(), |rows| rows[0]);
+        if on_conflict.is_some() && proposed.len() < rows.len() {
+            let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+            return Err(SqlState::CARDINALITY_VIOLATION.error(message));
+        }
+        let is_here = |&partition| self.exchange.ownership.owner(partition) == self.exchange.me;
+        let proposed = proposed.filter(&proposed.partitions().iter().map(is_here).collect());
+        let existing = self.latest.lookup(&self.host.store, &Sorted::keys(layout, [&proposed])).await?;
+        let is_free: BooleanArray = existing.by_key(proposed.len()).map(|rows| rows.is_empty()).collect();
+        let inserted = proposed.changes().filter(&is_free);
+        let Some(update) = on_conflict else { return Ok((Vec::new(), vec![inserted])) };
+
+        let mut old = existing.changes;
+        let excluded = proposed.changes().take(&UInt32Array::from(existing.keys));
+        let mut both =
+            Changes { columns: [&old.columns[..], &excluded.columns].concat(), weights: old.weights.clone() };
+        if let Some(filter) = &update.filter {
+            let holds = truth(&Scalar::from(filter).evaluate(&*self.host.compiler, &both)?);
+            (old, both) = (old.filter(&holds), both.filter(&holds));
+        }
+        let updated = self.new_rows(&update.row, &both, &old)?;
+        Ok((vec![old], vec![inserted, updated]))
+    }
+
+    /// The rows that replace `old`, computed from `inputs`. A hidden key is kept.
+    fn new_rows(&self, row: &[Expr], inputs: &Changes, old: &Changes) -> Result<Changes> {
+        let (mut new, key) = (old.clone(), self.latest.layout().key_columns());
+        for (index, (expr, column)) in row.iter().zip(&self.table.columns).enumerate() {
+            new.columns[index] = Scalar::from(expr).evaluate(&*self.host.compiler, inputs)?;
+            if (column.not_null || key.contains(&index)) && new.columns[index].null_count() > 0 {
+                let (column, table) = (&column.name, &self.table.name);
+                let message =
+                    format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
+                return Err(SqlState::NOT_NULL_VIOLATION.error(message));
+            }
+        }
+        Ok(new)
+    }
+
+    fn may_change_keys(&self, action: &Action) -> bool {
+        let (Action::Update(_, row) | Action::Insert { on_conflict: Some(ConflictUpdate { row, .. }), .. }) = action
+        else {
+            return false;
+        };
+        self.latest
+            .layout()
+            .key()
+            .iter()
+            .any(|by| row.get(by.column).is_some_and(|expr| *expr != Expr::Column(by.column)))
+    }
+
+    async fn check_unique(&self, changes: &Sorted) -> Result<()> {
+        let keys = Sorted::keys(self.latest.layout(), [changes]);
+        let after = self.latest.with(changes).lookup(&self.host.store, &keys).await?;
+        if after.by_key(keys.len()).any(|rows| after.changes.weights[rows].iter().sum::<i64>() > 1) {
+            let message = format!("duplicate key value violates unique constraint \"{}_pkey\"", self.table.name);
+            return Err(SqlState::UNIQUE_VIOLATION.error(message));
+        }
+        Ok(())
+    }
+
+    fn partition_count(&self) -> usize {
+        self.exchange.ownership.partition_count()
+    }
+}

@@ -1,0 +1,40 @@
+//! Blind writes: the last one for each key wins.
+
+use arrow::array::BooleanArray;
+use seamline_core::{Changes, Result};
+use seamline_store::{Layout, Sorted, Store, Trace, sort};
+
+use crate::exchange::Exchange;
+
+/// Each worker's share of the rows, in the order that they came.
+pub(super) fn deal(layout: &Layout, rows: &Changes, exchange: &Exchange) -> Vec<Changes> {
+    let mut shares = vec![Vec::new(); exchange.workers];
+    for (row, partition) in (0u32..).zip(layout.partitions(rows, exchange.ownership.partition_count())) {
+        shares[exchange.ownership.owner(partition)].push(row);
+    }
+    shares.into_iter().map(|share| rows.take(&share.into())).collect()
+}
+
+/// The changes that `puts` make to `table`. They are in order, at +1 to write a row and -1 to delete its key.
+pub(super) async fn resolve(store: &Store, table: &Trace, puts: &Changes, partition_count: usize) -> Result<Sorted> {
+    let layout = table.layout();
+    let last = one_for_each_key(layout, puts, partition_count, |rows| rows[rows.len() - 1]);
+    let keys = Sorted::keys(layout, [&last]);
+    let old = table.lookup(store, &keys).await?;
+    let old = Sorted::in_partitions(layout, &old.partitions(&keys), &old.changes.negated());
+    let new = last.filter(&last.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
+    Ok(Sorted::merge(layout, &[old, new]))
+}
+
+/// The row that `choose` picks among those of each key, which it is given in the order that they came.
+pub(super) fn one_for_each_key(
+    layout: &Layout,
+    rows: &Changes,
+    partition_count: usize,
+    choose: impl Fn(&[u32]) -> u32,
+) -> Sorted {
+    let partitions = layout.partitions(rows, partition_count);
+    let chosen: Vec<u32> = sort(&partitions, &rows.columns, layout.key(), &[]).groups().map(choose).collect();
+    let partitions: Vec<_> = chosen.iter().map(|&row| partitions[row as usize]).collect();
+    Sorted::in_partitions(layout, &partitions, &rows.take(&chosen.into()))
+}
