@@ -1,1 +1,46 @@
 //! The worker and coordinator processes, and the network between them.
+//!
+//! These are shells: they carry out what `seamline-control` decides and what `seamline-dataflow` computes. They start
+//! no threads, and know no clock but tokio's and the one in their [`Environment`], so they also run in a simulation.
+
+mod coordinator;
+mod network;
+mod worker;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use seamline_store::log::{CommitLog, Incumbent};
+use tokio::runtime::Handle;
+
+pub use coordinator::Coordinator;
+pub use network::{Connection, Network, Tcp};
+pub use seamline_control::Settings;
+pub use worker::Worker;
+
+/// The world, as a node is given it.
+#[derive(Clone)]
+pub struct Environment {
+    /// Reaches the other nodes.
+    pub network: Arc<dyn Network>,
+    /// The cluster's commit log.
+    pub log: CommitLog,
+    /// The wall clock. No promise rests on it.
+    pub clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    /// Moves bytes, heartbeats and barriers. If queries or dataflows ran here too, a busy node would seem dead.
+    pub runtime: Handle,
+    /// What peers must prove that they know. Empty for none.
+    pub secret: Vec<u8>,
+}
+
+impl Environment {
+    /// Waits until the log names a leader other than this one.
+    async fn succession(&self, leader: &Incumbent) {
+        loop {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            if matches!(self.log.latest().await, Ok(Some(entry)) if entry.leader != *leader) {
+                return;
+            }
+        }
+    }
+}

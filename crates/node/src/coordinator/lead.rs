@@ -1,0 +1,167 @@
+//! The shell around a [`Leader`]: links and the log make its events, and carry out its actions.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_control::message::{FromLeader, Progress, ToLeader};
+use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Settings};
+use seamline_core::{Catalog, Epoch, Extent, Generation, ObjectName};
+use seamline_store::log::{Entry, Incumbent};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Coordinator;
+use super::collect::Published;
+use crate::Environment;
+use crate::network::{Connection, Encoded, Link, Purpose, Sender};
+
+const QUEUED_EVENTS: usize = 1024;
+
+/// An event; an arrival comes with the means to answer it.
+type Input = (Event, Option<Sender>);
+
+enum Record {
+    Generation(Generation),
+    Commit(Proposal),
+}
+
+impl Coordinator {
+    /// Leads from `entry`, which it has just written, until another coordinator has written to the log.
+    pub(super) async fn lead(&self, entry: Entry, catalog: Catalog) {
+        let settings = Settings { partitions: entry.partition_count, ..self.settings.clone() };
+        let leader = Leader::new(self.introduction(), settings, entry.generation, entry.commit.clone(), catalog);
+        let (events, inputs) = mpsc::channel(QUEUED_EVENTS);
+        let (to_record, records) = mpsc::channel(1);
+        let (floor, published) = (watch::Sender::new(Epoch(0)), watch::Sender::new(None));
+        tokio::select! {
+            biased;
+            () = self.record(entry, records, &events, &published) => {}
+            () = self.environment.succession(&self.me) => {}
+            never = self.decide(leader, inputs, to_record, &floor) => match never {},
+            never = self.welcome(&events) => match never {},
+            never = self.collect(published.subscribe(), floor.subscribe()) => match never {},
+        }
+    }
+
+    async fn decide(
+        &self,
+        mut leader: Leader,
+        mut inputs: mpsc::Receiver<Input>,
+        to_record: mpsc::Sender<Record>,
+        floor: &watch::Sender<Epoch>,
+    ) -> Infallible {
+        let start = Instant::now();
+        let mut links: BTreeMap<LinkId, Sender> = BTreeMap::new();
+        loop {
+            let deadline = start + leader.deadline();
+            let input = if Instant::now() < deadline { timeout_at(deadline, inputs.recv()).await.ok() } else { None };
+            let (event, sender) = input.flatten().unwrap_or((Event::Tick, None));
+            let now = Now { elapsed: start.elapsed(), wall: (self.environment.clock)() };
+            match &event {
+                Event::Arrived(link, _) => links.extend(sender.map(|sender| (*link, sender))),
+                Event::Lost(link) => drop(links.remove(link)),
+                Event::Tick => _ = floor.send_replace(leader.floor(now)),
+                _ => {}
+            }
+            for action in leader.step(now, event) {
+                let record = |record| assert!(to_record.try_send(record).is_ok(), "one write to the log at a time");
+                match action {
+                    Action::Send(to, message) => {
+                        if let FromLeader::Start(terms) = &message {
+                            let names: Vec<_> = terms.workers.iter().map(|(name, _)| name.as_str()).collect();
+                            let (generation, epoch) = (terms.generation, terms.epoch());
+                            tracing::info!("generation {generation} starts from epoch {epoch}: {}", names.join(", "));
+                        }
+                        let message = Encoded::new(&message).expect("a leader's messages are small");
+                        to.iter().filter_map(|link| links.get(link)).for_each(|to| to.post_encoded(message.clone()));
+                    }
+                    Action::Close(link) => links.get(&link).into_iter().for_each(Sender::break_off),
+                    Action::Raise(generation) => record(Record::Generation(generation)),
+                    Action::Publish(proposal) => record(Record::Commit(proposal)),
+                }
+            }
+        }
+    }
+
+    /// Appends to the log, until that loses.
+    async fn record(
+        &self,
+        mut entry: Entry,
+        mut records: mpsc::Receiver<Record>,
+        events: &mpsc::Sender<Input>,
+        published: &watch::Sender<Option<Arc<Published>>>,
+    ) {
+        while let Some(record) = records.recv().await {
+            entry.number += 1;
+            let mut commit = None;
+            match record {
+                Record::Generation(generation) => entry.generation = generation,
+                Record::Commit(proposal) => {
+                    let catalog = self.store_catalog(&proposal, &entry).await;
+                    entry.commit = Some(commit.insert(proposal.complete(catalog)).0.clone());
+                }
+            }
+            if !self.environment.log.append(&entry).await {
+                return;
+            }
+            let event = commit.map_or(Event::Raised, |(commit, holdings)| {
+                published.send_replace(Some(Arc::new((commit.clone(), holdings))));
+                Event::Published(commit)
+            });
+            let _ = events.send((event, None)).await;
+        }
+    }
+
+    async fn store_catalog(&self, proposal: &Proposal, last: &Entry) -> Extent {
+        let Some(catalog) = &proposal.new_catalog else {
+            return last.commit.as_ref().expect("the first commit has a new catalog").catalog;
+        };
+        let Proposal { generation, epoch, .. } = *proposal;
+        let name = ObjectName { generation, writer: ObjectName::COORDINATOR, sequence: epoch.0 };
+        loop {
+            match self.bucket.put_document(name, catalog).await {
+                Ok(extent) => return extent,
+                Err(error) => tracing::warn!("epoch {epoch} can't commit yet: {error}"),
+            }
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    async fn welcome(&self, events: &mpsc::Sender<Input>) -> Infallible {
+        let (mut followers, mut id) = (JoinSet::new(), LinkId(0));
+        loop {
+            let connection = self.environment.accept().await;
+            id.0 += 1;
+            followers.spawn(hear(self.environment.clone(), self.me.clone(), connection, id, events.clone()));
+            while followers.try_join_next().is_some() {}
+        }
+    }
+}
+
+/// Turns one follower's connection into events.
+async fn hear(
+    environment: Environment,
+    me: Incumbent,
+    connection: Box<dyn Connection>,
+    id: LinkId,
+    events: mpsc::Sender<Input>,
+) -> Option<()> {
+    let (purpose, Link { sender, mut receiver }) = environment.greet(connection).await?;
+    let introduction = match purpose {
+        Purpose::Follow(leader, introduction) if leader == me => introduction,
+        _ => return None,
+    };
+    let name = introduction.name.clone();
+    events.send((Event::Arrived(id, introduction), Some(sender))).await.ok()?;
+    while let Ok(message) = receiver.recv().await {
+        if let ToLeader::Progress(generation, Progress::Failed(reason)) = &message {
+            tracing::warn!("{name} can't go on with generation {generation}: {reason}");
+        }
+        events.send((Event::Heard(id, message), None)).await.ok()?;
+    }
+    tracing::info!("{name} is gone");
+    events.send((Event::Lost(id), None)).await.ok()
+}

@@ -1,0 +1,156 @@
+//! A coordinator process: it stands by until the leader seems gone, claims the log, and leads until it loses the log.
+//!
+//! There is no election but the log's compare-and-swap. A needless takeover costs a recovery, and nothing worse.
+
+mod collect;
+mod lead;
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
+
+use seamline_control::Settings;
+use seamline_control::message::{FromLeader, Introduction, Role};
+use seamline_core::{Addresses, Catalog, Error, Generation, Result, SqlState};
+use seamline_store::Bucket;
+use seamline_store::log::{Entry, Incumbent};
+use tokio::time::sleep;
+
+use crate::Environment;
+use crate::network::Purpose;
+
+/// How often a standby looks for signs of life, and how many looks in a row must find none.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOKS: u32 = 12;
+
+/// A coordinator, in charge or not.
+pub struct Coordinator {
+    me: Incumbent,
+    settings: Settings,
+    bucket: Bucket,
+    environment: Environment,
+    leading: AtomicBool,
+}
+
+impl Coordinator {
+    /// A coordinator whose peers reach it at `address`.
+    pub fn new(name: String, address: String, settings: Settings, bucket: Bucket, environment: Environment) -> Self {
+        let me = Incumbent { name, address, started_at: (environment.clock)() };
+        Self { me, settings, bucket, environment, leading: AtomicBool::new(false) }
+    }
+
+    /// Whether it is in charge, as far as it knows.
+    pub fn is_leader(&self) -> bool {
+        self.leading.load(Ordering::Relaxed)
+    }
+
+    /// Stands by and leads, in turn. It rides out outages, and returns only with what an operator has to put right.
+    pub async fn run(&self) -> Error {
+        let mut has_led = false;
+        loop {
+            let claim = async {
+                let vacancy = tokio::select! {
+                    biased;
+                    vacancy = self.stand_by(has_led) => vacancy?,
+                    never = self.turn_away() => match never {},
+                };
+                self.claim(vacancy).await
+            };
+            match claim.await {
+                Ok(Some((entry, catalog))) => {
+                    tracing::info!("leading, from generation {}", entry.generation);
+                    has_led = true;
+                    self.leading.store(true, Ordering::Relaxed);
+                    self.lead(entry, catalog).await;
+                    self.leading.store(false, Ordering::Relaxed);
+                    tracing::warn!("another coordinator has taken over");
+                }
+                Ok(None) => {}
+                Err(error) if error.state == SqlState::UNAVAILABLE => {
+                    tracing::warn!("{error}");
+                    sleep(LOOK_EVERY).await;
+                }
+                Err(error) => return error,
+            }
+        }
+    }
+
+    fn introduction(&self) -> Introduction {
+        let addresses = Addresses { peer: self.me.address.clone(), sql: None, flight: None };
+        Introduction { name: self.me.name.clone(), role: Role::Standby, addresses }
+    }
+
+    /// Returns the log's latest entry, once its writer seems gone.
+    async fn stand_by(&self, has_led: bool) -> Result<Option<Entry>> {
+        loop {
+            let Some(mut entry) = self.environment.log.latest().await? else { return Ok(None) };
+            // That was this coordinator before it restarted; or a twin, to whom it will yield next time.
+            if entry.leader.name == self.me.name && !has_led {
+                return Ok(Some(entry));
+            }
+            let leader = entry.leader.clone();
+            let quiet_looks = AtomicU32::new(0);
+            let watch = async {
+                while entry.leader == leader && quiet_looks.fetch_add(1, Ordering::Relaxed) < LOOKS {
+                    sleep(LOOK_EVERY).await;
+                    if let Some(latest) = self.environment.log.latest().await?.filter(|latest| *latest != entry) {
+                        entry = latest;
+                        quiet_looks.store(0, Ordering::Relaxed);
+                    }
+                }
+                Ok::<_, Error>(())
+            };
+            tokio::select! {
+                biased;
+                never = self.listen_to(&leader, || quiet_looks.store(0, Ordering::Relaxed)) => match never {},
+                watched = watch => watched?,
+            }
+            if entry.leader == leader {
+                return Ok(Some(entry));
+            }
+        }
+    }
+
+    async fn listen_to(&self, leader: &Incumbent, reassure: impl Fn()) -> Infallible {
+        loop {
+            let purpose = Purpose::Follow(leader.clone(), self.introduction());
+            if let Ok(mut link) = self.environment.dial(&leader.address, purpose).await {
+                while let Ok(FromLeader::Leading) = link.receiver.recv().await {
+                    reassure();
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Nodes that still take this one for the leader should learn better at once.
+    async fn turn_away(&self) -> Infallible {
+        loop {
+            drop(self.environment.accept().await);
+        }
+    }
+
+    /// Tries to write the entry after `last`. Returns it, and its commit's catalog.
+    async fn claim(&self, last: Option<Entry>) -> Result<Option<(Entry, Catalog)>> {
+        let (log, leader) = (&self.environment.log, self.me.clone());
+        let entry = match last {
+            Some(last) => {
+                Entry { number: last.number + 1, generation: Generation(last.generation.0 + 1), leader, ..last }
+            }
+            // A new cluster would use the old one's object names again, and collect the rest as garbage.
+            None if !self.bucket.list().await?.is_empty() && log.latest().await?.is_none() => {
+                let reason = "the store holds a cluster's data, but the commit log is empty: check --store and --meta";
+                return Err(SqlState::INVALID_ARGUMENT.error(reason));
+            }
+            None => {
+                let partition_count = self.settings.partitions;
+                Entry { number: 1, generation: Generation(1), leader, partition_count, commit: None }
+            }
+        };
+        let catalog = match &entry.commit {
+            Some(commit) => self.bucket.get_document(commit.catalog).await?,
+            None => Catalog::default(),
+        };
+        Ok(log.append(&entry).await.then_some((entry, catalog)))
+    }
+}

@@ -1,0 +1,49 @@
+//! Each end shows that it is a node of this version that knows the cluster's secret, without sending the secret.
+//!
+//! Until then only a fixed number of bytes is read, so a stranger can't make a node allocate or decode anything. What
+//! follows is neither encrypted nor signed: this keeps out those who can connect, not those who can tap the wire.
+
+use std::io;
+
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::Connection;
+
+/// The digits are the version of all messages between nodes.
+const PROTOCOL: [u8; 8] = *b"SNET0001";
+
+#[derive(Clone, Copy)]
+pub(super) enum Side {
+    Dialer,
+    Listener,
+}
+
+pub(super) async fn shake(connection: &mut impl Connection, side: Side, secret: &[u8]) -> io::Result<()> {
+    let ours: [u8; 16] = rand::random();
+    connection.write_all(&[&PROTOCOL[..], &ours].concat()).await?;
+    if read(connection).await? != PROTOCOL {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the other end is not a node of this version"));
+    }
+    let theirs: [u8; 16] = read(connection).await?;
+
+    // A proof names its side, so that it can't be sent back to the node that made it.
+    let (nonces, other) = match side {
+        Side::Dialer => ([ours, theirs], Side::Listener),
+        Side::Listener => ([theirs, ours], Side::Dialer),
+    };
+    let proof = |side: Side| {
+        let mac = Hmac::<Sha256>::new_from_slice(secret).expect("any length of key will do");
+        mac.chain_update([side as u8]).chain_update(nonces.as_flattened())
+    };
+    connection.write_all(&proof(side).finalize().into_bytes()).await?;
+    let verdict = proof(other).verify_slice(&read::<32>(connection).await?);
+    verdict.map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the other end has a different secret"))
+}
+
+async fn read<const N: usize>(connection: &mut impl Connection) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    connection.read_exact(&mut bytes).await?;
+    Ok(bytes)
+}

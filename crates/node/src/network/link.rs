@@ -1,0 +1,171 @@
+//! Messages over one connection, in order, until it breaks. This is also the cluster's failure detector.
+//!
+//! A message is its length and its `postcard` encoding. An idle end sends empty ones as heartbeats, and a link that
+//! falls silent is broken off. So whoever waits on a dead, paused or cut-off peer gets an error within seconds, while
+//! a peer that is merely slow can take as long as it needs.
+//!
+//! Messages are encoded and decoded by their callers. The task behind a link only moves bytes.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_core::{Error, Result, SqlState};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::{Connection, unavailable};
+
+const HEARTBEAT: Duration = Duration::from_millis(500);
+
+/// Silence is counted in waits rather than read from the clock. A stall of this node, however long, is one wait, so
+/// it doesn't blame its peers for that.
+const MISSED_HEARTBEATS: u32 = 8;
+
+const MAX_MESSAGE_BYTES: usize = 2 << 30;
+
+/// Only small messages ever fill this: each kind of large one waits for an answer.
+const OUTGOING_MESSAGES: usize = 4096;
+const INCOMING_MESSAGES: usize = 4;
+
+/// Both halves of a link. It closes once all its senders are dropped, and what they sent has gone.
+pub(crate) struct Link {
+    pub(crate) sender: Sender,
+    pub(crate) receiver: Receiver,
+}
+
+impl Link {
+    pub(super) fn over(connection: Box<dyn Connection>, runtime: &Handle) -> Self {
+        let (outgoing, to_write) = mpsc::channel(OUTGOING_MESSAGES);
+        let (read, incoming) = mpsc::channel(INCOMING_MESSAGES);
+        let broken = CancellationToken::new();
+        let sender = Sender { outgoing, broken: broken.clone() };
+        runtime.spawn(async move {
+            let _on_exit = broken.drop_guard_ref();
+            let (reader, writer) = tokio::io::split(connection);
+            // Reading outlasts writing, so that the peer's last messages aren't lost to a reset.
+            let writing = async {
+                let _ = write_messages(writer, to_write).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = broken.cancelled() => {}
+                () = writing => {}
+                _ = read_messages(BufReader::new(reader), &read) => {}
+            }
+        });
+        Self { sender, receiver: Receiver(incoming) }
+    }
+}
+
+/// A message that is ready to send, on any number of links.
+#[derive(Clone)]
+pub(crate) struct Encoded(Bytes);
+
+impl Encoded {
+    pub(crate) fn new(message: &impl Serialize) -> Result<Self> {
+        let mut bytes = postcard::to_extend(message, vec![0; 4]).map_err(|error| SqlState::INTERNAL.error(error))?;
+        let len = bytes.len() - 4;
+        if len > MAX_MESSAGE_BYTES {
+            return Err(SqlState::INVALID_ARGUMENT.error(format!("{len} bytes are too many to send at once")));
+        }
+        bytes[..4].copy_from_slice(&(len as u32).to_le_bytes());
+        Ok(Self(bytes.into()))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Sender {
+    outgoing: mpsc::Sender<Encoded>,
+    broken: CancellationToken,
+}
+
+impl Sender {
+    /// Queues a message, waiting for room.
+    pub(crate) fn send<T: Serialize>(&self, message: &T) -> impl Future<Output = Result<()>> + use<'_, T> {
+        let encoded = Encoded::new(message);
+        async { self.outgoing.send(encoded?).await.map_err(|_| broken()) }
+    }
+
+    /// Queues a message without waiting. If that can't be done the link is broken off, as it must never skip one.
+    pub(crate) fn post(&self, message: &impl Serialize) {
+        match Encoded::new(message) {
+            Ok(encoded) => self.post_encoded(encoded),
+            Err(_) => self.break_off(),
+        }
+    }
+
+    pub(crate) fn post_encoded(&self, message: Encoded) {
+        if self.is_broken() || self.outgoing.try_send(message).is_err() {
+            self.break_off();
+        }
+    }
+
+    pub(crate) fn break_off(&self) {
+        self.broken.cancel();
+    }
+
+    pub(crate) fn is_broken(&self) -> bool {
+        self.broken.is_cancelled()
+    }
+
+    pub(crate) async fn broken(&self) {
+        self.broken.cancelled().await;
+    }
+}
+
+pub(crate) struct Receiver(mpsc::Receiver<Vec<u8>>);
+
+impl Receiver {
+    /// The next message. Safe to cancel.
+    pub(crate) async fn recv<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let bytes = self.0.recv().await.ok_or_else(broken)?;
+        postcard::from_bytes(&bytes).map_err(|error| unavailable(format!("another node sent nonsense: {error}")))
+    }
+}
+
+fn broken() -> Error {
+    unavailable("the connection to another node was lost")
+}
+
+async fn write_messages(mut writer: impl AsyncWrite + Unpin, mut messages: mpsc::Receiver<Encoded>) -> io::Result<()> {
+    loop {
+        match timeout(HEARTBEAT, messages.recv()).await {
+            Ok(Some(message)) => writer.write_all(&message.0).await?,
+            Ok(None) => return writer.shutdown().await,
+            Err(_idle) => writer.write_all(&[0; 4]).await?,
+        }
+    }
+}
+
+async fn read_messages(mut reader: impl AsyncRead + Unpin, messages: &mpsc::Sender<Vec<u8>>) -> io::Result<()> {
+    loop {
+        let len = u32::from_le_bytes(read(&mut reader, 4).await?.try_into().expect("four bytes")) as usize;
+        if len > MAX_MESSAGE_BYTES {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        if len > 0 {
+            // If nobody listens any more, messages may still be on their way out.
+            let _ = messages.send(read(&mut reader, len).await?).await;
+        }
+    }
+}
+
+async fn read(reader: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Vec<u8>> {
+    let (mut reader, mut bytes, mut missed) = (reader.take(len as u64), Vec::with_capacity(len), 0);
+    while bytes.len() < len {
+        missed = match timeout(HEARTBEAT, reader.read_buf(&mut bytes)).await {
+            Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(read) => read.map(|_| 0)?,
+            Err(silence) if missed + 1 == MISSED_HEARTBEATS => return Err(silence.into()),
+            Err(_) => missed + 1,
+        };
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,130 @@
+//! Connections between nodes.
+//!
+//! Each has one [`Purpose`], so that nothing urgent ever queues behind bulk data.
+
+mod handshake;
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use seamline_control::message::Introduction;
+use seamline_core::{Error, Generation, RelationId, Result, SqlState, WorkerIndex};
+use seamline_store::log::Incumbent;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Environment;
+use handshake::Side;
+pub(crate) use link::{Encoded, Link, Sender};
+
+/// How long connecting and the handshake may take.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Bytes in both directions.
+pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
+
+/// TCP, or what stands in for it.
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// Connects to the node whose peer address is `host:port`.
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>>;
+
+    /// The next connection to this node. It must be safe to cancel.
+    async fn accept(&self) -> io::Result<Box<dyn Connection>>;
+}
+
+/// The real network.
+pub struct Tcp(TcpListener);
+
+impl Tcp {
+    /// Listens with `listener`, on the [`Environment::runtime`].
+    pub fn new(listener: std::net::TcpListener, runtime: &Handle) -> io::Result<Self> {
+        let _inside = runtime.enter();
+        listener.set_nonblocking(true)?;
+        TcpListener::from_std(listener).map(Self)
+    }
+}
+
+#[async_trait]
+impl Network for Tcp {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
+        without_delay(TcpStream::connect(address).await?)
+    }
+
+    async fn accept(&self) -> io::Result<Box<dyn Connection>> {
+        without_delay(self.0.accept().await?.0)
+    }
+}
+
+fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Connection>> {
+    stream.set_nodelay(true)?;
+    Ok(Box::new(stream))
+}
+
+/// The first message on every link. What follows belongs to the generation named here, if one is.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// To follow this leader.
+    Follow(Incumbent, Introduction),
+    /// To exchange frames with this member.
+    Exchange(Generation, WorkerIndex),
+    /// To send a producer's batches to its home.
+    Produce(Generation, RelationId, String),
+    /// To make calls, one at a time.
+    Call,
+}
+
+impl Environment {
+    /// Opens a link to the node at `address`.
+    pub(crate) async fn dial(&self, address: &str, purpose: Purpose) -> Result<Link> {
+        let (this, to) = (self.clone(), address.to_owned());
+        let dialing = self.runtime.spawn(async move {
+            let connecting = async { this.open(this.network.connect(&to).await?, Side::Dialer).await };
+            timeout(CONNECT_TIMEOUT, connecting).await?
+        });
+        let dialed = AbortOnDropHandle::new(dialing).await.map_err(io::Error::other).flatten();
+        let link = dialed.map_err(|error| unavailable(format!("can't connect to {address}: {error}")))?;
+        link.sender.send(&purpose).await?;
+        Ok(link)
+    }
+
+    /// The next connection to this node. Safe to cancel.
+    pub(crate) async fn accept(&self) -> Box<dyn Connection> {
+        loop {
+            match self.network.accept().await {
+                Ok(connection) => return connection,
+                Err(error) => tracing::warn!("can't accept a peer's connection: {error}"),
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Learns what an accepted connection is for, unless it isn't from a peer.
+    pub(crate) async fn greet(&self, connection: Box<dyn Connection>) -> Option<(Purpose, Link)> {
+        let opened = timeout(CONNECT_TIMEOUT, self.open(connection, Side::Listener)).await.ok()?;
+        if let Some(error) = opened.as_ref().err().filter(|error| error.kind() == io::ErrorKind::InvalidData) {
+            tracing::warn!("refused a connection to the peer port: {error}");
+        }
+        let mut link = opened.ok()?;
+        Some((link.receiver.recv().await.ok()?, link))
+    }
+
+    async fn open(&self, mut connection: Box<dyn Connection>, side: Side) -> io::Result<Link> {
+        handshake::shake(&mut connection, side, &self.secret).await?;
+        Ok(Link::over(connection, &self.runtime))
+    }
+}
+
+pub(crate) fn unavailable(reason: impl std::fmt::Display) -> Error {
+    SqlState::UNAVAILABLE.error(reason)
+}

@@ -1,0 +1,56 @@
+use tokio::io::{AsyncWriteExt, duplex};
+use tokio::time::{Instant, advance, sleep};
+
+use super::handshake::shake;
+use super::*;
+
+fn link(connection: impl Connection + 'static) -> Link {
+    Link::over(Box::new(connection), &Handle::current())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_peer_is_waited_for_and_its_last_words_arrive() {
+    let (near, far) = duplex(64);
+    let (mut near, far) = (link(near), link(far));
+    tokio::spawn(async move {
+        sleep(Duration::from_secs(60)).await;
+        far.sender.post(&"long".repeat(1000));
+    });
+    assert_eq!(near.receiver.recv().await, Ok("long".repeat(1000)));
+    assert!(near.receiver.recv::<String>().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_peer_is_given_up_but_not_for_a_stall_of_our_own() {
+    let (near, _paused) = duplex(1024);
+    let mut near = link(near);
+    tokio::task::yield_now().await;
+    advance(Duration::from_secs(60)).await;
+
+    let woken = Instant::now();
+    assert_eq!(near.receiver.recv::<u8>().await.unwrap_err().state, SqlState::UNAVAILABLE);
+    assert_eq!(woken.elapsed().as_secs(), 3);
+    assert!(near.sender.is_broken());
+}
+
+#[tokio::test]
+async fn only_those_who_know_the_secret_get_in() {
+    for (secret, welcome) in [("sesame", true), ("barley", false), ("", false)] {
+        let (mut near, mut far) = duplex(64);
+        let (dialer, listener) =
+            tokio::join!(shake(&mut near, Side::Dialer, secret.as_bytes()), shake(&mut far, Side::Listener, b"sesame"));
+        assert_eq!((dialer.is_ok(), listener.is_ok()), (welcome, welcome));
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_gets_nowhere_with_garbage_or_with_an_echo() {
+    let (mut near, mut far) = duplex(64);
+    near.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    assert_eq!(shake(&mut far, Side::Listener, b"").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+
+    let (near, mut far) = duplex(64);
+    let (mut from, mut to) = tokio::io::split(near);
+    tokio::spawn(async move { tokio::io::copy(&mut from, &mut to).await });
+    assert_eq!(shake(&mut far, Side::Listener, b"sesame").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+}

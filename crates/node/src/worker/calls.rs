@@ -1,0 +1,109 @@
+//! Questions to another worker, which change nothing and need no generation.
+//!
+//! A link carries one call at a time. So a point read never waits behind a page of a scan, and dropping a call
+//! cancels it at the other end too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use seamline_core::Result;
+use seamline_core::cluster::PartitionScan;
+use seamline_dataflow::{Caller, Host, Request, Response};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::{Shared, recovering};
+use crate::Environment;
+use crate::network::{Link, Purpose};
+
+const KEEP_IDLE_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+enum Call {
+    /// Answered with a `Result<Response>`.
+    Dataflow(Box<Request>),
+    /// Answered with a `Result<Vec<PartitionScan>>`.
+    Scans,
+}
+
+pub(super) struct Calls {
+    own_address: String,
+    host: Host,
+    environment: Environment,
+    /// By address, the links that are not in use, and since when.
+    idle: Mutex<BTreeMap<String, Vec<(Link, Instant)>>>,
+}
+
+impl Calls {
+    pub(super) fn new(own_address: String, host: Host, environment: Environment) -> Self {
+        Self { own_address, host, environment, idle: Mutex::default() }
+    }
+
+    pub(super) fn close_idle(&self) {
+        self.idle.lock().retain(|_, links| {
+            links.retain(|(_, since)| since.elapsed() < KEEP_IDLE_FOR);
+            !links.is_empty()
+        });
+    }
+
+    fn reuse(&self, address: &str) -> Option<Link> {
+        let mut idle = self.idle.lock();
+        let links = idle.get_mut(address)?;
+        std::iter::from_fn(|| links.pop()).map(|(link, _)| link).find(|link| !link.sender.is_broken())
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, address: &str, call: Call) -> Result<T> {
+        let mut link = match self.reuse(address) {
+            Some(link) => link,
+            None => self.environment.dial(address, Purpose::Call).await?,
+        };
+        link.sender.send(&call).await?;
+        let answer = link.receiver.recv().await?;
+        self.idle.lock().entry(address.to_owned()).or_default().push((link, Instant::now()));
+        answer
+    }
+}
+
+#[async_trait]
+impl Caller for Calls {
+    async fn call(&self, address: &str, request: Request) -> Result<Response> {
+        if address == self.own_address {
+            return seamline_dataflow::serve(&self.host, request).await;
+        }
+        self.ask(address, Call::Dataflow(Box::new(request))).await
+    }
+}
+
+impl Shared {
+    pub(super) async fn answer_calls(&self, Link { sender, mut receiver }: Link) -> Result<()> {
+        loop {
+            let sending = match receiver.recv().await? {
+                Call::Scans => sender.send(&self.own_scans()).await,
+                Call::Dataflow(request) => tokio::select! {
+                    biased;
+                    () = sender.broken() => return Ok(()),
+                    response = seamline_dataflow::serve(&self.host, *request) => sender.send(&response).await,
+                },
+            };
+            sending?;
+        }
+    }
+
+    fn own_scans(&self) -> Result<Vec<PartitionScan>> {
+        let scans = self.seat()?.scans.lock().clone();
+        Ok(scans.ok_or_else(recovering)?.rows())
+    }
+
+    pub(super) async fn scans(&self) -> Result<Vec<PartitionScan>> {
+        let seat = self.seat()?;
+        let others = seat.terms.workers.iter().filter(|(name, _)| *name != self.me.name);
+        let theirs: Vec<Vec<_>> = try_join_all(others.map(|(_, address)| self.calls.ask(address, Call::Scans))).await?;
+        let scans = self.own_scans()?.into_iter().chain(theirs.into_iter().flatten()).collect();
+        // Across a change of owners, partitions could be missing or listed twice.
+        if self.seat()?.terms.generation == seat.terms.generation { Ok(scans) } else { Err(recovering()) }
+    }
+}

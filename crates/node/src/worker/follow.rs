@@ -1,0 +1,127 @@
+//! A worker's link to the leader, whom it finds through the log.
+//!
+//! A seat never outlives the link on which it was given. So both ends agree that a generation is over, without either
+//! having to reach the other.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use seamline_control::message::{FromLeader, Ticket, ToLeader};
+use seamline_core::Result;
+use seamline_store::log::Incumbent;
+use tokio::sync::oneshot;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::{Seat, Shared, recovering};
+use crate::network::{Link, Purpose, Sender, unavailable};
+
+const RECONNECT_AFTER: Duration = Duration::from_millis(100);
+const UPKEEP_EVERY: Duration = Duration::from_millis(500);
+
+/// Carries questions to the leader.
+pub(super) struct Line {
+    sender: Sender,
+    tickets: AtomicU64,
+    askers: Mutex<BTreeMap<Ticket, oneshot::Sender<FromLeader>>>,
+}
+
+impl Line {
+    /// An error means that the question wasn't sent; no answer, that it may have been.
+    pub(super) async fn ask(&self, question: impl FnOnce(Ticket) -> ToLeader) -> Result<Option<FromLeader>> {
+        let (ticket, (asker, answer)) = (self.tickets.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        self.askers.lock().insert(ticket, asker);
+        if self.sender.is_broken() {
+            return Err(recovering());
+        }
+        self.sender.post(&question(ticket));
+        Ok(answer.await.ok())
+    }
+}
+
+impl Shared {
+    pub(super) async fn follow(self: Arc<Self>) {
+        let mut last_trouble = None;
+        loop {
+            let trouble = match self.environment.log.latest().await {
+                Ok(Some(entry)) => tokio::select! {
+                    biased;
+                    Err(trouble) = self.obey(&entry.leader) => trouble,
+                    () = self.environment.succession(&entry.leader) => unavailable("another coordinator has taken over"),
+                },
+                Ok(None) => unavailable("no coordinator has started yet"),
+                Err(trouble) => trouble,
+            };
+            self.take_seat(None);
+            if let Some(line) = self.leader.send_replace(None) {
+                line.sender.break_off();
+                line.askers.lock().clear();
+            }
+            if last_trouble.as_ref() != Some(&trouble) {
+                tracing::info!("looking for the leader: {}", trouble.message);
+            }
+            last_trouble = Some(trouble);
+            sleep(RECONNECT_AFTER).await;
+        }
+    }
+
+    async fn obey(&self, leader: &Incumbent) -> Result<Infallible> {
+        let purpose = Purpose::Follow(leader.clone(), self.me.clone());
+        let Link { sender, mut receiver } = self.environment.dial(&leader.address, purpose).await?;
+        let line = Arc::new(Line { sender, tickets: AtomicU64::new(0), askers: Mutex::default() });
+        self.leader.send_replace(Some(line.clone()));
+
+        let mut upkeep = interval(UPKEEP_EVERY);
+        upkeep.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut has_asked_to_drain = false;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.draining.cancelled(), if !has_asked_to_drain => {
+                    line.sender.post(&ToLeader::Drain);
+                    has_asked_to_drain = true;
+                }
+                _ = upkeep.tick() => {
+                    line.sender.post(&ToLeader::Floor(self.snapshots.floor()));
+                    self.calls.close_idle();
+                }
+                message = receiver.recv() => self.heard(&line, message?),
+            }
+        }
+    }
+
+    fn heard(&self, line: &Line, message: FromLeader) {
+        let seat_in = |generation| self.seat().ok().filter(|seat| seat.terms.generation == generation);
+        match message {
+            FromLeader::Start(terms) => self.take_seat(Some(Seat::start(self, terms, line.sender.clone()))),
+            FromLeader::Barrier(generation, barrier) => {
+                if let Some(seat) = seat_in(generation) {
+                    seat.queue(barrier);
+                }
+            }
+            FromLeader::Committed(generation, epoch) => {
+                self.snapshots.hear_of(epoch);
+                if let Some(seat) = seat_in(generation) {
+                    seat.hear_of(epoch);
+                }
+            }
+            FromLeader::Stop => self.take_seat(None),
+            FromLeader::Outcome(ticket, _) | FromLeader::Status(ticket, _) => {
+                if let Some(asker) = line.askers.lock().remove(&ticket) {
+                    let _ = asker.send(message);
+                }
+            }
+            FromLeader::Released => self.released.cancel(),
+            FromLeader::Leading => {}
+        }
+    }
+
+    fn take_seat(&self, seat: Option<Arc<Seat>>) {
+        if let Some(old) = self.seat.send_replace(seat) {
+            old.end();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The writes that wait for a worker's next epoch, and then for the barrier that commits them.
+//!
+//! Everything admitted goes into the very next epoch, so bounding the inbox bounds the epoch, and pushes back on
+//! clients. A write gets its receipt before this worker's upload for it begins. No commit can happen without that
+//! upload, so a write whose receipt never comes has certainly not happened, and can be tried again.
+
+use std::collections::BTreeMap;
+use std::mem::{replace, take};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use seamline_control::message::Progress;
+use seamline_core::write::{Action, Edit, Put, Write};
+use seamline_core::{Barrier, Epoch, Result};
+use seamline_dataflow::offsets;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+
+use super::producers::Key;
+use super::recovering;
+use super::seat::Reporter;
+
+/// The most bytes of writes in one worker's epoch, unless one write alone is larger.
+const MAX_EPOCH_BYTES: u64 = 16 << 20;
+
+/// What a write counts for besides its rows.
+const BYTES_PER_WRITE: usize = 1024;
+
+/// The rows that a write wrote, or why it did nothing; and the epoch whose commit will make that final.
+pub(super) type Receipt = (Result<u64>, Epoch);
+
+/// A share of the next epoch.
+pub(super) type Room = OwnedSemaphorePermit;
+
+pub(super) struct Inbox {
+    leader: Reporter,
+    room: Arc<Semaphore>,
+    capacity: usize,
+    max_unflushed_bytes: u64,
+    /// Whether the dataflow holds too much that the store doesn't have yet.
+    congested: watch::Sender<bool>,
+    /// None once it is closed.
+    state: Mutex<Option<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The last epoch that was taken.
+    taken: Epoch,
+    next: Admitted,
+    /// Who waits for the epoch being run, and who for the next barrier that commits.
+    running: Vec<oneshot::Sender<Receipt>>,
+    run: Vec<(oneshot::Sender<Receipt>, Result<u64>)>,
+}
+
+#[derive(Default)]
+struct Admitted {
+    writes: Vec<Write>,
+    writers: Vec<oneshot::Sender<Receipt>>,
+    rooms: Vec<Room>,
+    offsets: BTreeMap<Key, u64>,
+    is_awaited: bool,
+    is_hurried: bool,
+}
+
+impl Inbox {
+    pub(super) fn new(start: Epoch, memory_bytes: u64, leader: Reporter) -> Self {
+        let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, MAX_EPOCH_BYTES) as usize;
+        Self {
+            leader,
+            room: Arc::new(Semaphore::new(capacity)),
+            capacity,
+            max_unflushed_bytes: memory_bytes / 4,
+            congested: watch::Sender::new(false),
+            state: Mutex::new(Some(State { taken: start, ..State::default() })),
+        }
+    }
+
+    /// Streams wait for this. Statements needn't, as each client waits for a commit before it sends another.
+    pub(super) async fn uncongested(&self) {
+        let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
+    }
+
+    pub(super) async fn room_for(&self, write: &Write) -> Result<Room> {
+        let columns = match write {
+            Write::Put(Put { rows, .. }) | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. }) => {
+                rows.columns()
+            }
+            Write::Edit(_) => &[],
+        };
+        // Not the size of the columns' buffers, which may all be one and the same.
+        let bytes: usize = columns.iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
+        let bytes = (bytes + BYTES_PER_WRITE).min(self.capacity) as u32;
+        self.room.clone().acquire_many_owned(bytes).await.map_err(|_| recovering())
+    }
+
+    pub(super) fn admit_statement(&self, room: Room, write: Write) -> Pending {
+        self.admit(room, write, |next, epoch| {
+            if !replace(&mut next.is_awaited, true) {
+                self.leader.report(Progress::Awaited(epoch));
+            }
+        })
+    }
+
+    /// Admits a batch, and to the same epoch, the producer's `offset` after it.
+    pub(super) fn admit_batch(&self, room: Room, batch: Write, producer: &Key, offset: u64) -> Pending {
+        self.admit(room, batch, |next, _| next.offsets.extend([(producer.clone(), offset)]))
+    }
+
+    fn admit(&self, room: Room, write: Write, also: impl FnOnce(&mut Admitted, Epoch)) -> Pending {
+        let (writer, receipt) = oneshot::channel();
+        if let Some(State { taken, next, .. }) = &mut *self.state.lock() {
+            next.writes.push(write);
+            next.writers.push(writer);
+            next.rooms.push(room);
+            also(next, taken.next());
+            // A bulk load should be limited by the work that it causes, not by the timer.
+            if self.room.available_permits() <= self.capacity / 2 && !replace(&mut next.is_hurried, true) {
+                self.leader.report(Progress::Hurry(*taken));
+            }
+        }
+        Pending(receipt)
+    }
+
+    /// The writes of `epoch`. Those admitted from now on are the next one's.
+    pub(super) fn take(&self, epoch: Epoch) -> Vec<Write> {
+        let Some(state) = &mut *self.state.lock() else { return Vec::new() };
+        let Admitted { mut writes, writers, offsets, .. } = take(&mut state.next);
+        (state.taken, state.running) = (epoch, writers);
+        writes.extend(offsets.iter().map(|((table, name), &offset)| Write::Put(offsets::put(*table, name, offset))));
+        writes
+    }
+
+    /// Takes the outcomes of the writes that were taken last. An error means that the epoch must not commit.
+    pub(super) fn settle(&self, barrier: &Barrier, mut outcomes: Vec<Result<u64>>, unflushed: u64) -> Result<()> {
+        let mut state = self.state.lock();
+        let state = state.as_mut().ok_or_else(recovering)?;
+        outcomes.drain(state.running.len()..).try_for_each(|offset_written| offset_written.map(drop))?;
+        state.run.extend(state.running.drain(..).zip(outcomes));
+        if barrier.commit {
+            state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
+        }
+        self.congested.send_replace(unflushed > self.max_unflushed_bytes);
+        Ok(())
+    }
+
+    /// Turns away all who wait, and all who come.
+    pub(super) fn close(&self) {
+        let _waiting = self.state.lock().take();
+        self.room.close();
+        self.congested.send_replace(false);
+    }
+}
+
+/// A write that has been admitted.
+pub(super) struct Pending(oneshot::Receiver<Receipt>);
+
+impl Pending {
+    pub(super) async fn receipt(self) -> Result<Receipt> {
+        self.0.await.map_err(|_| recovering())
+    }
+}

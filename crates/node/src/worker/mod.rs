@@ -1,0 +1,226 @@
+//! A worker process, and the [`Cluster`] that it shows to clients.
+//!
+//! A worker [`follow`]s the leader, which gives it a [`seat`] in one generation after another. Writes go into the
+//! seat's [`inbox`], streams by way of their [`producers`]' homes. Reads need neither leader nor seat: [`snapshots`]
+//! come from the log.
+
+mod calls;
+mod exchange;
+mod follow;
+mod inbox;
+mod producers;
+mod seat;
+mod snapshots;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
+use seamline_core::cluster::{Cluster, Command, Outcome, PartitionScan, Producer, Snapshot, Status};
+use seamline_core::write::Write;
+use seamline_core::{Addresses, Epoch, Error, Generation, RelationId, Result, SqlState};
+use seamline_dataflow::Host;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::Environment;
+use crate::network::{Link, Purpose, unavailable};
+use calls::Calls;
+use follow::Line;
+use seat::Seat;
+use snapshots::Snapshots;
+
+/// How long a client's call waits for a recovery to end.
+const PATIENCE: Duration = Duration::from_secs(6);
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const DRAIN_TIMEOUT_WITHOUT_LEADER: Duration = Duration::from_secs(3);
+
+/// A running worker.
+#[derive(Clone)]
+pub struct Worker(Arc<Shared>);
+
+struct Shared {
+    me: Introduction,
+    host: Host,
+    environment: Environment,
+    /// Where peers' requests are decoded and answered.
+    serving: Handle,
+    leader: watch::Sender<Option<Arc<Line>>>,
+    seat: watch::Sender<Option<Arc<Seat>>>,
+    snapshots: Arc<Snapshots>,
+    calls: Arc<Calls>,
+    draining: CancellationToken,
+    released: CancellationToken,
+}
+
+impl Worker {
+    /// Starts a worker, which finds the leader and joins in the background, and lasts as long as its runtimes. Its
+    /// peers' requests are served on the runtime that this is called in.
+    pub fn start(name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
+        let calls = Arc::new(Calls::new(addresses.peer.clone(), host.clone(), environment.clone()));
+        let shared = Arc::new(Shared {
+            me: Introduction { name, role: Role::Worker, addresses },
+            snapshots: Snapshots::start(environment.log.clone(), host.clone(), calls.clone()),
+            host,
+            environment,
+            serving: Handle::current(),
+            leader: watch::Sender::new(None),
+            seat: watch::Sender::new(None),
+            calls,
+            draining: CancellationToken::new(),
+            released: CancellationToken::new(),
+        });
+        shared.environment.runtime.spawn(shared.clone().follow());
+        shared.environment.runtime.spawn(shared.clone().listen());
+        Self(shared)
+    }
+
+    /// Whether it is a member of a generation that has committed.
+    pub fn is_serving(&self) -> bool {
+        self.0.seat().is_ok_and(|seat| seat.has_committed())
+    }
+
+    /// Waits until it [`is_serving`](Self::is_serving).
+    pub async fn serving(&self) {
+        while !self.is_serving() {
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Hands its partitions over. If that takes too long it returns anyway, and leaving is then like a crash.
+    pub async fn drain(&self) {
+        self.0.draining.cancel();
+        let leaderless = async {
+            let mut leader = self.0.leader.subscribe();
+            while timeout(DRAIN_TIMEOUT_WITHOUT_LEADER, leader.wait_for(Option::is_some)).await.is_ok() {
+                let _ = leader.wait_for(Option::is_none).await;
+            }
+        };
+        if !matches!(timeout(DRAIN_TIMEOUT, self.0.released.run_until_cancelled(leaderless)).await, Ok(None)) {
+            tracing::warn!("leaving without having handed over");
+        }
+    }
+}
+
+impl Shared {
+    fn seat(&self) -> Result<Arc<Seat>> {
+        self.seat.borrow().clone().ok_or_else(recovering)
+    }
+
+    /// The seat in a generation that a peer has named, and may have heard of first.
+    async fn seat_in(&self, generation: Generation) -> Result<Arc<Seat>> {
+        let mut seats = self.seat.subscribe();
+        let started = seats.wait_for(|seat| seat.as_ref().is_some_and(|seat| seat.terms.generation >= generation));
+        let _ = timeout(PATIENCE, started).await;
+        Some(self.seat()?).filter(|seat| seat.terms.generation == generation).ok_or_else(recovering)
+    }
+
+    fn leader(&self) -> Result<Arc<Line>> {
+        self.leader.borrow().clone().ok_or_else(|| unavailable("no coordinator can be reached"))
+    }
+
+    /// Repeats `attempt` for a while, as long as it says that nothing happened.
+    async fn patiently<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let may_retry = || Instant::now() < deadline && !self.draining.is_cancelled();
+            match attempt().await {
+                Err(error) if error.state == SqlState::UNAVAILABLE && may_retry() => sleep(RETRY_AFTER).await,
+                result => return result,
+            }
+        }
+    }
+
+    async fn listen(self: Arc<Self>) {
+        loop {
+            let connection = self.environment.accept().await;
+            let this = self.clone();
+            tokio::spawn(async move {
+                if let Some((purpose, link)) = this.environment.greet(connection).await {
+                    this.serving.spawn(this.clone().serve(purpose, link));
+                }
+            });
+        }
+    }
+
+    /// Whatever goes wrong here closes the link, which is how the peer hears of it.
+    async fn serve(self: Arc<Self>, purpose: Purpose, link: Link) -> Result<()> {
+        match purpose {
+            Purpose::Exchange(generation, from) => self.seat_in(generation).await?.arrivals.deliver(from, link),
+            Purpose::Produce(generation, table, name) => self.host_producer(generation, (table, name), link).await?,
+            Purpose::Call => self.answer_calls(link).await?,
+            Purpose::Follow(..) => {}
+        }
+        Ok(())
+    }
+
+    async fn write(&self, write: Write) -> Result<u64> {
+        let seat = self.seat()?;
+        let room = seat.inbox.room_for(&write).await?;
+        let (outcome, epoch) = seat.inbox.admit_statement(room, write).receipt().await?;
+        if seat.committed(epoch).await {
+            return outcome;
+        }
+        // The leader may have committed it without living to say so.
+        match self.snapshots.latest().await {
+            Ok(latest) if latest.commit.generation == seat.terms.generation && latest.commit.epoch >= epoch => outcome,
+            _ => Err(SqlState::OUTCOME_UNKNOWN.error("the cluster had to recover while the write was being committed")),
+        }
+    }
+
+    async fn command(&self, command: Command) -> Result<Outcome> {
+        let can_be_repeated = matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_));
+        match self.leader()?.ask(|ticket| ToLeader::Command(ticket, command)).await? {
+            Some(FromLeader::Outcome(_, outcome)) => outcome,
+            _ if can_be_repeated => Err(recovering()),
+            _ => Err(SqlState::OUTCOME_UNKNOWN.error("the coordinator was lost before it answered")),
+        }
+    }
+
+    async fn status(&self) -> Result<Status> {
+        match self.leader()?.ask(ToLeader::Status).await? {
+            Some(FromLeader::Status(_, status)) => Ok(status),
+            _ => Err(recovering()),
+        }
+    }
+}
+
+#[async_trait]
+impl Cluster for Worker {
+    async fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
+        Ok(self.0.patiently(|| self.0.snapshots.latest()).await?)
+    }
+
+    async fn write(&self, write: Write) -> Result<u64> {
+        self.0.patiently(|| self.0.write(write.clone())).await
+    }
+
+    async fn produce(&self, table: RelationId, producer: &str) -> Result<Box<dyn Producer>> {
+        self.0.patiently(|| self.0.produce((table, producer.to_owned()))).await
+    }
+
+    async fn command(&self, command: Command) -> Result<Outcome> {
+        self.0.patiently(|| self.0.command(command.clone())).await
+    }
+
+    async fn commit_after(&self, epoch: Epoch) {
+        self.0.snapshots.commit_after(epoch).await;
+    }
+
+    async fn status(&self) -> Result<Status> {
+        self.0.patiently(|| self.0.status()).await
+    }
+
+    async fn scans(&self) -> Result<Vec<PartitionScan>> {
+        self.0.patiently(|| self.0.scans()).await
+    }
+}
+
+fn recovering() -> Error {
+    unavailable("the cluster is recovering, or changing its workers")
+}

@@ -1,0 +1,195 @@
+//! Streams of batches, each applied exactly once.
+//!
+//! A producer has one *home* in a generation, which fences its older streams, skips repeats and refuses gaps. The home
+//! admits each batch to the same epoch as the row that records its offset, so any commit has a prefix of the batches
+//! and says how long it is. A stream ends with its generation; the next home starts from the committed offset.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use async_trait::async_trait;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use seamline_core::cluster::{Acknowledgement, Producer, Snapshot};
+use seamline_core::write::{Put, Write};
+use seamline_core::{Epoch, Generation, RelationId, Result, SqlState};
+use seamline_dataflow::offsets;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Seat, Shared, recovering};
+use crate::network::{Encoded, Link, Purpose};
+
+/// A table, and a producer's name.
+pub(super) type Key = (RelationId, String);
+
+/// The producers whose home is one seat.
+#[derive(Default)]
+pub(super) struct Producers {
+    streams_opened: AtomicU64,
+    positions: Mutex<BTreeMap<Key, Position>>,
+}
+
+struct Position {
+    /// The only stream that may send.
+    newest_stream: u64,
+    /// The last offset admitted.
+    offset: u64,
+}
+
+/// What a home answers: `Admitted` to the opening and to each batch, and later `Acknowledged` to each that it took.
+#[derive(Serialize, Deserialize)]
+enum FromHome {
+    Admitted(Result<()>),
+    Acknowledged(Result<Epoch>),
+}
+
+impl Shared {
+    pub(super) async fn produce(&self, key: Key) -> Result<Box<dyn Producer>> {
+        let seat = self.seat()?;
+        let ownership = &seat.terms.ownership;
+        let home = ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
+        if home == seat.me {
+            return Ok(Box::new(self.open_at_home(seat, key).await?));
+        }
+        let purpose = Purpose::Produce(seat.terms.generation, key.0, key.1);
+        let mut link = self.environment.dial(&seat.terms.workers[home].1, purpose).await?;
+        let FromHome::Admitted(opened) = link.receiver.recv().await? else { return Err(recovering()) };
+        opened?;
+        let (batches, to_forward) = mpsc::channel(1);
+        self.serving.spawn(forward(link, to_forward));
+        Ok(Box::new(Away(batches)))
+    }
+
+    async fn open_at_home(&self, seat: Arc<Seat>, key: Key) -> Result<AtHome> {
+        let stream = seat.producers.streams_opened.fetch_add(1, Ordering::Relaxed);
+        let snapshot = self.snapshots.latest().await?;
+        // A home that has been replaced unawares would take the producer's next batch for a gap.
+        if snapshot.generation != seat.terms.generation {
+            return Err(recovering());
+        }
+        // This matters only for the generation's first stream, before which no commit can have moved the offset.
+        let found: Vec<_> =
+            stream::iter(snapshot.read(offsets::read(key.0, &key.1)).await?).flatten().try_collect().await?;
+        let found = found.iter().find(|batch| batch.num_rows() > 0);
+        let offset = found.map_or(0, |row| row.column(0).as_primitive::<Int64Type>().value(0) as u64);
+        (seat.producers.positions.lock().entry(key.clone()))
+            .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
+            .or_insert(Position { newest_stream: stream, offset });
+        Ok(AtHome { seat, key, stream })
+    }
+
+    /// Is the home of a stream that came in at another worker.
+    pub(super) async fn host_producer(&self, generation: Generation, key: Key, link: Link) -> Result<()> {
+        let Link { sender, mut receiver } = link;
+        let opened = async { self.open_at_home(self.seat_in(generation).await?, key).await }.await;
+        sender.send(&FromHome::Admitted(opened.as_ref().map(drop).map_err(Clone::clone))).await?;
+        let mut producer = opened?;
+
+        let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<Acknowledgement>();
+        let admit = async {
+            loop {
+                let (offset, batch) = receiver.recv().await?;
+                let sent = producer.send(offset, batch).await;
+                sender.send(&FromHome::Admitted(sent.as_ref().map(drop).map_err(Clone::clone))).await?;
+                let _ = sent.map(|acknowledgement| admitted.send(acknowledgement));
+            }
+        };
+        let acknowledge = async {
+            while let Some(acknowledgement) = unacknowledged.recv().await {
+                sender.send(&FromHome::Acknowledged(acknowledgement.await)).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            () = sender.broken() => Ok(()),
+            ended = acknowledge => ended,
+            ended = admit => ended,
+        }
+    }
+}
+
+struct AtHome {
+    seat: Arc<Seat>,
+    key: Key,
+    stream: u64,
+}
+
+#[async_trait]
+impl Producer for AtHome {
+    async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
+        let seat = self.seat.clone();
+        let nothing = Put { table: batch.table, rows: batch.rows.slice(0, 0), deletes: Vec::new() };
+        let batch = Write::Put(batch);
+        seat.inbox.uncongested().await;
+        let room = seat.inbox.room_for(&batch).await?;
+
+        let mut positions = seat.producers.positions.lock();
+        let position = positions.get_mut(&self.key).expect("an open stream has a position");
+        let (name, next) = (&self.key.1, position.offset + 1);
+        if position.newest_stream != self.stream {
+            return Err(SqlState::FENCED.error(format!("a newer stream of producer \"{name}\" has taken over")));
+        }
+        if !(1..=next).contains(&offset) {
+            let gap = format!("a gap: producer \"{name}\" sent offset {offset}, but its next is {next}");
+            return Err(SqlState::INVALID_ARGUMENT.error(gap));
+        }
+        // A repeat goes through with no rows, so that it too is acknowledged by a commit that covers it.
+        let batch = if offset == next { batch } else { Write::Put(nothing) };
+        position.offset = position.offset.max(offset);
+        let pending = seat.inbox.admit_batch(room, batch, &self.key, position.offset);
+        drop(positions);
+
+        Ok(Box::pin(async move {
+            let (outcome, epoch) = pending.receipt().await?;
+            if seat.committed(epoch).await { outcome.map(|_| epoch) } else { Err(recovering()) }
+        }))
+    }
+}
+
+type Admission = oneshot::Sender<Result<Acknowledgement>>;
+
+/// A stream whose home is another worker.
+struct Away(mpsc::Sender<(Encoded, Admission)>);
+
+#[async_trait]
+impl Producer for Away {
+    async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
+        let ((admission, admitted), batch) = (oneshot::channel(), Encoded::new(&(offset, batch))?);
+        let _ = self.0.send((batch, admission)).await;
+        admitted.await.map_err(|_| recovering())?
+    }
+}
+
+/// Sends batches to their home, and passes on its answers, until none are left to come.
+async fn forward(mut link: Link, mut batches: mpsc::Receiver<(Encoded, Admission)>) -> Option<()> {
+    let (mut unadmitted, mut unacknowledged) = (None::<Admission>, VecDeque::new());
+    let mut is_open = true;
+    while is_open || !unacknowledged.is_empty() {
+        tokio::select! {
+            biased;
+            answer = link.receiver.recv() => match answer.ok()? {
+                FromHome::Admitted(admitted) => {
+                    let _ = unadmitted.take()?.send(admitted.map(|()| {
+                        let (acknowledge, acknowledged) = oneshot::channel();
+                        unacknowledged.push_back(acknowledge);
+                        acknowledged.map(|epoch| epoch.map_err(|_| recovering())?).boxed()
+                    }));
+                }
+                FromHome::Acknowledged(epoch) => drop(unacknowledged.pop_front()?.send(epoch)),
+            },
+            batch = batches.recv(), if is_open && unadmitted.is_none() => match batch {
+                Some((batch, admission)) => {
+                    link.sender.post_encoded(batch);
+                    unadmitted = Some(admission);
+                }
+                None => is_open = false,
+            },
+        }
+    }
+    Some(())
+}

@@ -1,0 +1,152 @@
+//! A worker's part in one generation: it runs an epoch for each barrier, and tells the leader.
+//!
+//! Nothing here is repaired. Any error or panic is reported, and the leader starts another generation.
+
+use std::convert::Infallible;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use seamline_control::message::{Progress, Start, ToLeader};
+use seamline_core::{Barrier, Epoch, Generation, Result, SqlState, WorkerIndex};
+use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+
+use super::exchange::{Arrivals, Arriving, Mesh};
+use super::inbox::Inbox;
+use super::producers::Producers;
+use super::{Calls, Shared};
+use crate::Environment;
+use crate::network::Sender;
+
+/// Sends the leader news of one generation.
+#[derive(Clone)]
+pub(super) struct Reporter(Generation, Sender);
+
+impl Reporter {
+    pub(super) fn report(&self, progress: Progress) {
+        self.1.post(&ToLeader::Progress(self.0, progress));
+    }
+}
+
+pub(super) struct Seat {
+    pub(super) terms: Start,
+    pub(super) me: WorkerIndex,
+    pub(super) leader: Reporter,
+    pub(super) inbox: Inbox,
+    pub(super) producers: Producers,
+    pub(super) arrivals: Arrivals,
+    /// As of the last epoch, once there has been one.
+    pub(super) scans: Mutex<Option<Scans>>,
+    /// Bounded by the leader, which has two epochs in flight at most.
+    barriers: mpsc::UnboundedSender<Barrier>,
+    committed: watch::Sender<Epoch>,
+    ended: CancellationToken,
+}
+
+impl Seat {
+    pub(super) fn start(worker: &Shared, terms: Start, leader: Sender) -> Arc<Self> {
+        let leader = Reporter(terms.generation, leader);
+        let me = terms.workers.iter().position(|(name, _)| *name == worker.me.name).expect("only members are told");
+        let (barriers, to_run) = mpsc::unbounded_channel();
+        let (arrivals, arriving) = Arrivals::new();
+        let seat = Arc::new(Self {
+            inbox: Inbox::new(terms.epoch(), worker.host.memory_bytes, leader.clone()),
+            committed: watch::Sender::new(terms.epoch()),
+            terms,
+            me,
+            leader,
+            producers: Producers::default(),
+            arrivals,
+            scans: Mutex::default(),
+            barriers,
+            ended: CancellationToken::new(),
+        });
+        let (this, host, environment) = (seat.clone(), worker.host.clone(), worker.environment.clone());
+        let calls = worker.calls.clone();
+        seat.spawn(&worker.host.foreground, async move {
+            let dataflow = this.open(&host, &environment, calls, arriving).await?;
+            match this.run(&host, dataflow, to_run).await? {}
+        });
+        seat
+    }
+
+    pub(super) fn queue(&self, barrier: Barrier) {
+        let _ = self.barriers.send(barrier);
+    }
+
+    pub(super) fn hear_of(&self, commit: Epoch) {
+        self.committed.send_replace(commit);
+    }
+
+    pub(super) fn end(&self) {
+        self.inbox.close();
+        self.ended.cancel();
+    }
+
+    pub(super) fn has_committed(&self) -> bool {
+        *self.committed.borrow() > self.terms.epoch()
+    }
+
+    /// Waits for this generation's commit of `epoch`. False if the seat ends without having heard of it.
+    pub(super) async fn committed(&self, epoch: Epoch) -> bool {
+        let mut committed = self.committed.subscribe();
+        let _ = self.ended.run_until_cancelled(committed.wait_for(|&committed| committed >= epoch)).await;
+        *committed.borrow() >= epoch
+    }
+
+    /// Does `work` until the seat ends. If it fails, so does the generation.
+    fn spawn(self: &Arc<Self>, runtime: &Handle, work: impl Future<Output = Result<()>> + Send + 'static) {
+        let this = self.clone();
+        runtime.spawn(self.ended.clone().run_until_cancelled_owned(async move {
+            let result = AssertUnwindSafe(work).catch_unwind().await;
+            if let Err(error) = result.unwrap_or_else(|_| Err(SqlState::INTERNAL.error("the dataflow panicked"))) {
+                tracing::warn!("generation {} can't go on: {error}", this.terms.generation);
+                this.leader.report(Progress::Failed(error.to_string()));
+                this.inbox.close();
+            }
+        }));
+    }
+
+    async fn open(&self, host: &Host, world: &Environment, calls: Arc<Calls>, arriving: Arriving) -> Result<Dataflow> {
+        let mesh = Mesh::connect(self, world, arriving).await?;
+        let Start { generation, workers, ownership, commit } = self.terms.clone();
+        let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
+        Dataflow::open(host.clone(), assignment, Arc::new(mesh), calls).await
+    }
+
+    async fn run(
+        self: &Arc<Self>,
+        host: &Host,
+        mut dataflow: Dataflow,
+        mut barriers: mpsc::UnboundedReceiver<Barrier>,
+    ) -> Result<Infallible> {
+        let mut last = self.terms.epoch();
+        loop {
+            let barrier = tokio::select! {
+                biased;
+                Some(barrier) = barriers.recv() => barrier,
+                idle = dataflow.idle() => {
+                    idle?;
+                    self.leader.report(Progress::Hurry(last));
+                    continue;
+                }
+            };
+            last = barrier.epoch;
+            let sealed = dataflow.run_epoch(&barrier, self.inbox.take(barrier.epoch)).await?;
+            self.inbox.settle(&barrier, sealed.outcomes, dataflow.unflushed_bytes())?;
+            *self.scans.lock() = Some(dataflow.scans());
+            self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
+            if let Some(upload) = sealed.upload {
+                let leader = self.leader.clone();
+                self.spawn(
+                    &host.foreground,
+                    async move { upload.await.map(|it| leader.report(Progress::Uploaded(it))) },
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Commits, pinned for reading.
+//!
+//! A snapshot is learnt from a read of the log that began after it was asked for. So it has every acknowledged write,
+//! even on a worker that has been paused or cut off. All who ask during one read of the log share the next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Result};
+use seamline_dataflow::{Caller, Host};
+use seamline_store::log::{CommitLog, Entry};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+use super::PATIENCE;
+use crate::network::unavailable;
+
+const QUEUED_ASKERS: usize = 1024;
+
+type Asker = oneshot::Sender<Result<Arc<Pinned>>>;
+
+pub(super) struct Snapshots {
+    log: CommitLog,
+    host: Host,
+    caller: Arc<dyn Caller>,
+    askers: mpsc::Sender<Asker>,
+    /// The latest commit that this worker has heard of.
+    heard: watch::Sender<Epoch>,
+    /// How many pins each epoch has.
+    pins: Mutex<BTreeMap<Epoch, usize>>,
+}
+
+impl Snapshots {
+    pub(super) fn start(log: CommitLog, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {
+        let (askers, asking) = mpsc::channel(QUEUED_ASKERS);
+        let this =
+            Arc::new(Self { log, host, caller, askers, heard: watch::Sender::default(), pins: Mutex::default() });
+        tokio::spawn(this.clone().answer(asking));
+        this
+    }
+
+    pub(super) async fn latest(&self) -> Result<Arc<Pinned>> {
+        let (asker, answer) = oneshot::channel();
+        let _ = self.askers.send(asker).await;
+        answer.await.map_err(|_| unavailable("this worker is stopping"))?
+    }
+
+    pub(super) fn hear_of(&self, commit: Epoch) {
+        self.heard.send_if_modified(|heard| std::mem::replace(heard, commit.max(*heard)) < commit);
+    }
+
+    pub(super) async fn commit_after(&self, epoch: Epoch) {
+        let _ = self.heard.subscribe().wait_for(|&heard| heard > epoch).await;
+    }
+
+    /// This worker is not reading, and will never read, a commit before this epoch.
+    pub(super) fn floor(&self) -> Epoch {
+        let pins = self.pins.lock();
+        pins.keys().next().copied().unwrap_or_else(|| *self.heard.borrow())
+    }
+
+    /// Pins the latest commit heard of, or else `epoch`, which must be covered by a pin already.
+    fn pin(self: &Arc<Self>, epoch: Option<Epoch>) -> Pin {
+        let mut pins = self.pins.lock();
+        let epoch = epoch.unwrap_or_else(|| *self.heard.borrow());
+        *pins.entry(epoch).or_default() += 1;
+        Pin { snapshots: self.clone(), epoch }
+    }
+
+    async fn answer(self: Arc<Self>, mut asking: mpsc::Receiver<Asker>) {
+        let (mut askers, mut catalog) = (Vec::new(), None);
+        while asking.recv_many(&mut askers, QUEUED_ASKERS).await > 0 {
+            let learnt = timeout(PATIENCE / 2, self.learn(&mut catalog)).await;
+            let learnt = learnt.unwrap_or_else(|_| Err(unavailable("the commit log or the store doesn't answer")));
+            askers.drain(..).for_each(|asker| drop(asker.send(learnt.clone())));
+        }
+    }
+
+    async fn learn(self: &Arc<Self>, cached: &mut Option<(Extent, Arc<Catalog>)>) -> Result<Arc<Pinned>> {
+        // Keeps the floor from passing whatever the log is about to say.
+        let _meanwhile = self.pin(None);
+        let Some(Entry { commit: Some(commit), generation, .. }) = self.log.latest().await? else {
+            return Err(unavailable("the cluster is still starting"));
+        };
+        self.hear_of(commit.epoch);
+        let catalog = match cached {
+            Some((extent, catalog)) if *extent == commit.catalog => catalog.clone(),
+            _ => Arc::new(self.host.store.bucket().get_document(commit.catalog).await?),
+        };
+        *cached = Some((commit.catalog, catalog.clone()));
+        Ok(Arc::new(Pinned { pin: Arc::new(self.pin(Some(commit.epoch))), commit, catalog, generation }))
+    }
+}
+
+/// Holds this worker's floor at or below an epoch.
+struct Pin {
+    snapshots: Arc<Snapshots>,
+    epoch: Epoch,
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        let mut pins = self.snapshots.pins.lock();
+        let count = pins.get_mut(&self.epoch).expect("a pin is counted");
+        *count -= 1;
+        if *count == 0 {
+            pins.remove(&self.epoch);
+        }
+    }
+}
+
+pub(super) struct Pinned {
+    pub(super) commit: Commit,
+    /// The latest generation when it was learnt, which need not have committed yet.
+    pub(super) generation: Generation,
+    catalog: Arc<Catalog>,
+    pin: Arc<Pin>,
+}
+
+#[async_trait]
+impl Snapshot for Pinned {
+    fn epoch(&self) -> Epoch {
+        self.commit.epoch
+    }
+
+    fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
+        let Snapshots { host, caller, .. } = &*self.pin.snapshots;
+        let streams = seamline_dataflow::read(host, caller, &self.commit, &self.catalog, read).await?;
+        let pinned = |stream: BoxStream<'static, _>| {
+            let pin = self.pin.clone();
+            stream
+                .inspect(move |_| {
+                    let _held = &pin;
+                })
+                .boxed()
+        };
+        Ok(streams.into_iter().map(pinned).collect())
+    }
+}

@@ -1,0 +1,152 @@
+//! What clients see of a cluster while its nodes come and go. Time is tokio's, and passes only when all are idle.
+
+mod rig;
+
+use std::time::Duration;
+
+use seamline_core::SqlState;
+use seamline_core::cluster::{Cluster, Command};
+use seamline_core::write::Write;
+use seamline_store::log::CommitLog;
+use tokio::time::{Instant, sleep, timeout};
+
+use rig::{Rig, TABLE, row, rows, rows_at};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Enough producers for each worker to be the home of some.
+const PRODUCERS: [&str; 6] = ["p0", "p1", "p2", "p3", "p4", "p5"];
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_skips_repeats_refuses_gaps_and_is_fenced_by_a_newer_one() {
+    let (_rig, a, b) = Rig::start().await;
+    let mut older = a.produce(TABLE, "p").await.unwrap();
+    let first = older.send(1, row(1)).await.unwrap();
+    assert_eq!(older.send(3, row(3)).await.err().unwrap().state, SqlState::INVALID_ARGUMENT);
+
+    let mut newer = b.produce(TABLE, "p").await.unwrap();
+    assert_eq!(older.send(2, row(-2)).await.err().unwrap().state, SqlState::FENCED);
+    let (repeat, second) = (newer.send(1, row(-1)).await.unwrap(), newer.send(2, row(2)).await.unwrap());
+    assert_eq!(newer.send(4, row(4)).await.err().unwrap().state, SqlState::INVALID_ARGUMENT);
+    drop((older, newer));
+
+    let epochs = [first.await, repeat.await, second.await].map(Result::unwrap);
+    assert_eq!(epochs, [a.snapshot().await.unwrap().epoch(); 3]);
+    assert_eq!(rows(&a).await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_acknowledged_or_read_before_its_commit() {
+    let (_rig, a, b) = Rig::start().await;
+    a.command(Command::HoldCommits(true)).await.unwrap();
+    let mut batch = a.produce(TABLE, "p").await.unwrap().send(1, row(1)).await.unwrap();
+    let mut statement = b.write(Write::Put(row(2)));
+    assert!(timeout(MINUTE, &mut batch).await.is_err() && timeout(MINUTE, &mut statement).await.is_err());
+    assert!(rows(&b).await.is_empty());
+
+    a.command(Command::HoldCommits(false)).await.unwrap();
+    assert_eq!((batch.await.is_ok(), statement.await), (true, Ok(1)));
+    assert_eq!(rows(&b).await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_for_a_table_that_has_been_dropped_is_not_acknowledged() {
+    let (_rig, a, _b) = Rig::start().await;
+    let mut stream = a.produce(TABLE, "p").await.unwrap();
+    a.command(Command::Drop { names: vec!["t".into()], views: false, if_exists: false, cascade: false }).await.unwrap();
+    assert_eq!(stream.send(1, row(1)).await.unwrap().await.unwrap_err().state, SqlState::UNDEFINED_RELATION);
+}
+
+#[tokio::test(start_paused = true)]
+async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silent() {
+    let (rig, a, b) = Rig::start().await;
+    let mut unacknowledged = Vec::new();
+    for name in PRODUCERS {
+        a.produce(TABLE, name).await.unwrap().send(1, row(1)).await.unwrap().await.unwrap();
+    }
+    for name in PRODUCERS {
+        unacknowledged.push(a.produce(TABLE, name).await.unwrap().send(2, row(-2)).await.unwrap());
+    }
+    rig.cut_off("b");
+    for lost in unacknowledged {
+        assert_eq!(lost.await.unwrap_err().state, SqlState::UNAVAILABLE);
+    }
+    for name in PRODUCERS {
+        let mut stream = a.produce(TABLE, name).await.unwrap();
+        drop(stream.send(1, row(1)).await.unwrap());
+        stream.send(2, row(2)).await.unwrap().await.unwrap();
+    }
+
+    // Reads need only the log and the bucket, so even the worker that is cut off is never behind.
+    assert_eq!(rows(&b).await, [[1; 6], [2; 6]].concat());
+    assert_eq!(b.write(Write::Put(row(3))).await.unwrap_err().state, SqlState::UNAVAILABLE);
+    rig.cut_off("nobody");
+    b.serving().await;
+    assert_eq!(rows(&a).await.len(), 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_takes_over_from_a_silent_leader_but_not_from_one_that_holds_commits() {
+    let (rig, a, _b) = Rig::start().await;
+    let standby = rig.coordinator("standby");
+    let running = standby.clone();
+    tokio::spawn(async move { running.run().await });
+    a.command(Command::HoldCommits(true)).await.unwrap();
+    sleep(MINUTE).await;
+    assert!(!standby.is_leader());
+
+    rig.cut_off("leader");
+    let cut_at = Instant::now();
+    assert_eq!(a.write(Write::Put(row(1))).await, Ok(1));
+    assert!(standby.is_leader() && cut_at.elapsed() < Duration::from_secs(5));
+
+    rig.cut_off("nobody");
+    sleep(MINUTE).await;
+    let nodes = a.status().await.unwrap().nodes;
+    let nodes: Vec<_> = nodes.iter().map(|node| (&*node.name, &*node.state, node.partitions)).collect();
+    assert_eq!(nodes, [("a", "active", 4), ("b", "active", 4), ("leader", "standby", 0), ("standby", "active", 0)]);
+    assert_eq!(rows(&a).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_statement_fails_while_workers_join_and_drain() {
+    let (rig, a, b) = Rig::start().await;
+    let statements = async {
+        for n in 0..200 {
+            assert_eq!(a.write(Write::Put(row(n))).await, Ok(1));
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let changes = async {
+        let c = rig.worker("c");
+        c.serving().await;
+        b.drain().await;
+        c
+    };
+    let ((), c) = tokio::join!(statements, changes);
+    assert!(!b.is_serving());
+    assert_eq!(rows(&c).await, Vec::from_iter(0..200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_waits_for_a_snapshot_and_then_goes() {
+    let (rig, a, b) = Rig::start().await;
+    a.write(Write::Put(row(1))).await.unwrap();
+    let pinned = b.snapshot().await.unwrap();
+    a.command(Command::Drop { names: vec!["t".into()], views: false, if_exists: false, cascade: false }).await.unwrap();
+    sleep(MINUTE).await;
+    let while_pinned = rig.bucket.list().await.unwrap();
+    assert_eq!(rows_at(&*pinned).await, [1]);
+
+    drop(pinned);
+    sleep(MINUTE).await;
+    let after = rig.bucket.list().await.unwrap();
+    assert!(after.len() < 10 && after.len() < while_pinned.len(), "{after:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_log_is_not_started_over_a_bucket_in_use() {
+    let (mut rig, _a, _b) = Rig::start().await;
+    rig.log = CommitLog::in_memory();
+    assert_eq!(rig.coordinator("stranger").run().await.state, SqlState::INVALID_ARGUMENT);
+}

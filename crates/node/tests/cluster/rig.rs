@@ -1,0 +1,152 @@
+//! Real nodes in one thread, on a network, a bucket and a log in memory.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use arrow::array::{AsArray, Int64Array};
+use arrow::datatypes::{DataType, Int64Type};
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use seamline_core::catalog::{Column, Kind, Relation};
+use seamline_core::cluster::{Cluster, Command, Read, Snapshot};
+use seamline_core::expr::{Compiler, Function, Selection};
+use seamline_core::write::Put;
+use seamline_core::{Addresses, RelationId, Result, SqlState, ipc};
+use seamline_dataflow::{Host, Tuning};
+use seamline_node::{Connection, Coordinator, Environment, Network, Settings, Worker};
+use seamline_store::log::CommitLog;
+use seamline_store::{Bucket, Store};
+use tokio::io::{copy_bidirectional, duplex};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+
+/// The first table of a cluster. It has no key, so a batch that is applied twice shows.
+pub const TABLE: RelationId = RelationId(2);
+
+#[derive(Default)]
+struct Switch {
+    listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<Box<dyn Connection>>>>,
+    /// The node whose packets are all held up.
+    cut_off: watch::Sender<&'static str>,
+}
+
+struct Port {
+    name: &'static str,
+    switch: Arc<Switch>,
+    incoming: tokio::sync::Mutex<mpsc::UnboundedReceiver<Box<dyn Connection>>>,
+}
+
+#[async_trait]
+impl Network for Port {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
+        let ((near, mut a), (mut b, far)) = (duplex(4096), duplex(4096));
+        self.switch.listeners.lock()[address].send(Box::new(far)).map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        let (ends, mut cut_off) = ([self.name.to_owned(), address.to_owned()], self.switch.cut_off.subscribe());
+        tokio::spawn(async move {
+            let mut wire = std::pin::pin!(copy_bidirectional(&mut a, &mut b));
+            loop {
+                let is_up = !ends.iter().any(|end| end == *cut_off.borrow_and_update());
+                tokio::select! {
+                    biased;
+                    Ok(()) = cut_off.changed() => {}
+                    _ = &mut wire, if is_up => return,
+                }
+            }
+        });
+        Ok(Box::new(near))
+    }
+
+    async fn accept(&self) -> io::Result<Box<dyn Connection>> {
+        self.incoming.lock().await.recv().await.ok_or(io::ErrorKind::NotConnected.into())
+    }
+}
+
+struct NoExpressions;
+
+impl Compiler for NoExpressions {
+    fn compile(&self, _: &[u8]) -> Result<Arc<dyn Function>> {
+        Err(SqlState::NOT_SUPPORTED.error("these tests have no expressions"))
+    }
+}
+
+pub struct Rig {
+    switch: Arc<Switch>,
+    pub log: CommitLog,
+    pub bucket: Bucket,
+}
+
+impl Rig {
+    /// A cluster led by `leader`, with the workers `a` and `b`, and the [`TABLE`].
+    pub async fn start() -> (Self, Worker, Worker) {
+        let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new()));
+        let rig = Self { switch: Arc::default(), log: CommitLog::in_memory(), bucket };
+        let leader = rig.coordinator("leader");
+        tokio::spawn(async move { leader.run().await });
+        let (a, b) = (rig.worker("a"), rig.worker("b"));
+        let column =
+            Column { name: "n".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
+        let relation = Relation { name: "t".into(), columns: vec![column], kind: Kind::Table { key: Vec::new() } };
+        a.command(Command::Create { relation, if_not_exists: false }).await.unwrap();
+        (rig, a, b)
+    }
+
+    pub fn coordinator(&self, name: &'static str) -> Arc<Coordinator> {
+        let settings = Settings { partitions: 8, expected_workers: 2, ..Settings::default() };
+        Arc::new(Coordinator::new(name.into(), name.into(), settings, self.bucket.clone(), self.environment(name)))
+    }
+
+    pub fn worker(&self, name: &'static str) -> Worker {
+        let host = Host {
+            store: Store::new(self.bucket.clone(), None).unwrap(),
+            compiler: Arc::new(NoExpressions),
+            foreground: Handle::current(),
+            background: Handle::current(),
+            threads: 1,
+            memory_bytes: 64 << 20,
+            tuning: Tuning::default(),
+        };
+        Worker::start(
+            name.into(),
+            Addresses { peer: name.into(), ..Addresses::default() },
+            host,
+            self.environment(name),
+        )
+    }
+
+    /// Cuts one node off from the others, but not from the log or the bucket, and lets the last one back.
+    pub fn cut_off(&self, name: &'static str) {
+        self.switch.cut_off.send_replace(name);
+    }
+
+    fn environment(&self, name: &'static str) -> Environment {
+        let (listener, incoming) = mpsc::unbounded_channel();
+        self.switch.listeners.lock().insert(name.into(), listener);
+        Environment {
+            network: Arc::new(Port { name, switch: self.switch.clone(), incoming: incoming.into() }),
+            log: self.log.clone(),
+            clock: Arc::new(|| SystemTime::UNIX_EPOCH),
+            runtime: Handle::current(),
+            secret: Vec::new(),
+        }
+    }
+}
+
+pub fn row(n: i64) -> Put {
+    Put { table: TABLE, rows: ipc::batch_of(vec![Arc::new(Int64Array::from(vec![n]))], 1), deletes: Vec::new() }
+}
+
+pub async fn rows_at(snapshot: &dyn Snapshot) -> Vec<i64> {
+    let streams = snapshot.read(Read { relation: TABLE, selection: Selection::default(), columns: vec![0] }).await;
+    let batches: Vec<_> = stream::iter(streams.unwrap()).flatten().try_collect().await.unwrap();
+    let mut rows: Vec<_> =
+        batches.iter().flat_map(|b| b.column(0).as_primitive::<Int64Type>().values()).copied().collect();
+    rows.sort_unstable();
+    rows
+}
+
+pub async fn rows(worker: &Worker) -> Vec<i64> {
+    rows_at(&*worker.snapshot().await.unwrap()).await
+}
