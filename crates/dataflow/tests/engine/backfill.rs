@@ -1,0 +1,175 @@
+//! The seam between the scan and the stream, one hazard at a time. Every commit checks every readable view.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use seamline_core::RelationId;
+use seamline_core::catalog::{Definition, Placement};
+use seamline_core::plan::{Aggregate, Operand, Plan};
+use tokio::time::Instant;
+
+use crate::cluster::{BARRIER_INTERVAL, Cluster, for_seeds};
+use crate::model::Op;
+
+/// `count(*)` and a sum, which unlike a keyed copy show a row that came twice.
+fn totals(table: RelationId) -> Plan {
+    let input = Box::new(Plan::Scan { relation: table, columns: vec![1] });
+    let aggregates = vec![Aggregate::CountRows, Aggregate::Sum(Operand { column: 0, distinct: false })];
+    let totals = Plan::Aggregate { input, keys: Vec::new(), aggregates };
+    Plan::Project(Box::new(totals), vec![Op::Integer.of(&[0]), Op::Integer.of(&[1])])
+}
+
+fn write(cluster: &mut Cluster, table: RelationId, keys: Range<i64>, value: Option<i64>) {
+    cluster.put(table, keys.map(|key| (vec![Some(key), value], value.is_none())).collect());
+}
+
+/// A cluster with a committed table of the keys 0 to 199.
+async fn loaded(seed: u64, workers: usize, partitions: usize) -> (Cluster, RelationId) {
+    let mut cluster = Cluster::start(seed, workers, partitions).await;
+    let table = cluster.create_table(2, &[0]);
+    write(&mut cluster, table, 0..200, Some(1));
+    cluster.commit().await;
+    (cluster, table)
+}
+
+#[test]
+fn a_scan_on_another_worker_sees_uncommitted_writes_through_its_replica() {
+    for_seeds(20, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 3, 6).await;
+        write(&mut cluster, table, 10..20, Some(7));
+        write(&mut cluster, table, 50..55, None);
+        write(&mut cluster, table, 200..210, Some(3));
+        cluster.epoch().await;
+
+        let calls = cluster.network.calls.load(Ordering::Relaxed);
+        let view = cluster.create_view(totals(table), None, Placement::Other);
+        while !cluster.catalog.get(view).unwrap().is_ready() {
+            cluster.epoch().await;
+        }
+        assert!(cluster.network.calls.load(Ordering::Relaxed) > calls, "no scan ran elsewhere");
+        cluster.commit().await;
+    });
+}
+
+#[test]
+fn a_read_ahead_that_outlasts_many_barriers_and_commits_is_brought_up_to_date() {
+    for_seeds(20, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 2).await;
+        // The owners' caches are warm, and those of the workers that scan are cold.
+        cluster.slow_reads(BARRIER_INTERVAL * 4);
+        let view = cluster.create_view(totals(table), None, Placement::Other);
+        for round in (0..).take_while(|&round| round < 5_000) {
+            write(&mut cluster, table, round % 200..round % 200 + 3, (round % 3 > 0).then_some(round));
+            let _ = if round % 3 == 0 { cluster.commit().await } else { cluster.epoch().await };
+            if cluster.catalog.get(view).unwrap().is_ready() {
+                return drop(cluster.commit().await);
+            }
+        }
+        panic!("a slow store kept the scan from ending");
+    });
+}
+
+#[test]
+fn barriers_do_not_wait_for_a_scan_that_hangs() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 4).await;
+        cluster.restart(2).await;
+        cluster.slow_reads(Duration::from_secs(3_600));
+        let view = cluster.create_view(totals(table), None, Placement::Owner);
+        let start = Instant::now();
+        for _ in 0..20 {
+            cluster.epoch().await;
+        }
+        assert!(start.elapsed() <= BARRIER_INTERVAL * 20);
+        assert_eq!(cluster.rows_scanned[&view], 0);
+    });
+}
+
+#[test]
+fn the_position_passes_over_deleted_rows_without_spending_the_rate_limit() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 1, 1).await;
+        write(&mut cluster, table, 0..198, None);
+        let view = cluster.create_view(totals(table), Some(8), Placement::Owner);
+        // At 2 rows an epoch, 396 dead rows would take 198 epochs.
+        for _ in 0..40 {
+            cluster.epoch().await;
+        }
+        assert!(cluster.catalog.get(view).unwrap().is_ready());
+        assert_eq!(cluster.rows_scanned[&view], 2);
+        cluster.commit().await;
+    });
+}
+
+#[test]
+fn a_throttled_scan_does_not_chase_a_table_that_grows_faster() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 4).await;
+        let view = cluster.create_view(totals(table), Some(80), Placement::Owner);
+        cluster.epoch().await;
+        for round in 0..200 {
+            write(&mut cluster, table, 200 + round * 50..250 + round * 50, Some(1));
+            cluster.epoch().await;
+        }
+        assert!(cluster.catalog.get(view).unwrap().is_ready());
+        assert_eq!(cluster.rows_scanned[&view], 200);
+        cluster.commit().await;
+    });
+}
+
+#[test]
+fn rate_limits_are_kept_down_to_one_row_a_second_and_to_none() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 4).await;
+        let view = cluster.create_view(totals(table), Some(0), Placement::Owner);
+        cluster.epoch().await;
+        for limit in [0, 1, 2, 0] {
+            let before = cluster.rows_scanned[&view];
+            cluster.define(Definition::SetRateLimit(view, Some(limit)));
+            for _ in 0..=80 {
+                cluster.epoch().await;
+            }
+            let scanned = cluster.rows_scanned[&view] - before;
+            assert!((limit * 10..=limit * 20).contains(&scanned), "{scanned} rows in 20 s at {limit} a second");
+        }
+        cluster.define(Definition::SetRateLimit(view, None));
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn no_row_is_scanned_twice_or_never_as_partitions_move_mid_scan() {
+    for_seeds(20, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 6).await;
+        let view = cluster.create_view(totals(table), Some(40), Placement::Owner);
+        for workers in [3, 1, 2, 3] {
+            for _ in 0..4 {
+                cluster.epoch().await;
+            }
+            cluster.commit().await;
+            let committed: u64 = cluster.scans().iter().map(|scan| scan.rows_scanned).sum();
+            cluster.epoch().await;
+            cluster.restart(workers).await;
+            assert_eq!(cluster.scans().iter().map(|scan| scan.rows_scanned).sum::<u64>(), committed);
+        }
+        cluster.finish_backfills().await;
+        assert_eq!(cluster.rows_scanned[&view], 200);
+    });
+}
+
+#[test]
+fn a_view_of_a_one_row_view_follows_it_from_an_empty_table() {
+    for_seeds(10, |seed| async move {
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        let table = cluster.create_table(2, &[0]);
+        let one_row = cluster.create_view(totals(table), None, Placement::Owner);
+        cluster.finish_backfills().await;
+        cluster.create_view(totals(one_row), Some(1), Placement::Other);
+        for key in 0..40 {
+            write(&mut cluster, table, key..key + 1, Some(key));
+            cluster.commit().await;
+        }
+        cluster.finish_backfills().await;
+    });
+}

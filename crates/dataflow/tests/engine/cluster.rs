@@ -1,0 +1,357 @@
+//! A cluster without processes. The test plays the coordinator, and keeps its own copy of the tables.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use arrow::datatypes::DataType;
+use async_trait::async_trait;
+use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use rand::prelude::*;
+use seamline_core::catalog::{Column, Definition, Kind, Placement, Relation, View, ViewState};
+use seamline_core::cluster::{PartitionScan, Read};
+use seamline_core::expr::Selection;
+use seamline_core::plan::Plan;
+use seamline_core::write::{Put, Write};
+use seamline_core::*;
+use seamline_dataflow::{Assignment, Caller, Dataflow, Frame, Host, Peers, Request, Response, Tuning};
+use seamline_store::{Bucket, Sizes, Store};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex, mpsc};
+
+use crate::model::{self, Ops, Row};
+
+pub const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Each table's rows, by key.
+type Tables = BTreeMap<RelationId, BTreeMap<Row, Row>>;
+
+pub struct Cluster {
+    pub rng: StdRng,
+    pub tables: Tables,
+    pub catalog: Catalog,
+    /// The rows that each view has scanned, as last reported.
+    pub rows_scanned: BTreeMap<RelationId, u64>,
+    pub network: Arc<Network>,
+    objects: Arc<ThrottledStore<InMemory>>,
+    tuning: Tuning,
+    partition_count: usize,
+    generation: Generation,
+    epoch: Epoch,
+    ownership: Ownership,
+    workers: Vec<Dataflow>,
+    definitions: Vec<Definition>,
+    writes: Vec<(usize, Write)>,
+    uploading: Option<(Epoch, Catalog, Tables, BoxFuture<'static, Result<Vec<Upload>>>)>,
+    committed: Option<(Commit, Catalog, Tables)>,
+}
+
+impl Cluster {
+    pub async fn start(seed: u64, workers: usize, partition_count: usize) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut pick = |sizes: &[usize]| *sizes.choose(&mut rng).unwrap();
+        let sizes = Sizes {
+            block_bytes: pick(&[100, 600, 10_000]),
+            object_bytes: pick(&[2_000, 100_000]),
+            flush_bytes: pick(&[1_000, 1 << 20]) as u64,
+            small_merge_rows: 50,
+        };
+        let tuning = Tuning { sizes, read_ahead_rows: pick(&[3, 10, 100]), batch_rows: pick(&[2, 7, 100]) };
+        let objects = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let mut cluster = Self {
+            rng,
+            tables: Tables::new(),
+            catalog: Catalog::default(),
+            rows_scanned: BTreeMap::new(),
+            network: Arc::default(),
+            objects,
+            tuning,
+            partition_count,
+            generation: Generation(0),
+            epoch: Epoch(0),
+            ownership: Ownership::default(),
+            workers: Vec::new(),
+            definitions: Vec::new(),
+            writes: Vec::new(),
+            uploading: None,
+            committed: None,
+        };
+        cluster.restart(workers).await;
+        cluster
+    }
+
+    /// Loses all that is uncommitted and all caches, and deals the partitions anew.
+    pub async fn restart(&mut self, workers: usize) {
+        (self.workers, self.definitions, self.writes, self.uploading) = Default::default();
+        (self.epoch, self.catalog, self.tables) =
+            self.committed.clone().map(|(commit, catalog, tables)| (commit.epoch, catalog, tables)).unwrap_or_default();
+        self.generation.0 += 1;
+        self.ownership = Ownership::new((0..self.partition_count).map(|_| self.rng.random_range(0..workers)).collect());
+        self.network = Arc::new(Network { hosts: (0..workers).map(|_| self.host()).collect(), ..Network::default() });
+
+        let (senders, receivers): (Vec<Vec<_>>, Vec<Vec<_>>) =
+            (0..workers).map(|_| (0..workers).map(|_| mpsc::unbounded_channel()).unzip()).unzip();
+        for (me, from) in receivers.into_iter().enumerate() {
+            let link = Link { to: senders.iter().map(|to| to[me].clone()).collect(), from: Mutex::new(from) };
+            let assignment = Assignment {
+                generation: self.generation,
+                me,
+                workers: (0..workers).map(|worker| (worker.to_string(), worker.to_string())).collect(),
+                ownership: self.ownership.clone(),
+                commit: self.committed.as_ref().map(|(commit, ..)| commit.clone()),
+            };
+            let host = self.network.hosts[me].clone();
+            self.workers.push(Dataflow::open(host, assignment, Arc::new(link), self.network.clone()).await.unwrap());
+        }
+    }
+
+    /// Makes every read of the bucket take this long.
+    pub fn slow_reads(&self, latency: Duration) {
+        self.objects.config_mut(|config| config.wait_get_per_call = latency);
+    }
+
+    pub fn create_table(&mut self, width: usize, key: &[usize]) -> RelationId {
+        let id = self.create(width, Kind::Table { key: key.to_vec() });
+        self.tables.insert(id, BTreeMap::new());
+        id
+    }
+
+    pub fn create_view(&mut self, plan: Plan, rate_limit: Option<u64>, placement: Placement) -> RelationId {
+        let view = View { sql: String::new(), plan: Arc::new(plan), state: ViewState::Queued, rate_limit, placement };
+        self.create(model::width(&view.plan), Kind::View(view))
+    }
+
+    pub fn define(&mut self, definition: Definition) {
+        self.catalog.apply(&definition);
+        self.definitions.push(definition);
+    }
+
+    /// Writes each row, or deletes its key, in the next epoch.
+    pub fn put(&mut self, table: RelationId, rows: Vec<(Row, bool)>) {
+        let relation = self.catalog.get(table).unwrap();
+        let (Kind::Table { key }, stored) = (&relation.kind, self.tables.get_mut(&table).unwrap()) else { panic!() };
+        for (row, delete) in &rows {
+            let key = if key.is_empty() { vec![Some(stored.len() as i64)] } else { model::pick(row, key) };
+            let _ = if *delete { stored.remove(&key) } else { stored.insert(key, row.clone()) };
+        }
+        let (rows, deletes): (Vec<_>, _) = rows.into_iter().unzip();
+        self.write(Write::Put(Put { table, rows: model::batch_of(&rows, relation.columns.len()), deletes }));
+    }
+
+    /// Admits a write to the next epoch. Workers' writes apply in the order of the workers, so this keeps to that.
+    pub fn write(&mut self, write: Write) {
+        let earliest = self.writes.last().map_or(0, |(worker, _)| *worker);
+        self.writes.push((self.rng.random_range(earliest..self.workers.len()), write));
+    }
+
+    /// Runs an epoch, and lets a barrier interval pass. Returns the outcomes of its writes.
+    pub async fn epoch(&mut self) -> Vec<Result<u64>> {
+        self.run_epoch(false).await
+    }
+
+    /// Runs an epoch and commits it.
+    pub async fn commit(&mut self) -> Vec<Result<u64>> {
+        self.finish_commit().await;
+        let outcomes = self.begin_commit().await;
+        self.finish_commit().await;
+        outcomes
+    }
+
+    /// Runs an epoch that [`Self::finish_commit`] will commit, unless one is waiting for that already.
+    pub async fn begin_commit(&mut self) -> Vec<Result<u64>> {
+        self.run_epoch(self.uploading.is_none()).await
+    }
+
+    /// Completes a commit, and checks that every relation that it makes readable equals its recomputation.
+    pub async fn finish_commit(&mut self) {
+        let Some((epoch, catalog, tables, uploads)) = self.uploading.take() else { return };
+        let member = |(worker, upload): (usize, Upload)| Member {
+            name: worker.to_string(),
+            address: worker.to_string(),
+            manifest: upload.manifest,
+            failing: upload.failing,
+        };
+        let name = ObjectName { generation: self.generation, writer: ObjectName::COORDINATOR, sequence: epoch.0 };
+        let commit = Commit {
+            generation: self.generation,
+            epoch,
+            catalog: Bucket::new(self.objects.clone()).put_document(name, &catalog).await.unwrap(),
+            ownership: self.ownership.clone(),
+            members: uploads.await.unwrap().into_iter().enumerate().map(member).collect(),
+            barrier_at: SystemTime::UNIX_EPOCH,
+        };
+        self.committed = Some((commit, catalog.clone(), tables.clone()));
+        for (id, relation) in catalog.iter() {
+            let expected =
+                if relation.is_ready() { recompute(&catalog, &tables, id) } else { Err(SqlState::NOT_READY.error("")) };
+            let expected = expected.map_err(|error| error.state);
+            let actual = self.read(id, Selection::default()).await.map_err(|error| error.state);
+            assert_eq!(actual, expected, "at epoch {epoch}: {:?}", relation.kind);
+        }
+    }
+
+    /// Runs epochs until all views are ready, and commits.
+    pub async fn finish_backfills(&mut self) {
+        for _ in 0..2_000 {
+            if self.catalog.iter().all(|(_, relation)| relation.is_ready()) {
+                self.commit().await;
+                return;
+            }
+            self.epoch().await;
+        }
+        panic!("a backfill doesn't end");
+    }
+
+    /// The selected rows at the last commit, sorted.
+    pub async fn read(&self, relation: RelationId, selection: Selection) -> Result<Vec<Row>> {
+        let (commit, catalog, _) = self.committed.as_ref().unwrap();
+        let read = Read { relation, selection, columns: (0..catalog.get(relation).unwrap().columns.len()).collect() };
+        let caller: Arc<dyn Caller> = self.network.clone();
+        let streams = seamline_dataflow::read(&self.network.hosts[0], &caller, commit, catalog, read).await?;
+        let batches: Vec<_> = futures::stream::iter(streams).flatten().try_collect().await?;
+        let mut rows: Vec<_> = batches.iter().flat_map(model::rows_of).collect();
+        rows.sort();
+        Ok(rows)
+    }
+
+    pub fn scans(&self) -> Vec<PartitionScan> {
+        self.workers.iter().flat_map(|worker| worker.scans().rows()).collect()
+    }
+
+    fn create(&mut self, width: usize, kind: Kind) -> RelationId {
+        let id = self.catalog.next_id();
+        let column =
+            Column { name: "c".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
+        self.define(Definition::Create(
+            id,
+            Relation { name: format!("r{}", id.0), columns: vec![column; width], kind },
+        ));
+        id
+    }
+
+    fn host(&self) -> Host {
+        Host {
+            store: Store::new(Bucket::new(self.objects.clone()), None).unwrap(),
+            compiler: Arc::new(Ops),
+            foreground: Handle::current(),
+            background: Handle::current(),
+            threads: 2,
+            memory_bytes: 1 << 30,
+            tuning: self.tuning,
+        }
+    }
+
+    async fn run_epoch(&mut self, commit: bool) -> Vec<Result<u64>> {
+        self.start_queued_views();
+        self.epoch = self.epoch.next();
+        let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
+        let barrier = Barrier { epoch: self.epoch, at, commit, definitions: std::mem::take(&mut self.definitions) };
+        let mut writes = vec![Vec::new(); self.workers.len()];
+        self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
+        let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));
+        let mut sealed = try_join_all(running).await.unwrap();
+        if commit {
+            let uploads = try_join_all(sealed.iter_mut().map(|sealed| sealed.upload.take().unwrap()));
+            self.uploading = Some((self.epoch, self.catalog.clone(), self.tables.clone(), Box::pin(uploads)));
+        }
+        self.advance_views(sealed.iter().flat_map(|sealed| &sealed.report.builds).collect());
+
+        // Sometimes the next barrier comes at once, while read-aheads are still running.
+        if self.rng.random() {
+            let idle = self.workers.iter_mut().map(|worker| tokio::time::timeout(BARRIER_INTERVAL, worker.idle()));
+            join_all(idle).await.into_iter().flatten().for_each(Result::unwrap);
+        }
+        sealed.into_iter().flat_map(|sealed| sealed.outcomes).collect()
+    }
+
+    fn start_queued_views(&mut self) {
+        let catalog = self.catalog.clone();
+        for (id, relation) in catalog.iter() {
+            let is_queued = relation.view().is_some_and(|view| view.state == ViewState::Queued);
+            if is_queued && relation.upstream().iter().all(|&upstream| catalog.get(upstream).unwrap().is_ready()) {
+                self.define(Definition::SetState(id, ViewState::Backfilling { stage: 0 }));
+            }
+        }
+    }
+
+    fn advance_views(&mut self, mut builds: Vec<&BuildProgress>) {
+        builds.sort_by_key(|build| build.view);
+        for reports in builds.chunk_by(|a, b| a.view == b.view) {
+            let BuildProgress { view, stage, stages, .. } = *reports[0];
+            let rows_scanned = reports.iter().map(|report| report.rows_scanned).sum();
+            self.rows_scanned.insert(view, rows_scanned);
+            if reports.iter().all(|report| report.stage_done) {
+                let next = ViewState::Backfilling { stage: stage + 1 };
+                self.define(Definition::SetState(
+                    view,
+                    if stage + 1 < stages { next } else { ViewState::Ready { rows_scanned } },
+                ));
+            }
+        }
+    }
+}
+
+fn recompute(catalog: &Catalog, tables: &Tables, id: RelationId) -> Result<Vec<Row>> {
+    let mut rows = match catalog.get(id).unwrap().view() {
+        Some(view) => model::recompute(&view.plan, &|upstream| recompute(catalog, tables, upstream))?,
+        None => tables[&id].values().cloned().collect(),
+    };
+    rows.sort();
+    Ok(rows)
+}
+
+fn over_the_wire<T: Serialize + DeserializeOwned>(message: T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(&message).unwrap()).unwrap()
+}
+
+struct Link {
+    to: Vec<mpsc::UnboundedSender<Frame>>,
+    from: Mutex<Vec<mpsc::UnboundedReceiver<Frame>>>,
+}
+
+#[async_trait]
+impl Peers for Link {
+    async fn exchange(&self, frames: Vec<Frame>) -> Result<Vec<Frame>> {
+        self.to.iter().zip(frames).for_each(|(to, frame)| to.send(over_the_wire(frame)).unwrap());
+        Ok(join_all(self.from.lock().await.iter_mut().map(|from| from.recv())).await.into_iter().flatten().collect())
+    }
+}
+
+#[derive(Default)]
+pub struct Network {
+    hosts: Vec<Host>,
+    /// The calls that have been served.
+    pub calls: AtomicU64,
+}
+
+#[async_trait]
+impl Caller for Network {
+    async fn call(&self, address: &str, request: Request) -> Result<Response> {
+        let host = self.hosts.get(address.parse::<usize>().unwrap()).ok_or(SqlState::UNAVAILABLE.error("gone"))?;
+        self.calls.fetch_add(1, Ordering::Relaxed);
+        seamline_dataflow::serve(host, over_the_wire(request)).await.map(over_the_wire)
+    }
+}
+
+/// Runs `test` for each seed, on a clock that skips idle time. `SEEDS=from..to` picks other seeds.
+pub fn for_seeds<F: Future<Output = ()>>(count: u64, test: impl Fn(u64) -> F) {
+    let chosen = std::env::var("SEEDS").ok().and_then(|seeds| {
+        let (from, to) = seeds.split_once("..")?;
+        Some(from.parse().ok()?..to.parse().ok()?)
+    });
+    for seed in chosen.unwrap_or(0..count) {
+        println!("seed {seed}");
+        tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .build()
+            .unwrap()
+            .block_on(test(seed));
+    }
+}

@@ -1,0 +1,7 @@
+//! Whole dataflows, several to a cluster, stepped epoch by epoch in one thread and compared with recomputation.
+
+mod backfill;
+mod cluster;
+mod model;
+mod operators;
+mod writes;

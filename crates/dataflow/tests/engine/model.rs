@@ -1,0 +1,196 @@
+//! The slow, obvious way to compute what the engine maintains, over rows of nullable integers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use seamline_core::expr::{Compiler, Expr, Function};
+use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, Ranking, SortKey};
+use seamline_core::{RelationId, Result, SqlState, ipc};
+use serde::{Deserialize, Serialize};
+
+pub type Value = Option<i64>;
+pub type Row = Vec<Value>;
+
+/// The only functions that these tests' plans call.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Op {
+    Constant(i64),
+    /// Its argument, as a plain integer.
+    Integer,
+    Add,
+    Divide,
+    Less,
+}
+
+impl Op {
+    pub fn of(self, arguments: &[usize]) -> Expr {
+        let returns = if matches!(self, Self::Less) { DataType::Boolean } else { DataType::Int64 };
+        Expr::Call { code: postcard::to_stdvec(&self).unwrap().into(), arguments: arguments.to_vec(), returns }
+    }
+
+    fn apply(self, arguments: &[Value]) -> Result<Value> {
+        let Some(arguments) = arguments.iter().copied().collect::<Option<Vec<_>>>() else { return Ok(None) };
+        Ok(Some(match self {
+            Self::Constant(value) => value,
+            Self::Integer => arguments[0],
+            Self::Add => arguments[0] + arguments[1],
+            Self::Divide => {
+                arguments[0].checked_div(arguments[1]).ok_or(SqlState::new("22012").error("division by zero"))?
+            }
+            Self::Less => (arguments[0] < arguments[1]).into(),
+        }))
+    }
+}
+
+impl Function for Op {
+    fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef> {
+        let values = rows_of(arguments).iter().map(|row| self.apply(row)).collect::<Result<Vec<_>>>()?;
+        Ok(match self {
+            Self::Less => Arc::new(values.iter().map(|value| value.map(|value| value == 1)).collect::<BooleanArray>()),
+            _ => Arc::new(Int64Array::from(values)),
+        })
+    }
+}
+
+pub struct Ops;
+
+impl Compiler for Ops {
+    fn compile(&self, code: &[u8]) -> Result<Arc<dyn Function>> {
+        Ok(Arc::new(postcard::from_bytes::<Op>(code).unwrap()))
+    }
+}
+
+pub fn rows_of(batch: &RecordBatch) -> Vec<Row> {
+    let columns: Vec<_> = batch.columns().iter().map(|column| cast(column, &DataType::Int64).unwrap()).collect();
+    let value = |column: &ArrayRef, row| column.is_valid(row).then(|| column.as_primitive::<Int64Type>().value(row));
+    (0..batch.num_rows()).map(|row| columns.iter().map(|column| value(column, row)).collect()).collect()
+}
+
+pub fn batch_of(rows: &[Row], width: usize) -> RecordBatch {
+    let column = |column: usize| Arc::new(rows.iter().map(|row| row[column]).collect::<Int64Array>()) as ArrayRef;
+    ipc::batch_of((0..width).map(column).collect(), rows.len())
+}
+
+pub fn width(plan: &Plan) -> usize {
+    match plan {
+        Plan::Unit => 0,
+        Plan::Scan { columns, .. } => columns.len(),
+        Plan::Filter(input, _) => width(input),
+        Plan::Project(_, exprs) => exprs.len(),
+        Plan::Union(inputs) => width(&inputs[0]),
+        Plan::Aggregate { keys, aggregates, .. } => keys.len() + aggregates.len(),
+        Plan::Join { left, right, .. } => width(left) + width(right),
+        Plan::TopN { input, .. } => width(input) + 1,
+    }
+}
+
+/// The rows of `plan`, given those of the relations that it scans.
+pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) -> Result<Vec<Row>> {
+    let input = |plan| recompute(plan, rows_in);
+    let mut rows = Vec::new();
+    match plan {
+        Plan::Unit => rows.push(Vec::new()),
+        Plan::Scan { relation, columns } => rows.extend(rows_in(*relation)?.iter().map(|row| pick(row, columns))),
+        Plan::Filter(plan, predicate) => {
+            for row in input(plan)? {
+                rows.extend((evaluate(predicate, &row)? == Some(1)).then_some(row));
+            }
+        }
+        Plan::Project(plan, exprs) => {
+            for row in input(plan)? {
+                rows.push(exprs.iter().map(|expr| evaluate(expr, &row)).collect::<Result<_>>()?);
+            }
+        }
+        Plan::Union(plans) => rows = plans.iter().map(input).collect::<Result<Vec<_>>>()?.concat(),
+        Plan::Aggregate { input: plan, keys, aggregates } => {
+            let mut groups = group(input(plan)?, keys);
+            if keys.is_empty() {
+                groups.entry(Vec::new()).or_default();
+            }
+            for (key, group) in groups {
+                rows.push(key.into_iter().chain(aggregates.iter().map(|&of| aggregate(of, &group))).collect());
+            }
+        }
+        Plan::Join { left, right, kind, on, condition } => {
+            let (left_key, right_key): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
+            let right_rows = group(input(right)?, &right_key);
+            for left in input(left)? {
+                let (before, key) = (rows.len(), pick(&left, &left_key));
+                for right in right_rows.get(&key).filter(|_| !key.contains(&None)).into_iter().flatten() {
+                    let pair = [&left[..], right].concat();
+                    let holds = condition.as_ref().map_or(Ok(Some(1)), |condition| evaluate(condition, &pair))?;
+                    rows.extend((holds == Some(1)).then_some(pair));
+                }
+                if *kind == JoinKind::Left && rows.len() == before {
+                    rows.push([left, vec![None; width(right)]].concat());
+                }
+            }
+        }
+        Plan::TopN { input: plan, keys, order, ranking, limit } => {
+            for group in group(input(plan)?, keys).into_values() {
+                rows.extend(rank(group, order, *ranking).filter(|row| row[row.len() - 1] <= Some(*limit as i64)));
+            }
+        }
+    }
+    Ok(rows)
+}
+
+fn evaluate(expr: &Expr, row: &Row) -> Result<Value> {
+    match expr {
+        Expr::Column(column) => Ok(row[*column]),
+        Expr::Call { code, arguments, .. } => postcard::from_bytes::<Op>(code).unwrap().apply(&pick(row, arguments)),
+    }
+}
+
+pub fn pick(row: &Row, columns: &[usize]) -> Row {
+    columns.iter().map(|&column| row[column]).collect()
+}
+
+fn group(rows: Vec<Row>, keys: &[usize]) -> BTreeMap<Row, Vec<Row>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    rows.into_iter().for_each(|row| groups.entry(pick(&row, keys)).or_default().push(row));
+    groups
+}
+
+fn aggregate(aggregate: Aggregate, group: &[Row]) -> Value {
+    let values = |Operand { column, distinct }| {
+        let mut values: Vec<i64> = group.iter().filter_map(|row| row[column]).collect();
+        values.sort();
+        values.dedup_by(|a, b| distinct && a == b);
+        values.into_iter()
+    };
+    match aggregate {
+        Aggregate::CountRows => Some(group.len() as i64),
+        Aggregate::Count(operand) => Some(values(operand).len() as i64),
+        Aggregate::Sum(operand) => values(operand).reduce(|a, b| a + b),
+        Aggregate::Min(column) => values(Operand { column, distinct: false }).min(),
+        Aggregate::Max(column) => values(Operand { column, distinct: false }).max(),
+    }
+}
+
+/// Each row with its rank. Row numbers break ties by all columns, ascending.
+fn rank(mut group: Vec<Row>, order: &[SortKey], ranking: Ranking) -> impl Iterator<Item = Row> {
+    let place = |row: &Row, by: &SortKey| {
+        (
+            row[by.column].is_none() != by.nulls_first,
+            row[by.column].map(|value| if by.descending { -value } else { value }),
+        )
+    };
+    let score = |row: &Row| order.iter().map(|by| place(row, by)).collect::<Vec<_>>();
+    group.sort_by_key(|row| {
+        (score(row), (0..row.len()).map(|c| place(row, &SortKey::ascending(c))).collect::<Vec<_>>())
+    });
+    let scores: Vec<_> = group.iter().map(score).collect();
+    group.into_iter().enumerate().map(move |(index, row)| {
+        let better = &scores[..scores.partition_point(|other| *other < scores[index])];
+        let ahead = match ranking {
+            Ranking::RowNumber => index,
+            Ranking::Rank => better.len(),
+            Ranking::DenseRank => better.chunk_by(|a, b| a == b).count(),
+        };
+        [row, vec![Some(ahead as i64 + 1)]].concat()
+    })
+}

@@ -1,0 +1,184 @@
+//! Each operator, and random trees of them, against recomputation: while backfilling and after, under inserts,
+//! updates, deletes and NULLs, through crashes and changes of ownership.
+
+use rand::prelude::*;
+use seamline_core::RelationId;
+use seamline_core::catalog::{Definition, Placement};
+use seamline_core::expr::Expr;
+use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, Ranking, SortKey};
+
+use crate::cluster::{Cluster, for_seeds};
+use crate::model::{Op, width};
+
+#[derive(Clone, Copy)]
+enum Shape {
+    Filter,
+    Project,
+    Union,
+    Aggregate,
+    Join(JoinKind),
+    TopN,
+}
+
+const SHAPES: [Shape; 7] = [
+    Shape::Filter,
+    Shape::Project,
+    Shape::Union,
+    Shape::Aggregate,
+    Shape::Join(JoinKind::Inner),
+    Shape::Join(JoinKind::Left),
+    Shape::TopN,
+];
+
+#[test]
+fn filters_projections_and_unions() {
+    for_seeds(40, |seed| random_history(seed, &SHAPES[..3], 2));
+}
+
+#[test]
+fn aggregates() {
+    for_seeds(60, |seed| random_history(seed, &[Shape::Aggregate], 1));
+}
+
+#[test]
+fn inner_joins() {
+    for_seeds(40, |seed| random_history(seed, &[Shape::Join(JoinKind::Inner)], 1));
+}
+
+#[test]
+fn left_joins() {
+    for_seeds(40, |seed| random_history(seed, &[Shape::Join(JoinKind::Left)], 1));
+}
+
+#[test]
+fn top_n() {
+    for_seeds(40, |seed| random_history(seed, &[Shape::TopN], 1));
+}
+
+#[test]
+fn trees_of_all_operators() {
+    for_seeds(100, |seed| random_history(seed, &SHAPES, 2));
+}
+
+async fn random_history(seed: u64, shapes: &[Shape], depth: u32) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::start(seed, rng.random_range(1..4), rng.random_range(1..8)).await;
+    // The second key is neither one column nor the leading ones.
+    let tables = [cluster.create_table(3, &[0]), cluster.create_table(3, &[2, 1])];
+    cluster.commit().await;
+    for step in 0..60 {
+        for table in tables {
+            let count = *[0, 1, 4, 20].choose(rng).unwrap();
+            cluster.put(table, (0..count).map(|_| random_put(rng, table == tables[0], 20 + step)).collect());
+        }
+        let views: Vec<_> =
+            cluster.catalog.iter().filter(|(_, relation)| relation.view().is_some()).map(|(id, _)| id).collect();
+        match rng.random_range(0..20) {
+            0..3 if views.len() < 4 => {
+                // Only small views are built on, so that recomputing stays quick.
+                let is_small =
+                    |id: &RelationId| cluster.catalog.get(*id).unwrap().view().is_none_or(|view| !has_join(&view.plan));
+                let relations = tables.iter().chain(&views).filter(|id| is_small(id));
+                let relations: Vec<_> =
+                    relations.map(|&id| (id, cluster.catalog.get(id).unwrap().columns.len())).collect();
+                let plan = Planner { rng, shapes, relations }.plan(depth);
+                let placement = *[Placement::Owner, Placement::Other].choose(rng).unwrap();
+                cluster.create_view(plan, *[None, Some(12), Some(40)].choose(rng).unwrap(), placement);
+            }
+            3 if !views.is_empty() => cluster.define(Definition::Drop(views[views.len() - 1])),
+            4 if !views.is_empty() => cluster.define(Definition::SetRateLimit(*views.choose(rng).unwrap(), Some(30))),
+            5 => cluster.restart(rng.random_range(1..4)).await,
+            6..14 => cluster.finish_commit().await,
+            _ => {}
+        }
+        let _ = if rng.random_bool(0.4) { cluster.begin_commit().await } else { cluster.epoch().await };
+    }
+    cluster.finish_backfills().await;
+}
+
+fn random_put(rng: &mut StdRng, keyed_by_first: bool, keys: i64) -> (Vec<Option<i64>>, bool) {
+    let value = |rng: &mut StdRng| rng.random_bool(0.85).then(|| rng.random_range(-2..6));
+    let row = match keyed_by_first {
+        true => vec![Some(rng.random_range(0..keys)), value(rng), value(rng)],
+        false => vec![value(rng), Some(rng.random_range(0..4)), Some(rng.random_range(0..keys / 4))],
+    };
+    (row, rng.random_bool(0.3))
+}
+
+fn has_join(plan: &Plan) -> bool {
+    format!("{plan:?}").contains("Join")
+}
+
+struct Planner<'a> {
+    rng: &'a mut StdRng,
+    shapes: &'a [Shape],
+    /// With their widths.
+    relations: Vec<(RelationId, usize)>,
+}
+
+impl Planner<'_> {
+    /// A plan of three integer columns.
+    fn plan(&mut self, depth: u32) -> Plan {
+        if depth == 0 {
+            if self.rng.random_bool(0.05) {
+                return Plan::Project(Box::new(Plan::Unit), (0..3).map(|value| Op::Constant(value).of(&[])).collect());
+            }
+            let (relation, width) = *self.relations.choose(self.rng).unwrap();
+            return Plan::Scan { relation, columns: self.columns(3..=3, width) };
+        }
+        let input = Box::new(self.plan(depth - 1));
+        let plan = match *self.shapes.choose(self.rng).unwrap() {
+            Shape::Filter => Plan::Filter(input, Op::Less.of(&self.columns(2..=2, 3))),
+            Shape::Project => {
+                let op = if self.rng.random_bool(0.2) { Op::Divide } else { Op::Add };
+                Plan::Project(input, vec![Expr::Column(0), Expr::Column(1), op.of(&self.columns(2..=2, 3))])
+            }
+            Shape::Union => Plan::Union(vec![*input, self.plan(depth - 1)]),
+            Shape::Aggregate => {
+                let aggregates = (0..self.rng.random_range(1..4)).map(|_| self.aggregate()).collect();
+                Plan::Aggregate { input, keys: self.columns(0..=2, 3), aggregates }
+            }
+            Shape::Join(kind) => {
+                let on = self.columns(1..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
+                let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
+                Plan::Join { left: input, right: Box::new(self.plan(0)), kind, on, condition }
+            }
+            Shape::TopN => {
+                let columns = self.columns(0..=2, 3).into_iter();
+                let order = columns.map(|column| SortKey {
+                    column,
+                    descending: self.rng.random(),
+                    nulls_first: self.rng.random(),
+                });
+                let order = order.collect();
+                let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(self.rng).unwrap();
+                Plan::TopN { input, keys: self.columns(0..=1, 3), order, ranking, limit: self.rng.random_range(0..4) }
+            }
+        };
+        // The last column is the one that the operator made. Sums are decimals, so it is cast.
+        let last = width(&plan) - 1;
+        let first = match &plan {
+            Plan::Aggregate { keys, .. } if keys.is_empty() => Op::Integer.of(&[0]),
+            _ => Expr::Column(0),
+        };
+        let middle = Op::Integer.of(&self.columns(1..=1, last + 1));
+        Plan::Project(Box::new(plan), vec![first, middle, Op::Integer.of(&[last])])
+    }
+
+    fn aggregate(&mut self) -> Aggregate {
+        let column = self.rng.random_range(0..3);
+        let operand = Operand { column, distinct: self.rng.random_bool(0.3) };
+        let all = [
+            Aggregate::CountRows,
+            Aggregate::Count(operand),
+            Aggregate::Sum(operand),
+            Aggregate::Min(column),
+            Aggregate::Max(column),
+        ];
+        *all.choose(self.rng).unwrap()
+    }
+
+    fn columns(&mut self, count: std::ops::RangeInclusive<usize>, width: usize) -> Vec<usize> {
+        (0..self.rng.random_range(count)).map(|_| self.rng.random_range(0..width)).collect()
+    }
+}

@@ -1,0 +1,96 @@
+//! Statements apply in one order, and on all partitions or on none.
+
+use seamline_core::expr::{Expr, Pin, Selection};
+use seamline_core::write::{Action, ConflictUpdate, Edit, Write};
+use seamline_core::{RelationId, SqlState};
+
+use crate::cluster::{Cluster, for_seeds};
+use crate::model::{Op, Row, batch_of};
+
+fn rows(pairs: impl IntoIterator<Item = (i64, i64)>) -> Vec<Row> {
+    pairs.into_iter().map(|(key, value)| vec![Some(key), Some(value)]).collect()
+}
+
+/// A table `(key, value)` with the rows (0, 0) to (9, 9), not yet committed.
+async fn ten_rows(seed: u64) -> (Cluster, RelationId) {
+    let mut cluster = Cluster::start(seed, 3, 8).await;
+    let table = cluster.create_table(2, &[0]);
+    cluster.put(table, rows((0..10).map(|key| (key, key))).into_iter().map(|row| (row, false)).collect());
+    (cluster, table)
+}
+
+fn edit(cluster: &mut Cluster, table: RelationId, action: Action) {
+    cluster.write(Write::Edit(Edit { table, action }));
+}
+
+/// Commits, and checks the edits' outcomes and the table's rows.
+async fn expect(mut cluster: Cluster, table: RelationId, outcomes: &[Result<u64, SqlState>], expected: Vec<Row>) {
+    cluster.tables.insert(table, expected.into_iter().map(|row| (row.clone(), row)).collect());
+    let actual: Vec<_> =
+        cluster.commit().await.into_iter().map(|outcome| outcome.map_err(|error| error.state)).collect();
+    assert_eq!(actual[1..], *outcomes);
+}
+
+#[test]
+fn edits_in_one_epoch_each_see_those_before() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = ten_rows(seed).await;
+        for _ in 0..3 {
+            edit(&mut cluster, table, Action::Update(Selection::default(), vec![Expr::Column(0), Op::Add.of(&[1, 1])]));
+        }
+        let pins = vec![Pin { column: 0, values: batch_of(&[vec![Some(0)], vec![Some(77)]], 1) }];
+        edit(&mut cluster, table, Action::Delete(Selection { filter: None, pins }));
+        expect(cluster, table, &[Ok(10), Ok(10), Ok(10), Ok(1)], rows((1..10).map(|key| (key, key * 8)))).await;
+    });
+}
+
+#[test]
+fn an_edit_that_fails_on_one_row_changes_none() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = ten_rows(seed).await;
+        edit(&mut cluster, table, Action::Update(Selection::default(), vec![Expr::Column(0), Op::Divide.of(&[1, 0])]));
+        expect(cluster, table, &[Err(SqlState::new("22012"))], rows((0..10).map(|key| (key, key)))).await;
+    });
+}
+
+#[test]
+fn keys_may_move_but_not_collide() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = ten_rows(seed).await;
+        edit(&mut cluster, table, Action::Update(Selection::default(), vec![Op::Add.of(&[0, 0]), Expr::Column(1)]));
+        edit(&mut cluster, table, Action::Update(Selection::default(), vec![Op::Constant(1).of(&[]), Expr::Column(1)]));
+        expect(cluster, table, &[Ok(10), Err(SqlState::UNIQUE_VIOLATION)], rows((0..10).map(|key| (key * 2, key))))
+            .await;
+    });
+}
+
+#[test]
+fn a_conflict_is_skipped_or_updates_its_row_once() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = ten_rows(seed).await;
+        let add = ConflictUpdate { filter: None, row: vec![Expr::Column(0), Op::Add.of(&[1, 3])] };
+        for (proposed, on_conflict) in [
+            (rows([(9, 100), (10, 10), (10, 100)]), None),
+            (rows([(10, 90), (11, 11)]), Some(add.clone())),
+            (rows([(12, 1), (12, 2)]), Some(add)),
+        ] {
+            edit(&mut cluster, table, Action::Insert { rows: batch_of(&proposed, 2), on_conflict });
+        }
+        let expected = rows((0..10).map(|key| (key, key)).chain([(10, 100), (11, 11)]));
+        expect(cluster, table, &[Ok(1), Ok(2), Err(SqlState::CARDINALITY_VIOLATION)], expected).await;
+    });
+}
+
+#[test]
+fn a_table_without_a_key_keeps_equal_rows_apart() {
+    for_seeds(5, |seed| async move {
+        let mut cluster = Cluster::start(seed, 3, 8).await;
+        let table = cluster.create_table(2, &[]);
+        for _ in 0..3 {
+            cluster.put(table, vec![(vec![Some(1), None], false); 2]);
+            cluster.put(table, vec![(vec![Some(1), None], false); 2]);
+            cluster.commit().await;
+        }
+        assert_eq!(cluster.read(table, Selection::default()).await.unwrap().len(), 12);
+    });
+}
