@@ -1,0 +1,186 @@
+//! An arrangement through flushes, compactions, checkpoints and caches, against a plain map.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::datatypes::{DataType, Int64Type};
+use object_store::memory::InMemory;
+use rand::prelude::*;
+use seamline_core::{Changes, Generation, RelationId, Result, SqlState, Upload};
+use seamline_store::{ArrangementId, Bucket, Key, Layout, Sizes, Sorted, State, Store, Trace};
+use tokio::runtime::Handle;
+
+const ID: ArrangementId = ArrangementId { relation: RelationId(2), index: 0 };
+const PARTITIONS: usize = 4;
+
+/// The weight of each `(key, value)`.
+type Model = BTreeMap<(i64, i64), i64>;
+
+fn layout() -> Layout {
+    Layout::new(vec![DataType::Int64; 2], &[0], &[])
+}
+
+fn state_in(store: &Store) -> State {
+    let sizes = Sizes { block_bytes: 500, object_bytes: 20_000, flush_bytes: 5_000, small_merge_rows: 500 };
+    let mut state = State::new(store.clone(), (Generation(1), 0), sizes, &Handle::current(), &Handle::current());
+    state.create(ID, Arc::new(layout()));
+    state
+}
+
+fn sorted(rows: &[((i64, i64), i64)]) -> Sorted {
+    let keys: ArrayRef = Arc::new(rows.iter().map(|((key, _), _)| *key).collect::<Int64Array>());
+    let values: ArrayRef = Arc::new(rows.iter().map(|((_, value), _)| *value).collect::<Int64Array>());
+    let changes = Changes { columns: vec![keys, values], weights: rows.iter().map(|(_, weight)| *weight).collect() };
+    Sorted::new(&layout(), &changes, PARTITIONS)
+}
+
+fn add(model: &mut Model, changes: &Changes) {
+    let [keys, values] = [0, 1].map(|column| changes.columns[column].as_primitive::<Int64Type>().values());
+    (0..changes.len()).for_each(|row| *model.entry((keys[row], values[row])).or_default() += changes.weights[row]);
+    model.retain(|_, weight| *weight != 0);
+}
+
+/// Adds some rows, and takes away the least values of a hot key, which is the hard case for a minimum.
+fn churn(rng: &mut StdRng, state: &mut State, model: &mut Model) {
+    let hot_or_not = |rng: &mut StdRng| if rng.random() { 0 } else { rng.random_range(0..50) };
+    let mut rows: Vec<_> = (0..60).map(|_| ((hot_or_not(rng), rng.random_range(0..1_000)), 1)).collect();
+    rows.extend(model.iter().take(20).map(|(row, weight)| (*row, -weight)));
+    add(model, sorted(&rows).changes());
+    state.append(ID, sorted(&rows));
+}
+
+async fn scan(store: &Store, trace: &Trace, page_rows: usize) -> Result<Model> {
+    let (mut model, mut range) = (Model::new(), Key::everything());
+    while !range.is_empty() {
+        let page = trace.page(store, &range, page_rows).await?;
+        assert!(Sorted::merge(&layout(), &page.parts).len() <= page_rows);
+        page.parts.iter().for_each(|part| add(&mut model, part.changes()));
+        range.start = page.end;
+    }
+    Ok(model)
+}
+
+async fn committed(store: &Store, upload: &Upload) -> Result<Model> {
+    match store.manifest(upload.manifest).await?.traces.get(&ID) {
+        Some(trace) => scan(store, trace, 100).await,
+        None => Ok(Model::new()),
+    }
+}
+
+async fn checkpoint(state: &mut State) -> Upload {
+    state.checkpoint(Default::default(), Vec::new()).await.unwrap()
+}
+
+/// A bucket in a folder, with one checkpoint of some rows.
+async fn stored(folder: &Path) -> (Store, Upload, Model) {
+    let store = reopen(folder, u64::MAX);
+    let (mut state, mut model, rng) = (state_in(&store), Model::new(), &mut StdRng::seed_from_u64(0));
+    (0..30).for_each(|_| churn(rng, &mut state, &mut model));
+    let upload = checkpoint(&mut state).await;
+    (store, upload, model)
+}
+
+fn reopen(folder: &Path, cache_bytes: u64) -> Store {
+    let bucket = Bucket::open(folder.join("bucket").to_str().unwrap()).unwrap();
+    Store::new(bucket, Some((folder.join("cache"), cache_bytes))).unwrap()
+}
+
+fn damage(file: &Path) {
+    let mut bytes = std::fs::read(file).unwrap();
+    bytes.iter_mut().skip(100).step_by(97).for_each(|byte| *byte ^= 1);
+    std::fs::write(file, bytes).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_and_lookups_see_the_sum_of_all_appends() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let (mut state, mut model, rng) = (state_in(&store), Model::new(), &mut StdRng::seed_from_u64(1));
+    for _ in 0..50 {
+        churn(rng, &mut state, &mut model);
+        state.seal();
+        let trace = state.trace(ID);
+        assert_eq!(scan(&store, &trace, *[7, 300].choose(rng).unwrap()).await.unwrap(), model);
+
+        let wanted = BTreeSet::from([0, rng.random_range(0..60), rng.random_range(0..60)]);
+        let keys = Sorted::keys(&layout(), [&sorted(&Vec::from_iter(wanted.iter().map(|&key| ((key, 0), 1))))]);
+        for count in [1, 5, usize::MAX] {
+            let mut found = Model::new();
+            add(&mut found, &trace.lookup_first(&store, &keys, count).await.unwrap().changes);
+            let first =
+                |&key: &i64| model.range((key, 0)..(key + 1, 0)).take(count).map(|(row, weight)| (*row, *weight));
+            assert_eq!(found, wanted.iter().flat_map(first).collect());
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_holds_just_its_epoch_and_needs_only_the_objects_that_it_reports() {
+    let bucket = Bucket::new(Arc::new(InMemory::new()));
+    let mut state = state_in(&Store::new(bucket.clone(), None).unwrap());
+    let (mut model, rng) = (Model::new(), &mut StdRng::seed_from_u64(2));
+    for _ in 0..60 {
+        churn(rng, &mut state, &mut model);
+        let (upload, at_checkpoint) = (state.checkpoint(Default::default(), Vec::new()), model.clone());
+        for _ in 0..4 {
+            churn(rng, &mut state, &mut model);
+            state.seal();
+        }
+        let upload = upload.await.unwrap();
+        for object in bucket.list().await.unwrap() {
+            if object.sequence < upload.next_sequence && !upload.held.contains(&object) {
+                bucket.delete(object).await.unwrap();
+            }
+        }
+        assert_eq!(committed(&Store::new(bucket.clone(), None).unwrap(), &upload).await.unwrap(), at_checkpoint);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_keeps_stored_rows_and_objects_in_line_with_live_rows() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let mut state = state_in(&store);
+    let version = |value, weight| sorted(&Vec::from_iter((0..300).map(|key| ((key, value), weight))));
+    state.append(ID, version(0, 1));
+    for value in 1..100 {
+        state.append(ID, version(value - 1, -1));
+        state.append(ID, version(value, 1));
+        let upload = checkpoint(&mut state).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(state.trace(ID).stored_rows() <= 600 && upload.held.len() <= 8);
+    }
+    state.append(ID, version(99, -1));
+    checkpoint(&mut state).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(state.trace(ID).is_blank());
+}
+
+#[tokio::test]
+async fn a_damaged_cache_is_refilled_and_a_damaged_object_is_an_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, upload, model) = stored(folder.path()).await;
+    drop(store);
+    let cached: Vec<_> = std::fs::read_dir(folder.path().join("cache")).unwrap().map(|file| file.unwrap()).collect();
+    cached.iter().for_each(|file| damage(&file.path()));
+    assert_eq!(committed(&reopen(folder.path(), u64::MAX), &upload).await.unwrap(), model);
+
+    cached.iter().for_each(|file| damage(&folder.path().join("bucket/objects").join(file.file_name())));
+    assert_eq!(committed(&reopen(folder.path(), u64::MAX), &upload).await.unwrap(), model, "the cache went unused");
+
+    std::fs::remove_dir_all(folder.path().join("cache")).unwrap();
+    assert_eq!(committed(&reopen(folder.path(), u64::MAX), &upload).await.unwrap_err().state, SqlState::CORRUPT);
+}
+
+#[tokio::test]
+async fn a_cache_smaller_than_the_data_stays_small_and_right() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, upload, model) = stored(folder.path()).await;
+    drop(store);
+    let cached_files = || std::fs::read_dir(folder.path().join("cache")).unwrap().count();
+    assert!(cached_files() > 2);
+    assert_eq!(committed(&reopen(folder.path(), 10_000), &upload).await.unwrap(), model);
+    assert!(cached_files() <= 2);
+}
