@@ -1,1 +1,27 @@
-//! Statements to plans, with PostgreSQL's semantics.
+//! SQL, as PostgreSQL means it.
+//!
+//! ```text
+//! text --parse--> syntax --bind--> rel --+--> the plan of a view, which the engine maintains
+//!                                        +--> a read, which DataFusion runs at one epoch
+//! ```
+//!
+//! PostgreSQL's rules live in three places: `value` has the types, `scalar` the functions, and `bind` chooses among
+//! them. Whatever is not written there is refused by name, so no other system's idea of SQL can leak into an answer.
+
+mod bind;
+mod error;
+mod parse;
+mod read;
+mod rel;
+mod scalar;
+mod statement;
+mod system;
+mod value;
+mod write;
+
+pub use parse::parse;
+pub use read::Query;
+pub use scalar::SqlCompiler;
+pub use statement::{Context, Control, Description, Field, Parsed, Statement};
+pub use value::{Interval, Type};
+pub use write::{CopyFormat, CopyIn, Mutation, Target};

@@ -1,0 +1,302 @@
+//! `FROM`: tables, subqueries and joins, and the names that they bring into scope.
+
+use datafusion::sql::sqlparser::ast::{
+    self, FunctionArg, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
+};
+use seamline_core::catalog::Kind;
+use seamline_core::{Result, SqlState};
+
+use super::coerce::{Value, common_type};
+use super::function::arguments;
+use super::query::{Output, Table};
+use super::signature::undefined;
+use super::{Binder, Clause, Name, bounded};
+use crate::error::{
+    AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, SYNTAX_ERROR, UNDEFINED_COLUMN, refuse, unmaintainable, unsupported,
+};
+use crate::parse::fold;
+use crate::rel::{JoinKind, Rel, Source};
+use crate::scalar::{Comparison, Function, Scalar, Var};
+use crate::system::SystemView;
+use crate::value::Type;
+
+/// Some of a `FROM` clause.
+struct Joined {
+    rel: Rel,
+    names: Vec<Name>,
+}
+
+fn check_aliases(left: &[Name], right: &[Name]) -> Result<()> {
+    let mut tables: Vec<_> = right.iter().filter_map(|name| name.table.as_ref()).collect();
+    tables.dedup();
+    match tables.into_iter().find(|table| left.iter().any(|name| name.table.as_ref() == Some(table))) {
+        Some(table) => Err(DUPLICATE_ALIAS.error(format!("table name \"{table}\" specified more than once"))),
+        None => Ok(()),
+    }
+}
+
+impl Binder<'_> {
+    /// The rows of a `FROM` clause, whose names are then in scope.
+    pub(super) fn from(&mut self, items: &[TableWithJoins]) -> Result<Rel> {
+        let mut all = Joined { rel: Rel::unit(), names: Vec::new() };
+        for item in items {
+            let next = self.joins(item, &all.names)?;
+            all = self.join(all, JoinKind::Inner, next, &JoinConstraint::None, false)?;
+        }
+        self.scope().names = all.names;
+        Ok(all.rel)
+    }
+
+    /// `earlier` is what `LATERAL` can see.
+    fn joins(&mut self, item: &TableWithJoins, earlier: &[Name]) -> Result<Joined> {
+        use JoinOperator::*;
+        let mut left = self.deeper(|binder| binder.factor(&item.relation, earlier))?;
+        for ast::Join { relation, join_operator, .. } in &item.joins {
+            let right = self.deeper(|binder| binder.factor(relation, &[earlier, &left.names].concat()))?;
+            let (kind, constraint) = match join_operator {
+                Join(constraint) | Inner(constraint) | CrossJoin(constraint) => (JoinKind::Inner, constraint),
+                Left(constraint) | LeftOuter(constraint) | Right(constraint) | RightOuter(constraint) => {
+                    (JoinKind::Left, constraint)
+                }
+                FullOuter(constraint) => (JoinKind::Full, constraint),
+                _ => return Err(unsupported("this kind of join")),
+            };
+            if matches!(constraint, JoinConstraint::None) != matches!(join_operator, CrossJoin(_)) {
+                return Err(SYNTAX_ERROR.error("syntax error: a join takes ON or USING, unless it is a CROSS JOIN"));
+            }
+            left = self.join(left, kind, right, constraint, matches!(join_operator, Right(_) | RightOuter(_)))?;
+        }
+        Ok(left)
+    }
+
+    /// A right join is a left join that is `swapped`.
+    fn join(
+        &mut self,
+        mut left: Joined,
+        kind: JoinKind,
+        mut right: Joined,
+        constraint: &JoinConstraint,
+        swapped: bool,
+    ) -> Result<Joined> {
+        check_aliases(&left.names, &right.names)?;
+        let shared: Vec<String> = match constraint {
+            JoinConstraint::Using(columns) => {
+                columns.iter().map(|column| Ok(self.qualified(column)?.1)).collect::<Result<_>>()?
+            }
+            JoinConstraint::Natural => {
+                let is_shared = |name: &&Name| {
+                    !name.merged && right.names.iter().any(|other| !other.merged && other.column == name.column)
+                };
+                left.names.iter().filter(is_shared).map(|name| name.column.clone()).collect()
+            }
+            _ => Vec::new(),
+        };
+        let (mut names, mut tests, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        for column in shared {
+            let sides = vec![merge(&mut left.names, &column, "left")?, merge(&mut right.names, &column, "right")?];
+            let mut values = self.unify(sides.clone(), "JOIN/USING")?;
+            tests.push(self.compare(Comparison::Equal, sides[0].clone(), sides[1].clone())?);
+            let ty = values[0].ty;
+            let mut value = if kind == JoinKind::Full {
+                Scalar::call(Function::Coalesce, values, ty)
+            } else {
+                values.remove(swapped.into())
+            };
+            if value.as_var().is_none() {
+                computed.push(self.ids.define(value));
+                value = computed[computed.len() - 1].0.into();
+            }
+            names.push(Name { table: None, column, value, merged: false });
+        }
+        names.extend(left.names.into_iter().chain(right.names));
+        if let JoinConstraint::On(test) = constraint {
+            let outer = std::mem::replace(&mut self.scope().names, names.clone());
+            tests =
+                self.within(Clause::Row("JOIN conditions"), |binder| binder.condition(test, "JOIN/ON"))?.conjuncts();
+            self.scope().names = outer;
+        }
+        let (right, same) = right.rel.decorrelate(&left.rel, &mut self.ids)?;
+        refuse([(!same.is_empty() && (swapped || kind == JoinKind::Full), "LATERAL with RIGHT or FULL JOIN")])?;
+        let (left, right) = if swapped { (right, left.rel) } else { (left.rel, right) };
+        let has_subquery = |test: &Scalar| {
+            self.scopes
+                .last()
+                .into_iter()
+                .flat_map(|scope| &scope.subqueries)
+                .any(|subquery| !subquery.rel.ids().is_disjoint(&test.columns()))
+        };
+        let rel = if tests.iter().any(has_subquery) {
+            refuse([(kind != JoinKind::Inner, "a subquery in the condition of an outer join")])?;
+            self.filter(left.join(kind, right, same), Scalar::test(Function::And, tests))?
+        } else {
+            left.join(kind, right, [tests, same].concat())
+        };
+        Ok(Joined { rel: bounded(if computed.is_empty() { rel } else { rel.extend(computed) })?, names })
+    }
+
+    fn factor(&mut self, factor: &TableFactor, earlier: &[Name]) -> Result<Joined> {
+        let (table, name, alias) = match factor {
+            TableFactor::Table { name, alias, args, with_hints, sample, with_ordinality, partitions, .. } => {
+                refuse([
+                    (sample.is_some(), "TABLESAMPLE"),
+                    (*with_ordinality, "WITH ORDINALITY"),
+                    (!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table"),
+                ])?;
+                let table = match args {
+                    Some(args) => self.table_function(name, &args.args, alias, earlier)?,
+                    None => self.relation(name)?,
+                };
+                (table, Some(self.qualified(name)?.1), alias)
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                if *lateral && self.in_view {
+                    return Err(unmaintainable("LATERAL"));
+                }
+                let names = if *lateral { earlier.to_vec() } else { Vec::new() };
+                let outer = std::mem::replace(&mut self.scope().names, names);
+                let table = self.query(subquery)?;
+                self.scope().names = outer;
+                (table, None, alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let Joined { rel, names } = self.joins(table_with_joins, earlier)?;
+                if alias.is_none() {
+                    return Ok(Joined { rel, names });
+                }
+                let columns =
+                    names.into_iter().filter(|name| !name.merged).map(|name| (name.column, name.value.into()));
+                (self.table(rel, columns.collect())?, None, alias)
+            }
+            TableFactor::UNNEST { .. } => return Err(unsupported("unnest")),
+            _ => return Err(unsupported("this kind of item in FROM")),
+        };
+        let name = alias.as_ref().map(|alias| fold(&alias.name)).or(name);
+        let Table { rel, columns } =
+            table.renamed(alias.iter().flat_map(|alias| &alias.columns).map(|column| &column.name))?;
+        let names = columns.into_iter().map(|column| Name {
+            table: name.clone(),
+            column: column.name,
+            value: column.var.into(),
+            merged: false,
+        });
+        Ok(Joined { rel, names: names.collect() })
+    }
+
+    fn relation(&mut self, written: &ObjectName) -> Result<Table> {
+        let (schema, name, at) = self.qualified(written)?;
+        if let Some((_, cte)) = self.ctes.iter().rev().find(|cte| written.0.len() == 1 && cte.0 == name) {
+            let Table { rel, columns } = cte.clone();
+            return self.table(
+                rel,
+                columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into())).collect(),
+            );
+        }
+        match (schema.as_deref(), self.context.catalog.find(&name)) {
+            (None, Some((id, relation))) => {
+                let columns = relation.columns.iter().map(|column| (column.name.as_str(), Type::of(column)));
+                let table = self.scan(Source::Relation(id, relation.clone()), columns);
+                if let Kind::Table { key } = &relation.kind
+                    && !key.is_empty()
+                {
+                    let vars = table.vars();
+                    self.scope().keys.push((key.iter().map(|&index| vars[index].id).collect(), vars));
+                }
+                Ok(table)
+            }
+            (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {
+                Ok(self.scan(Source::System(view), view.columns().iter().copied()))
+            }
+            _ => {
+                let name = schema.map_or(name.clone(), |schema| format!("{schema}.{name}"));
+                Err(self.at(at, SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"))))
+            }
+        }
+    }
+
+    fn scan<'n>(&mut self, source: Source, columns: impl Iterator<Item = (&'n str, Type)>) -> Table {
+        let columns: Vec<_> =
+            columns.map(|(name, ty)| Output { name: name.into(), var: self.ids.var(ty), untyped: None }).collect();
+        Table { rel: Rel::Scan(source, columns.iter().map(|column| column.var).zip(0..).collect()), columns }
+    }
+
+    fn table_function(
+        &mut self,
+        name: &ObjectName,
+        list: &[FunctionArg],
+        alias: &Option<TableAlias>,
+        earlier: &[Name],
+    ) -> Result<Table> {
+        let (name, list) = (self.qualified(name)?.1, arguments(list)?);
+        let values = self.scoped(Clause::Row("functions in FROM"), |binder| {
+            binder.scope().names = earlier.to_vec();
+            binder.exprs(list)
+        })?;
+        let column = alias.as_ref().map_or(name.clone(), |alias| fold(&alias.name));
+        let (rel, value) = match name.as_str() {
+            "generate_series" => self.series(values)?,
+            _ => (Rel::unit(), self.plain_function(&name, values)?),
+        };
+        self.table(rel, vec![(column, value.into())])
+    }
+
+    /// `generate_series`, of integers or of timestamps: its rows, and the value in each.
+    pub(super) fn series(&mut self, mut values: Vec<Value>) -> Result<(Rel, Scalar)> {
+        const NAME: &str = "generate_series";
+        let ty = match (values.len(), common_type(values.iter().take(2), NAME)) {
+            (2 | 3, Ok(ty)) if ty.is_number() => match common_type(&values, NAME)? {
+                Type::SmallInt | Type::Int => Type::Int,
+                Type::BigInt => Type::BigInt,
+                _ => return Err(unsupported("generate_series of numerics")),
+            },
+            (2 | 3, Ok(Type::Text)) if values.iter().all(|value| matches!(value, Value::Parameter(_))) => Type::Int,
+            (3, Ok(Type::Timestamp)) => Type::Timestamp,
+            (3, Ok(Type::Date | Type::TimestampTz)) => Type::TimestampTz,
+            _ => return Err(undefined(NAME, &values)),
+        };
+        if values.len() == 2 {
+            values.push(Scalar::literal(Type::Int, 1).into());
+        }
+        let mut bounds = Vec::new();
+        for (index, value) in values.into_iter().enumerate() {
+            let value = match ty.is_integer() {
+                true => self.convert(value, ty)?.into(),
+                false => self.microseconds(value, if index == 2 { Type::Interval } else { ty })?,
+            };
+            bounds.extend(self.count_of(value, Type::BigInt, NAME)?);
+        }
+        let source = match bounds[..] {
+            [_, _, 0] => return Err(SqlState::INVALID_ARGUMENT.error("step size cannot equal zero")),
+            [start, stop, step] => Source::Series { start, stop, step },
+            _ => Source::Series { start: 1, stop: 0, step: 1 },
+        };
+        let var: Var = self.ids.var(Type::BigInt);
+        Ok((Rel::Scan(source, vec![(var, 0)]), Scalar::from(var).cast(ty)))
+    }
+
+    /// A timestamp, or an interval without months, as a number.
+    fn microseconds(&mut self, value: Value, ty: Type) -> Result<Value> {
+        let value =
+            self.assign(value, ty, |given| format!("generate_series takes type {ty} here, not type {given}"))?;
+        let printed = value.as_literal().flatten().unwrap_or_default();
+        refuse([(printed.contains("mon") || printed.contains("year"), "generate_series by months or years")])?;
+        let seconds = self.resolve("extract", vec![value.into(), Scalar::literal(Type::Text, "epoch").into()])?;
+        self.operator("*", seconds.into(), Scalar::literal(Type::Int, 1_000_000).into()).map(Value::from)
+    }
+}
+
+/// One side's column of a `USING` list, which from now on needs its table's name.
+fn merge(names: &mut [Name], column: &str, side: &str) -> Result<Value> {
+    let mut found = names.iter_mut().filter(|name| !name.merged && name.column == column);
+    match (found.next(), found.next()) {
+        (Some(name), None) => {
+            name.merged = true;
+            Ok(name.value.clone().into())
+        }
+        (None, _) => Err(UNDEFINED_COLUMN
+            .error(format!("column \"{column}\" specified in USING clause does not exist in {side} table"))),
+        _ => {
+            Err(AMBIGUOUS_COLUMN
+                .error(format!("common column name \"{column}\" appears more than once in {side} table")))
+        }
+    }
+}

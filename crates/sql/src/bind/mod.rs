@@ -1,0 +1,217 @@
+//! Syntax to meaning: names are resolved, and types chosen, by PostgreSQL's rules.
+//!
+//! Each `SELECT` has a [`Scope`]. Its aggregates, window functions and subqueries are set aside there as they are met,
+//! and the expression that held one gets a column in its place. The `SELECT` then adds the operators that compute
+//! those columns.
+
+mod aggregate;
+mod coerce;
+mod define;
+mod edit;
+mod expr;
+mod from;
+mod function;
+mod operator;
+mod query;
+mod select;
+mod signature;
+mod subquery;
+mod window;
+
+use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition, ObjectName};
+use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::cluster::Command;
+use seamline_core::{Error, Result, SqlState};
+
+use self::coerce::Value;
+use self::query::Table;
+use self::subquery::Subquery;
+use crate::error::{SYNTAX_ERROR, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
+use crate::parse::{Syntax, fold};
+use crate::read::Query;
+use crate::rel::{Aggregate, Rel, Window};
+use crate::scalar::{Id, Ids, Scalar, Var};
+use crate::statement::{Context, Field, Statement};
+use crate::value::Type;
+
+/// Bounds on what is built, which keep every later pass within its stack and quick.
+const MAX_DEPTH: usize = 200;
+const MAX_OPERATORS: usize = 5000;
+const MAX_CALLS: usize = 50_000;
+const MAX_COLUMNS: usize = 1600;
+
+pub struct Parameter {
+    pub ty: Option<Type>,
+    pub value: Option<String>,
+}
+
+pub struct Binder<'a> {
+    context: &'a Context<'a>,
+    text: &'a str,
+    parameters: Vec<Parameter>,
+    /// Whether parameters have no values yet, and more of them may turn up.
+    describing: bool,
+    /// Whether the query is a view's, and so must give the same rows whenever it runs.
+    in_view: bool,
+    ids: Ids,
+    /// The innermost is last, in both.
+    scopes: Vec<Scope>,
+    ctes: Vec<(String, Table)>,
+    depth: usize,
+}
+
+#[derive(Default)]
+struct Scope {
+    names: Vec<Name>,
+    /// Each table's primary key, and all its columns.
+    keys: Vec<(Vec<Id>, Vec<Var>)>,
+    clause: Clause,
+    aggregates: Vec<(Var, Aggregate)>,
+    windows: Vec<(Var, Window)>,
+    named_windows: Vec<NamedWindowDefinition>,
+    subqueries: Vec<Subquery>,
+}
+
+/// A column that expressions can name.
+#[derive(Clone)]
+struct Name {
+    table: Option<String>,
+    column: String,
+    value: Scalar,
+    /// Whether `USING` has merged it with another, so that it needs its table's name.
+    merged: bool,
+}
+
+/// Where an expression stands, which decides what it may contain.
+#[derive(Clone, Copy, Default)]
+enum Clause {
+    #[default]
+    Select,
+    /// Aggregates may appear here, but no window functions.
+    Grouped(&'static str),
+    Row(&'static str),
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(context: &'a Context<'a>, text: &'a str, parameters: Vec<Parameter>, describing: bool) -> Self {
+        let (ids, scopes, ctes) = (Ids::default(), vec![Scope::default()], Vec::new());
+        Self { context, text, parameters, describing, in_view: false, ids, scopes, ctes, depth: 0 }
+    }
+
+    pub fn parameter_types(&self) -> Vec<Type> {
+        self.parameters.iter().map(|parameter| parameter.ty.unwrap_or(Type::Text)).collect()
+    }
+
+    pub fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {
+        Ok(match syntax {
+            Syntax::Control(_) => return Err(SqlState::INTERNAL.error("this statement is for the session")),
+            Syntax::Command(command) => Statement::Command(command.clone()),
+            Syntax::Query(query) => {
+                let table = self.query(query)?;
+                Statement::Query(self.finish(table))
+            }
+            Syntax::Insert(insert) => Statement::Mutation(self.insert(insert)?),
+            Syntax::Update(update) => Statement::Mutation(self.update(update)?),
+            Syntax::Delete(delete) => Statement::Mutation(self.delete(delete)?),
+            Syntax::Copy { table, columns, options } => Statement::CopyIn(self.copy(table, columns, options)?),
+            Syntax::CreateTable { name, if_not_exists, columns, constraints } => {
+                let relation = self.create_table(name, columns, constraints)?;
+                Statement::Command(Command::Create { relation, if_not_exists: *if_not_exists })
+            }
+            Syntax::CreateView { name, if_not_exists, columns, query, sql } => Statement::CreateView {
+                relation: self.create_view(name, columns, query, sql)?,
+                if_not_exists: *if_not_exists,
+            },
+            Syntax::Drop { names, views, if_exists, cascade } => {
+                let names = names.iter().map(|name| self.own_name(name)).collect::<Result<_>>()?;
+                Statement::Command(Command::Drop { names, views: *views, if_exists: *if_exists, cascade: *cascade })
+            }
+            Syntax::SetRateLimit(name, limit) => {
+                Statement::Command(Command::SetRateLimit(self.own_name(name)?, *limit))
+            }
+        })
+    }
+
+    fn finish(&mut self, table: Table) -> Query {
+        let vars = table.vars();
+        let fields = table.columns.into_iter().map(|column| Field { name: column.name, ty: column.var.ty }).collect();
+        Query { rel: table.rel.optimize(&mut self.ids, &vars), fields }
+    }
+
+    fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("the statement's own scope")
+    }
+
+    /// Binds something as part of this clause.
+    fn within<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer = std::mem::replace(&mut self.scope().clause, clause);
+        let bound = bind(self)?;
+        self.scope().clause = outer;
+        Ok(bound)
+    }
+
+    /// Binds something in a scope of its own.
+    fn scoped<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.scopes.push(Scope { clause, ..Scope::default() });
+        let bound = bind(self)?;
+        self.scopes.pop();
+        Ok(bound)
+    }
+
+    /// Binds something one level further into the syntax.
+    #[recursive::recursive]
+    fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(too_complex());
+        }
+        self.depth += 1;
+        let bound = bind(self)?;
+        self.depth -= 1;
+        Ok(bound)
+    }
+
+    fn at(&self, at: Location, error: Error) -> Error {
+        locate(error, self.text, at)
+    }
+
+    /// A relation's schema, if it is written and is not `public`; its name; and where that is.
+    fn qualified(&self, name: &ObjectName) -> Result<(Option<String>, String, Location)> {
+        let parts: Vec<&Ident> = name.0.iter().filter_map(|part| part.as_ident()).collect();
+        let at = parts.first().map_or(Location::empty(), |part| part.span.start);
+        match parts[..] {
+            _ if parts
+                .iter()
+                .any(|part| part.value.is_empty() || part.quote_style.is_some_and(|quote| quote != '"')) =>
+            {
+                Err(self.at(at, SYNTAX_ERROR.error(format!("syntax error at or near \"{name}\""))))
+            }
+            [name] => Ok((None, fold(name), at)),
+            [schema, name] => Ok((Some(fold(schema)).filter(|schema| schema != "public"), fold(name), at)),
+            _ => Err(self.at(at, unsupported(format!("the cross-database reference {name}")))),
+        }
+    }
+
+    /// The name of a user's relation.
+    fn own_name(&self, name: &ObjectName) -> Result<String> {
+        match self.qualified(name)? {
+            (None, name, _) => Ok(name),
+            (Some(schema), _, at) if schema == "seamline" => {
+                Err(self.at(at, unsupported("changing the schema \"seamline\"")))
+            }
+            (Some(schema), _, at) => {
+                Err(self.at(at, UNDEFINED_SCHEMA.error(format!("schema \"{schema}\" does not exist"))))
+            }
+        }
+    }
+}
+
+/// The same query, unless it has grown too large.
+fn bounded(rel: Rel) -> Result<Rel> {
+    let (size, depth) = rel.extent();
+    if size > MAX_OPERATORS || depth > MAX_DEPTH { Err(too_complex()) } else { Ok(rel) }
+}
+
+/// The same expression, unless it has grown too large, as those that repeat an operand can.
+fn bounded_value(value: Value) -> Result<Value> {
+    if matches!(&value, Value::Typed(scalar) if scalar.size() > MAX_CALLS) { Err(too_complex()) } else { Ok(value) }
+}

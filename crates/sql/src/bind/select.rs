@@ -1,0 +1,339 @@
+//! One `SELECT`, its clauses in the order of their meaning: `FROM`, `WHERE`, groups, `HAVING`, windows, the list,
+//! `DISTINCT`.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use datafusion::sql::sqlparser::ast::{
+    self, Distinct, Expr, GroupByExpr, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+};
+use seamline_core::plan::Ranking;
+use seamline_core::{Result, SqlState};
+
+use super::coerce::Value;
+use super::expr::{sql_type, trim_function, unnest};
+use super::function::arguments;
+use super::query::{Table, sorted_by};
+use super::{Binder, Clause, bounded};
+use crate::error::{AMBIGUOUS_COLUMN, GROUPING_ERROR, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, refuse, unsupported};
+use crate::parse::fold;
+use crate::rel::{JoinKind, Rel, Sort, Window, keep};
+use crate::scalar::{Id, Scalar, Var};
+
+type Outputs = Vec<(String, Value)>;
+
+impl Binder<'_> {
+    /// Also binds the query's `ORDER BY`, which sees what the list sees. The result has the columns that it needs.
+    pub(super) fn select(&mut self, select: &Select, order: &[OrderByExpr]) -> Result<(Table, Vec<Sort>)> {
+        refuse([
+            (select.into.is_some(), "SELECT INTO"),
+            (select.top.is_some() || select.qualify.is_some() || select.prewhere.is_some(), "TOP, QUALIFY or PREWHERE"),
+            (!(select.lateral_views.is_empty() && select.connect_by.is_empty()), "LATERAL VIEW or CONNECT BY"),
+            (
+                !(select.cluster_by.is_empty() && select.distribute_by.is_empty() && select.sort_by.is_empty()),
+                "CLUSTER, DISTRIBUTE or SORT BY",
+            ),
+        ])?;
+        self.scoped(Clause::Select, |binder| binder.clauses(select, order))
+    }
+
+    fn clauses(&mut self, select: &Select, order: &[OrderByExpr]) -> Result<(Table, Vec<Sort>)> {
+        let mut rel = self.from(&select.from)?;
+        if let Some(test) = &select.selection {
+            let test = self.within(Clause::Row("WHERE"), |binder| binder.condition(test, "WHERE"))?;
+            rel = self.filter(rel, test)?;
+        }
+        self.scope().named_windows = select.named_window.clone();
+        let (mut outputs, mut series) = (Vec::new(), None);
+        for item in &select.projection {
+            self.select_item(item, &mut outputs, &mut series)?;
+        }
+        let having = select
+            .having
+            .as_ref()
+            .map(|test| self.within(Clause::Grouped("HAVING"), |binder| binder.condition(test, "HAVING")));
+        let mut having = having.transpose()?;
+        let order = order.iter().map(|item| sorted_by(self.output_or_expr(&item.expr, &outputs, "ORDER BY")?, item));
+        let mut order: Vec<_> = order.collect::<Result<_>>()?;
+        let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
+        let distinct_on = distinct_on.iter().map(|key| Ok(self.output_or_expr(key, &outputs, "DISTINCT ON")?.key()));
+        let mut distinct_on: Vec<_> = distinct_on.collect::<Result<_>>()?;
+
+        let keys = self.group_keys(&select.group_by, &outputs)?;
+        if !keys.is_empty() || having.is_some() || !self.scope().aggregates.is_empty() {
+            let typed = outputs
+                .iter_mut()
+                .filter_map(|(_, value)| if let Value::Typed(scalar) = value { Some(scalar) } else { None });
+            let above =
+                typed.chain(&mut having).chain(order.iter_mut().map(|sort| &mut sort.key)).chain(&mut distinct_on);
+            rel = self.group(rel, keys, above.collect())?;
+        }
+        if let Some(test) = having {
+            rel = self.filter(rel, test)?;
+        }
+        for (var, mut window) in mem::take(&mut self.scope().windows) {
+            rel = bounded(Rel::Window(
+                Box::new(self.attach(rel, window.operands().map(|operand| &*operand))?),
+                var,
+                window,
+            ))?;
+        }
+        if let Some(series) = series {
+            rel = rel.join(JoinKind::Inner, series, Vec::new());
+        }
+        let is_distinct = matches!(select.distinct, Some(Distinct::Distinct));
+        self.project(rel, outputs, order, is_distinct, distinct_on)
+    }
+
+    /// Computes the list and the keys of the order, and drops duplicates.
+    fn project(
+        &mut self,
+        rel: Rel,
+        mut outputs: Outputs,
+        mut order: Vec<Sort>,
+        is_distinct: bool,
+        mut distinct_on: Vec<Scalar>,
+    ) -> Result<(Table, Vec<Sort>)> {
+        let leading = order.iter().take_while(|sort| distinct_on.contains(&sort.key)).count();
+        if leading < order.len() && distinct_on.iter().any(|key| order[..leading].iter().all(|sort| sort.key != *key)) {
+            return Err(INVALID_COLUMN_REFERENCE
+                .error("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
+        }
+        let (width, mut places) = (outputs.len(), Vec::new());
+        for key in order.iter().map(|sort| &sort.key).chain(&distinct_on) {
+            places.push(outputs.iter().position(|(_, value)| value.clone().settle().key() == *key).unwrap_or_else(
+                || {
+                    outputs.push((String::new(), key.clone().into()));
+                    outputs.len() - 1
+                },
+            ));
+        }
+        if is_distinct && outputs.len() > width {
+            return Err(
+                INVALID_COLUMN_REFERENCE.error("for SELECT DISTINCT, ORDER BY expressions must appear in select list")
+            );
+        }
+        let mut table = self.table(rel, outputs)?;
+        let vars = table.vars();
+        for (key, place) in order.iter_mut().map(|sort| &mut sort.key).chain(&mut distinct_on).zip(places) {
+            *key = Scalar::from(vars[place]).key();
+        }
+        table.columns.truncate(width);
+        if is_distinct {
+            table.rel = table.rel.group(&mut self.ids, keep(vars), Vec::new());
+        } else if !distinct_on.is_empty() {
+            let window = Window::rank(Ranking::RowNumber, distinct_on, order[leading..].to_vec());
+            table.rel = table.rel.ranked(&mut self.ids, window, 0, Some(1));
+        }
+        Ok((table, order))
+    }
+
+    fn select_item(&mut self, item: &SelectItem, outputs: &mut Outputs, series: &mut Option<Rel>) -> Result<()> {
+        let (expr, name) = match item {
+            SelectItem::UnnamedExpr(expr) => (expr, None),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, Some(fold(alias))),
+            SelectItem::Wildcard(_) => {
+                let names = &self.scope().names;
+                if names.is_empty() {
+                    return Err(SYNTAX_ERROR.error("SELECT * with no tables specified is not valid"));
+                }
+                outputs.extend(
+                    names
+                        .iter()
+                        .filter(|name| !name.merged)
+                        .map(|name| (name.column.clone(), name.value.clone().into())),
+                );
+                return Ok(());
+            }
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                let ((_, table, at), before) = (self.qualified(table)?, outputs.len());
+                for scope in self.scopes.iter().rev() {
+                    let names = scope.names.iter().filter(|name| name.table.as_ref() == Some(&table));
+                    outputs.extend(names.map(|name| (name.column.clone(), name.value.clone().into())));
+                    if outputs.len() > before {
+                        return Ok(());
+                    }
+                }
+                return Err(self.at(
+                    at,
+                    SqlState::UNDEFINED_RELATION.error(format!("missing FROM-clause entry for table \"{table}\"")),
+                ));
+            }
+            _ => return Err(unsupported("this kind of item in a select list")),
+        };
+        let value = match expr {
+            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), over: None, .. })
+                if series.is_none() && self.qualified(name)?.1 == "generate_series" =>
+            {
+                let bounds = self.exprs(arguments(&list.args)?)?;
+                let (rel, value) = self.series(bounds)?;
+                *series = Some(rel);
+                value.into()
+            }
+            _ => self.expr(expr)?,
+        };
+        outputs.push((name.or_else(|| column_name(expr).map(|name| name.0)).unwrap_or("?column?".into()), value));
+        Ok(())
+    }
+
+    /// An item of a `clause` that may refer to the list, by number or by name.
+    pub(super) fn output_or_expr(&mut self, expr: &Expr, outputs: &Outputs, clause: &str) -> Result<Scalar> {
+        match unnest(expr) {
+            Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_) | ast::Value::Boolean(_)) => {
+                let position = literal.value.to_string().parse::<usize>();
+                let position = position.map_err(|_| {
+                    self.at(literal.span.start, SYNTAX_ERROR.error(format!("non-integer constant in {clause}")))
+                })?;
+                let missing = || {
+                    self.at(
+                        literal.span.start,
+                        INVALID_COLUMN_REFERENCE.error(format!("{clause} position {position} is not in select list")),
+                    )
+                };
+                Ok(outputs.get(position.wrapping_sub(1)).ok_or_else(missing)?.1.clone().settle())
+            }
+            Expr::Identifier(name) => {
+                let mut found =
+                    outputs.iter().filter(|output| output.0 == fold(name)).map(|output| output.1.clone().settle());
+                match found.next() {
+                    None => self.scalar(expr),
+                    Some(first) if found.all(|other| other == first) => Ok(first),
+                    Some(_) => Err(self.at(
+                        name.span.start,
+                        AMBIGUOUS_COLUMN.error(format!("{clause} \"{}\" is ambiguous", fold(name))),
+                    )),
+                }
+            }
+            _ => self.scalar(expr),
+        }
+    }
+
+    fn group_keys(&mut self, group_by: &GroupByExpr, outputs: &Outputs) -> Result<Vec<Scalar>> {
+        let items = match group_by {
+            GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
+            _ => return Err(unsupported("this form of GROUP BY")),
+        };
+        let items = items
+            .iter()
+            .flat_map(|item| if let Expr::Tuple(row) = item { row.as_slice() } else { std::slice::from_ref(item) });
+        let mut keys = Vec::new();
+        for item in items {
+            // Here, unlike in ORDER BY, an input's column hides the list's.
+            let is_input =
+                matches!(item, Expr::Identifier(name) if self.scope().names.iter().any(|own| own.column == fold(name)));
+            let key = self.within(Clause::Row("GROUP BY"), |binder| match is_input {
+                true => binder.scalar(item),
+                false => binder.output_or_expr(item, outputs, "GROUP BY"),
+            })?;
+            let (read, scope) = (key.columns(), self.scope());
+            if scope
+                .aggregates
+                .iter()
+                .map(|own| own.0)
+                .chain(scope.windows.iter().map(|own| own.0))
+                .any(|var| read.contains(&var.id))
+            {
+                return Err(GROUPING_ERROR.error("aggregate and window functions are not allowed in GROUP BY"));
+            }
+            keys.push(key);
+        }
+        refuse([(
+            keys.is_empty() && !matches!(group_by, GroupByExpr::Expressions(items, _) if items.is_empty()),
+            "GROUP BY ()",
+        )])?;
+        Ok(keys)
+    }
+
+    /// Groups `rel`, and puts the expressions `above` the groups in terms of their keys.
+    fn group(&mut self, rel: Rel, values: Vec<Scalar>, above: Vec<&mut Scalar>) -> Result<Rel> {
+        let (input, mut aggregates) = (rel.ids(), mem::take(&mut self.scope().aggregates));
+        let operands = aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.operands()).map(|operand| &*operand);
+        let rel = self.attach(rel, values.iter().chain(operands))?;
+        // A plain column keeps its id, so whatever reads it, subqueries included, needs no change.
+        let mut keys: Vec<(Var, Scalar)> = Vec::new();
+        for value in values {
+            let key = match value.as_var().filter(|var| input.contains(&var.id)) {
+                Some(var) => (var, value),
+                None => self.ids.define(value),
+            };
+            if keys.iter().all(|other| other.0.id != key.0.id) {
+                keys.push(key);
+            }
+        }
+        let scope = self.scope();
+        let mut read = BTreeSet::<Id>::new();
+        let mut regroup = |scalar: &mut Scalar| {
+            scalar.replace(&|part| {
+                keys.iter().find(|key| key.1 == *part && part.as_literal().is_none()).map(|key| key.0.into())
+            });
+            read.extend(scalar.columns());
+        };
+        above
+            .into_iter()
+            .chain(scope.windows.iter_mut().flat_map(|(_, window)| window.operands()))
+            .for_each(&mut regroup);
+        for subquery in scope.subqueries.iter_mut().rev() {
+            if !subquery.rel.ids().is_disjoint(&read) {
+                subquery.tests.iter_mut().for_each(|test| {
+                    test.replace(&|part| keys.iter().find(|key| key.1 == *part).map(|key| key.0.into()))
+                });
+                read.extend(subquery.reads());
+            }
+        }
+        let grouped: BTreeSet<Id> = keys.iter().map(|key| key.0.id).collect();
+        for id in &(&(&read & &input) - &grouped) {
+            // A primary key determines the rest of its row.
+            let determined =
+                scope.keys.iter().filter(|(key, _)| key.iter().all(|id| grouped.contains(id))).flat_map(|(_, row)| row);
+            let Some(&var) = determined.into_iter().find(|var| var.id == *id) else {
+                let name = scope.names.iter().find(|name| name.value.columns().contains(id));
+                let name =
+                    name.map(|name| name.table.iter().chain([&name.column]).cloned().collect::<Vec<_>>().join("."));
+                let name = name.unwrap_or_default();
+                return Err(GROUPING_ERROR.error(format!(
+                    "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
+                )));
+            };
+            keys.push((var, var.into()));
+        }
+        Ok(rel.group(&mut self.ids, keys, aggregates))
+    }
+}
+
+/// The name that PostgreSQL gives an expression's column, and whether a cast or a `CASE` around it would keep it.
+fn column_name(expr: &Expr) -> Option<(String, bool)> {
+    let firm = |name: &str| Some((name.to_owned(), true));
+    let weak = |inner: Option<&Expr>, name: &str| {
+        inner.and_then(column_name).filter(|inner| inner.1).or(Some((name.into(), false)))
+    };
+    match unnest(expr) {
+        Expr::Identifier(name) => firm(&fold(name)),
+        Expr::CompoundIdentifier(parts) => firm(&fold(parts.last()?)),
+        Expr::Function(function) => firm(&fold(function.name.0.last()?.as_ident()?)),
+        Expr::Cast { expr, data_type, .. } => weak(Some(expr), sql_type(data_type).ok()?.short_name()),
+        Expr::TypedString(typed) => weak(None, sql_type(&typed.data_type).ok()?.short_name()),
+        Expr::Interval(_) => weak(None, "interval"),
+        Expr::Case { else_result, .. } => weak(else_result.as_deref(), "case"),
+        Expr::Collate { expr, .. } => column_name(expr),
+        Expr::Exists { negated: false, .. } => firm("exists"),
+        Expr::Extract { .. } => firm("extract"),
+        Expr::Ceil { .. } => firm("ceil"),
+        Expr::Floor { .. } => firm("floor"),
+        Expr::Position { .. } => firm("position"),
+        Expr::AtTimeZone { .. } => firm("timezone"),
+        Expr::Substring { shorthand, .. } => firm(if *shorthand { "substr" } else { "substring" }),
+        Expr::Trim { trim_where, .. } => firm(trim_function(trim_where)),
+        Expr::Subquery(query) => {
+            let mut body = &*query.body;
+            while let SetExpr::SetOperation { left, .. } = body {
+                body = left;
+            }
+            match body.as_select()?.projection.first()? {
+                SelectItem::ExprWithAlias { alias, .. } => firm(&fold(alias)),
+                SelectItem::UnnamedExpr(expr) => firm(&column_name(expr).map_or("?column?".into(), |name| name.0)),
+                _ => None,
+            }
+        }
+        _ => None,
+    }
+}

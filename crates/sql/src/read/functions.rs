@@ -1,0 +1,165 @@
+//! Our streams, expressions and exact sums, in the shapes that DataFusion calls.
+
+use std::collections::HashSet;
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    create_udaf,
+};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::streaming::PartitionStream;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use seamline_core::terms::{self, Term};
+
+use super::{Batches, external};
+use crate::scalar::Scalar;
+
+/// A stream that is already open.
+pub struct Opened {
+    pub schema: SchemaRef,
+    pub batches: Mutex<Option<Batches>>,
+}
+
+impl fmt::Debug for Opened {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Opened")
+    }
+}
+
+impl PartitionStream for Opened {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let schema = self.schema.clone();
+        let batches = self.batches.lock().take().expect("a leaf runs once").map(move |batch| {
+            let (_, columns, rows) = batch.map_err(external)?.into_parts();
+            Ok(RecordBatch::try_new_with_options(
+                schema.clone(),
+                columns,
+                &RecordBatchOptions::new().with_row_count(Some(rows)),
+            )?)
+        });
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Opaque(Scalar, Signature);
+
+/// A closed scalar as a function. It is called volatile so that it runs just where it was put.
+pub fn opaque(scalar: Scalar) -> ScalarUDF {
+    let takes_nothing = scalar.columns().is_empty();
+    let signature = if takes_nothing { Signature::nullary } else { Signature::variadic_any };
+    Opaque(scalar, signature(Volatility::Volatile)).into()
+}
+
+impl ScalarUDFImpl for Opaque {
+    fn name(&self) -> &str {
+        "scalar"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.1
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.0.ty.data_type())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let columns =
+            call.args.into_iter().map(|column| column.into_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
+        self.0.evaluate(&columns, call.number_rows).map(ColumnarValue::Array).map_err(external)
+    }
+}
+
+/// The sum of a column of terms.
+pub fn sum_of_terms() -> Arc<AggregateUDF> {
+    Arc::new(create_udaf(
+        "sum_of_terms",
+        vec![DataType::Binary],
+        Arc::new(DataType::Binary),
+        Volatility::Immutable,
+        Arc::new(|call| Ok(Box::new(Sum { seen: call.is_distinct.then(HashSet::new), ..Sum::default() }))),
+        Arc::new(vec![DataType::Binary]),
+    ))
+}
+
+#[derive(Debug, Default)]
+struct Sum {
+    /// In order of bucket.
+    terms: Vec<Term>,
+    count: i128,
+    /// The values so far, if each is to count once.
+    seen: Option<HashSet<Vec<u8>>>,
+}
+
+impl Sum {
+    fn add(&mut self, value: &[u8], sign: i128) {
+        if self.seen.as_mut().is_some_and(|seen| !seen.insert(value.to_vec())) {
+            return;
+        }
+        self.count += sign;
+        for (bucket, amount) in terms::decode(value) {
+            match self.terms.binary_search_by_key(&bucket, |term| term.0) {
+                Ok(index) => self.terms[index].1 += sign * amount,
+                Err(index) => self.terms.insert(index, (bucket, sign * amount)),
+            }
+        }
+    }
+}
+
+impl Accumulator for Sum {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        values[0].as_binary::<i32>().iter().flatten().for_each(|value| self.add(value, 1));
+        Ok(())
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        values[0].as_binary::<i32>().iter().flatten().for_each(|value| self.add(value, -1));
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let mut bytes = Vec::new();
+        terms::encode(&mut self.terms, &mut bytes);
+        Ok(ScalarValue::Binary((self.count > 0).then_some(bytes)))
+    }
+
+    /// The values that make up the sum so far: the distinct ones, or else just the sum.
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        let values = match (self.evaluate()?, self.seen.take()) {
+            (_, Some(seen)) => seen.into_iter().collect(),
+            (ScalarValue::Binary(Some(sum)), _) => vec![sum],
+            _ => Vec::new(),
+        };
+        Ok(vec![ScalarValue::Binary(Some(postcard::to_stdvec(&values).expect("writing to memory")))])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        for state in states[0].as_binary::<i32>().iter().flatten() {
+            postcard::from_bytes::<Vec<&[u8]>>(state)
+                .expect("our own state")
+                .iter()
+                .for_each(|value| self.add(value, 1));
+        }
+        Ok(())
+    }
+
+    fn size(&self) -> usize {
+        size_of_val(self) + size_of_val(self.terms.as_slice()) + self.seen.as_ref().map_or(0, |seen| seen.len() * 64)
+    }
+}

@@ -1,0 +1,201 @@
+//! An optimized query as DataFusion's logical plan, operator for operator. A column is named after its id.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use datafusion::catalog::streaming::StreamingTable;
+use datafusion::common::{Column, NullEquality, Result, ScalarValue};
+use datafusion::datasource::provider_as_source;
+use datafusion::functions_aggregate::{count, min_max, string_agg, sum};
+use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, row_number};
+use datafusion::logical_expr::expr::{self, AggregateFunction};
+use datafusion::logical_expr::{
+    AggregateUDF, Expr, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, SortExpr, WindowFrame,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, logical_plan as logical,
+};
+use datafusion::physical_plan::streaming::PartitionStream;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use seamline_core::plan::Ranking;
+
+use super::functions::{Opened, opaque, sum_of_terms};
+use super::{Batches, Sources, external};
+use crate::rel::{Aggregate, Fold, Frame, JoinKind, Rel, Sort, Window, WindowFunction};
+use crate::scalar::{Id, Scalar, Var};
+use crate::value::Type;
+
+fn name(id: Id) -> String {
+    format!("c{id}")
+}
+
+fn column(id: Id) -> Expr {
+    Expr::Column(Column::new_unqualified(name(id)))
+}
+
+fn value(scalar: &Scalar) -> Expr {
+    if let Some(var) = scalar.as_var() {
+        return column(var.id);
+    }
+    let (ids, closed) = scalar.close();
+    opaque(closed).call(ids.into_iter().map(column).collect())
+}
+
+fn sorts(order: &[Sort]) -> Vec<SortExpr> {
+    order.iter().map(|sort| value(&sort.key).sort(!sort.descending, sort.nulls_first)).collect()
+}
+
+fn project(input: LogicalPlan, columns: impl IntoIterator<Item = (Var, Expr)>) -> Result<LogicalPlan> {
+    let columns = columns.into_iter().map(|(var, value)| value.alias(name(var.id))).collect();
+    logical::Projection::try_new(columns, Arc::new(input)).map(LogicalPlan::Projection)
+}
+
+pub fn lower<'a>(rel: &'a Rel, sources: &'a Sources) -> BoxFuture<'a, Result<LogicalPlan>> {
+    async move {
+        if let Some(streams) = sources.open(rel).await.map_err(external)? {
+            return leaf(&rel.columns(), streams);
+        }
+        let mut inputs = Vec::new();
+        for input in rel.inputs() {
+            inputs.push(lower(input, sources).await?);
+        }
+        operator(rel, inputs)
+    }
+    .boxed()
+}
+
+fn leaf(columns: &[Var], mut streams: Vec<Batches>) -> Result<LogicalPlan> {
+    let fields: Vec<_> = columns.iter().map(|var| Field::new(name(var.id), var.ty.data_type(), true)).collect();
+    let schema = Arc::new(Schema::new(fields));
+    if streams.is_empty() {
+        streams.push(stream::empty().boxed());
+    }
+    let opened = |batches| {
+        Arc::new(Opened { schema: schema.clone(), batches: Mutex::new(Some(batches)) }) as Arc<dyn PartitionStream>
+    };
+    let table = StreamingTable::try_new(schema.clone(), streams.into_iter().map(opened).collect())?;
+    LogicalPlanBuilder::scan("leaf", provider_as_source(Arc::new(table)), None)?.build()
+}
+
+fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+    let input = inputs.remove(0);
+    match rel {
+        Rel::Values(..) | Rel::Scan(..) => unreachable!("a leaf has no input"),
+        Rel::Filter(_, tests) => {
+            let test = Scalar::all(tests.clone()).expect("a filter has tests");
+            logical::Filter::try_new(value(&test), Arc::new(input)).map(LogicalPlan::Filter)
+        }
+        Rel::Project(_, columns) => project(input, columns.iter().map(|(var, scalar)| (*var, value(scalar)))),
+        Rel::Union(columns, rels) => {
+            let renamed = [input].into_iter().chain(inputs).zip(rels).map(|(input, rel)| {
+                project(input, columns.iter().copied().zip(rel.columns().iter().map(|var| column(var.id))))
+                    .map(Arc::new)
+            });
+            logical::Union::try_new_with_loose_types(renamed.collect::<Result<_>>()?).map(LogicalPlan::Union)
+        }
+        Rel::Aggregate { keys, aggregates, .. } => {
+            let keys = keys.iter().map(|(var, key)| value(key).alias(name(var.id))).collect();
+            let aggregates = aggregates.iter().map(|(var, call)| aggregate(call).alias(name(var.id))).collect();
+            logical::Aggregate::try_new(Arc::new(input), keys, aggregates).map(LogicalPlan::Aggregate)
+        }
+        Rel::Join { kind, keys, tests, .. } => {
+            // DataFusion holds its left input in memory, which is the part that our right one plays.
+            let kind = match kind {
+                JoinKind::Inner => JoinType::Inner,
+                JoinKind::Left => JoinType::Right,
+                JoinKind::Full => JoinType::Full,
+            };
+            let on = keys.iter().map(|(left, right)| (value(right), value(left))).collect();
+            let (held, test) = (Arc::new(inputs.remove(0)), Scalar::all(tests.clone()).as_ref().map(value));
+            let nulls = NullEquality::NullEqualsNothing;
+            let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
+            project(LogicalPlan::Join(join), rel.columns().into_iter().map(|var| (var, column(var.id))))
+        }
+        Rel::Window(below, var, call) => {
+            let windowed = logical::Window::try_new(vec![window(call).alias(name(var.id))], Arc::new(input))?;
+            let columns = below.columns().into_iter().map(|var| (var, column(var.id)));
+            project(LogicalPlan::Window(windowed), columns.chain([(*var, cast(column(var.id), var.ty.data_type()))]))
+        }
+        Rel::Sort { order, offset, limit, .. } => {
+            let (offset, limit) = (*offset as usize, limit.map(|limit| limit as usize));
+            // A heap of the best rows beats a sort only while it is small.
+            let fetch = limit.map(|limit| offset + limit).filter(|fetch| (1..1 << 20).contains(fetch));
+            let sorted = match order.is_empty() {
+                true => input,
+                false => LogicalPlan::Sort(logical::Sort { expr: sorts(order), input: Arc::new(input), fetch }),
+            };
+            if offset == 0 && limit.is_none() {
+                Ok(sorted)
+            } else {
+                LogicalPlanBuilder::from(sorted).limit(offset, limit)?.build()
+            }
+        }
+    }
+}
+
+fn fold(function: Fold, arguments: &[Scalar]) -> (Arc<AggregateUDF>, Vec<Expr>) {
+    let Some(argument) = arguments.first() else { return (count::count_udaf(), vec![lit(1i64)]) };
+    match function {
+        Fold::Count => (count::count_udaf(), vec![value(argument)]),
+        Fold::Min => (min_max::min_udaf(), vec![value(argument)]),
+        Fold::Max => (min_max::max_udaf(), vec![value(argument)]),
+        Fold::Sum if argument.ty == Type::Bytea => (sum_of_terms(), vec![value(argument)]),
+        Fold::Sum => {
+            let wide = Aggregate::of(function, arguments.to_vec()).ty();
+            (sum::sum_udaf(), vec![value(&argument.clone().cast(wide))])
+        }
+        Fold::Concatenate => (string_agg::string_agg_udaf(), vec![value(argument), lit("")]),
+    }
+}
+
+fn aggregate(call: &Aggregate) -> Expr {
+    let (function, arguments) = fold(call.function, &call.arguments);
+    Expr::AggregateFunction(AggregateFunction::new_udf(
+        function,
+        arguments,
+        call.distinct,
+        None,
+        sorts(&call.order),
+        None,
+    ))
+}
+
+fn window(call: &Window) -> Expr {
+    let with = |constant: i64| call.arguments.iter().map(value).chain([lit(constant)]).collect();
+    let (function, arguments): (WindowFunctionDefinition, _) = match call.function {
+        WindowFunction::Rank(Ranking::RowNumber) => (row_number::row_number_udwf().into(), Vec::new()),
+        WindowFunction::Rank(Ranking::Rank) => (rank::rank_udwf().into(), Vec::new()),
+        WindowFunction::Rank(Ranking::DenseRank) => (rank::dense_rank_udwf().into(), Vec::new()),
+        WindowFunction::PercentRank => (rank::percent_rank_udwf().into(), Vec::new()),
+        WindowFunction::CumeDist => (cume_dist::cume_dist_udwf().into(), Vec::new()),
+        WindowFunction::Ntile(buckets) => (ntile::ntile_udwf().into(), with(buckets)),
+        WindowFunction::Lag(rows @ 0..) => (lead_lag::lag_udwf().into(), with(rows)),
+        WindowFunction::Lag(rows) => (lead_lag::lead_udwf().into(), with(-rows)),
+        WindowFunction::Nth(row) => (nth_value::nth_value_udwf().into(), with(row)),
+        WindowFunction::Last => (nth_value::last_value_udwf().into(), vec![value(&call.arguments[0])]),
+        WindowFunction::Fold(function) => {
+            let (function, arguments) = fold(function, &call.arguments);
+            (function.into(), arguments)
+        }
+    };
+    let mut window = expr::WindowFunction::new(function, arguments);
+    window.params.partition_by = call.partition.iter().map(value).collect();
+    window.params.order_by = sorts(&call.order);
+    window.params.window_frame = frame(call.frame);
+    window.into()
+}
+
+fn frame(frame: Frame) -> WindowFrame {
+    let bound = |end: Option<i64>, unbounded: fn(ScalarValue) -> WindowFrameBound| match end {
+        None => unbounded(ScalarValue::UInt64(None)),
+        Some(0) => WindowFrameBound::CurrentRow,
+        Some(rows @ ..0) => WindowFrameBound::Preceding(rows.unsigned_abs().into()),
+        Some(rows) => WindowFrameBound::Following(rows.unsigned_abs().into()),
+    };
+    let units = if frame.by_peers { WindowFrameUnits::Groups } else { WindowFrameUnits::Rows };
+    WindowFrame::new_bounds(
+        units,
+        bound(frame.start, WindowFrameBound::Preceding),
+        bound(frame.end, WindowFrameBound::Following),
+    )
+}

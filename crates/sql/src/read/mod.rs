@@ -1,0 +1,91 @@
+//! One-off reads, at one committed epoch.
+//!
+//! DataFusion joins, groups, sorts and runs windows, in parallel. It is never shown SQL, nor an expression: those reach
+//! it as opaque functions. So nothing that it believes about types or overflow can change an answer, and no query can
+//! make it open a file.
+
+mod functions;
+mod lower;
+mod scan;
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::RecordBatch;
+use datafusion::error::DataFusionError;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::physical_plan::execute_stream;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use datafusion::prelude::SessionConfig;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use seamline_core::cluster::{Cluster, Snapshot};
+use seamline_core::{Error, Result, SqlState};
+
+use self::scan::Sources;
+use crate::error::OUT_OF_MEMORY;
+use crate::rel::Rel;
+use crate::statement::Field;
+
+/// What the joins, groups and sorts of all reads on one node may hold together.
+const MEMORY_BYTES: usize = 2 << 30;
+/// How many ways one read's joins and groups are split.
+const PARALLELISM: usize = 4;
+
+pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+    let no_files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    let runtime = RuntimeEnvBuilder::new().with_memory_limit(MEMORY_BYTES, 1.0).with_disk_manager_builder(no_files);
+    let config = SessionConfig::new()
+        .with_target_partitions(PARALLELISM)
+        .with_round_robin_repartition(false)
+        .with_sort_spill_reservation_bytes(0)
+        .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
+    SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(runtime.build_arc().expect("no files to make"))
+        .build()
+});
+
+/// A query that is ready to run.
+pub struct Query {
+    pub(crate) rel: Rel,
+    pub(crate) fields: Vec<Field>,
+}
+
+impl Query {
+    /// The columns of its rows.
+    pub fn fields(&self) -> &[Field] {
+        &self.fields
+    }
+
+    /// Starts it. Dropping the stream cancels it.
+    pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
+        let sources = Sources { cluster, snapshot };
+        if let Some(streams) = sources.open(&self.rel).await? {
+            return Ok(stream::select_all(streams).boxed());
+        }
+        let plan = lower::lower(&self.rel, &sources).await.map_err(translate)?;
+        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &*SESSION).await.map_err(translate)?;
+        Ok(execute_stream(plan, SESSION.task_ctx()).map_err(translate)?.map_err(translate).boxed())
+    }
+}
+
+/// One of our errors, to pass through DataFusion.
+fn external(error: Error) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+/// The reverse of [`external`].
+fn translate(error: DataFusionError) -> Error {
+    match error.find_root() {
+        DataFusionError::External(own) if let Some(own) = own.downcast_ref::<Error>() => own.clone(),
+        DataFusionError::ResourcesExhausted(_) => {
+            OUT_OF_MEMORY.error("the query needs more memory than reads may use; a materialized view has no such limit")
+        }
+        root @ DataFusionError::NotImplemented(_) => SqlState::NOT_SUPPORTED.error(root),
+        _ => SqlState::INTERNAL.error(error),
+    }
+}

@@ -1,0 +1,106 @@
+//! Subqueries that read the columns of an outer query, as joins.
+//!
+//! The *domain* is the distinct values that those columns take. The subquery is computed once for the whole domain,
+//! with the domain's columns carried along as extra keys of each of its operators, and joined back on them. That is
+//! right for any subquery; the tests that read the domain then become join keys like any others.
+
+use std::collections::BTreeSet;
+
+use recursive::recursive;
+use seamline_core::Result;
+use seamline_core::plan::Ranking;
+
+use super::{Fold, JoinKind, Rel, Window, keep};
+use crate::error::unsupported;
+use crate::scalar::{Comparison, Id, Ids, Scalar, Var};
+
+struct Domain<'a> {
+    rel: Rel,
+    columns: Vec<Var>,
+    ids: &'a mut Ids,
+}
+
+impl Rel {
+    /// This subquery for all rows of `outer` at once, and the tests that match its rows to theirs.
+    pub fn decorrelate(self, outer: &Self, ids: &mut Ids) -> Result<(Self, Vec<Scalar>)> {
+        let free = self.free();
+        let columns: Vec<Var> = outer.columns().into_iter().filter(|var| free.contains(&var.id)).collect();
+        if columns.is_empty() {
+            return Ok((self, Vec::new()));
+        } else if outer.is_volatile() || self.is_volatile() {
+            return Err(unsupported("random() with a correlated subquery"));
+        }
+        let mut domain = Domain { rel: outer.clone().aggregate(keep(columns.clone()), Vec::new()), columns, ids };
+        let applied = domain.apply(self)?;
+        Ok(domain.rename(applied))
+    }
+}
+
+impl Domain<'_> {
+    fn is_read_by(&self, rel: &Rel) -> bool {
+        let free: BTreeSet<Id> = rel.free();
+        self.columns.iter().any(|var| free.contains(&var.id))
+    }
+
+    /// Gives new ids to the domain's columns in `rel`. Returns the tests that they equal the old.
+    fn rename(&mut self, rel: Rel) -> (Rel, Vec<Scalar>) {
+        let renamed: Vec<_> = self.columns.iter().map(|&var| self.ids.define(var)).collect();
+        let tests = renamed.iter().map(|(new, old)| old.clone().compare(Comparison::Same, (*new).into())).collect();
+        let own = keep(rel.columns().into_iter().filter(|var| self.columns.iter().all(|column| column.id != var.id)));
+        (rel.project([own, renamed].concat()), tests)
+    }
+
+    /// The rows that `rel` has for each row of the domain, beside that row.
+    #[recursive]
+    fn apply(&mut self, rel: Rel) -> Result<Rel> {
+        if !self.is_read_by(&rel) {
+            return Ok(rel.join(JoinKind::Inner, self.rel.clone(), Vec::new()));
+        }
+        let carried = keep(self.columns.clone());
+        let partition = || carried.iter().map(|column| column.1.clone());
+        Ok(match rel {
+            Rel::Values(..) | Rel::Scan(..) => unreachable!("a leaf reads no column"),
+            Rel::Filter(input, tests) => self.apply(*input)?.filter(tests),
+            Rel::Project(input, columns) => self.apply(*input)?.project([columns, carried].concat()),
+            Rel::Union(columns, inputs) => {
+                let inputs = inputs.into_iter().map(|input| {
+                    let own = keep(input.columns());
+                    Ok(self.apply(input)?.project([own, carried.clone()].concat()))
+                });
+                let inputs = inputs.collect::<Result<_>>()?;
+                Rel::Union([columns, self.columns.clone()].concat(), inputs)
+            }
+            Rel::Aggregate { input, keys, aggregates } if !keys.is_empty() => {
+                self.apply(*input)?.aggregate([keys, carried].concat(), aggregates)
+            }
+            Rel::Aggregate { input, aggregates, .. } => {
+                // Without keys there is a row even for no input.
+                let results = aggregates.iter().map(|(var, aggregate)| match aggregate.function {
+                    Fold::Count => (*var, Scalar::from(*var).or_else(Scalar::literal(var.ty, 0))),
+                    _ => (*var, (*var).into()),
+                });
+                let columns = results.chain(carried.clone()).collect();
+                let grouped = self.apply(*input)?.aggregate(carried, aggregates);
+                let (grouped, tests) = self.rename(grouped);
+                self.rel.clone().join(JoinKind::Left, grouped, tests).project(columns)
+            }
+            Rel::Join { kind: JoinKind::Full, .. } => return Err(unsupported("FULL JOIN in a correlated subquery")),
+            Rel::Join { left, right, kind, tests, .. } if !self.is_read_by(&right) => {
+                self.apply(*left)?.join(kind, *right, tests)
+            }
+            Rel::Join { left, right, kind, tests, .. } => {
+                let right = self.apply(*right)?;
+                let (right, same) = self.rename(right);
+                self.apply(*left)?.join(kind, right, [tests, same].concat())
+            }
+            Rel::Window(input, var, mut window) => {
+                window.partition.extend(partition());
+                Rel::Window(Box::new(self.apply(*input)?), var, window)
+            }
+            Rel::Sort { input, order, offset, limit } => {
+                let window = Window::rank(Ranking::RowNumber, partition().collect(), order);
+                self.apply(*input)?.ranked(self.ids, window, offset, limit)
+            }
+        })
+    }
+}

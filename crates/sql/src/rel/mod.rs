@@ -1,0 +1,330 @@
+//! Queries as trees of relational operators: what the binder makes, and what both views and reads are made from.
+//!
+//! An operator reads its inputs' columns by id. One in a subquery may also read those of the queries around it, until
+//! [`decorrelate`] turns that into joins. Operators compare values as they are stored, so their keys are
+//! [`Scalar::key`]s.
+
+mod decorrelate;
+mod prune;
+mod push;
+mod view;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use recursive::recursive;
+use seamline_core::RelationId;
+use seamline_core::catalog::Relation;
+use seamline_core::plan::Ranking;
+
+use crate::scalar::{Function, Id, Ids, Scalar, Sums, Var};
+use crate::system::SystemView;
+use crate::value::Type;
+
+#[derive(Clone, Debug)]
+pub enum Rel {
+    /// Rows of expressions that read no column.
+    Values(Vec<Var>, Vec<Vec<Scalar>>),
+    /// Some columns of a source, each with its index there.
+    Scan(Source, Vec<(Var, usize)>),
+    /// The rows that pass all tests.
+    Filter(Box<Rel>, Vec<Scalar>),
+    Project(Box<Rel>, Vec<(Var, Scalar)>),
+    /// The inputs' columns are matched by position.
+    Union(Vec<Var>, Vec<Rel>),
+    Aggregate {
+        input: Box<Rel>,
+        keys: Vec<(Var, Scalar)>,
+        aggregates: Vec<(Var, Aggregate)>,
+    },
+    /// A match has equal `keys`, none NULL, and passes all `tests`.
+    Join {
+        left: Box<Rel>,
+        right: Box<Rel>,
+        kind: JoinKind,
+        keys: Vec<(Scalar, Scalar)>,
+        tests: Vec<Scalar>,
+    },
+    /// The input's columns and one more.
+    Window(Box<Rel>, Var, Window),
+    Sort {
+        input: Box<Rel>,
+        order: Vec<Sort>,
+        offset: u64,
+        limit: Option<u64>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Source {
+    Relation(RelationId, Arc<Relation>),
+    System(SystemView),
+    /// One `bigint` column, from `start` to `stop`.
+    Series {
+        start: i64,
+        stop: i64,
+        step: i64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Aggregate {
+    pub function: Fold,
+    pub arguments: Vec<Scalar>,
+    pub distinct: bool,
+    pub order: Vec<Sort>,
+}
+
+/// The aggregates from which SQL's are made. All but the last are the engine's own.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fold {
+    /// Of rows, if it has no argument.
+    Count,
+    Sum,
+    Min,
+    Max,
+    Concatenate,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Sort {
+    pub key: Scalar,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Window {
+    pub function: WindowFunction,
+    pub arguments: Vec<Scalar>,
+    pub partition: Vec<Scalar>,
+    pub order: Vec<Sort>,
+    pub frame: Frame,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum WindowFunction {
+    Rank(Ranking),
+    PercentRank,
+    CumeDist,
+    Ntile(i64),
+    /// The value this many rows back.
+    Lag(i64),
+    Nth(i64),
+    Last,
+    Fold(Fold),
+}
+
+/// The rows that a window function sees. Its ends count from the current row; `None` is unbounded.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Frame {
+    /// Whether the ends count groups of peers instead of rows.
+    pub by_peers: bool,
+    pub start: Option<i64>,
+    pub end: Option<i64>,
+}
+
+impl Aggregate {
+    pub fn of(function: Fold, arguments: Vec<Scalar>) -> Self {
+        Self { function, arguments, distinct: false, order: Vec::new() }
+    }
+
+    pub fn ty(&self) -> Type {
+        match (self.function, self.arguments.first().map(|argument| argument.ty)) {
+            (Fold::Count, _) | (_, None) => Type::BigInt,
+            (Fold::Sum, Some(ty)) => ty.digits().map_or(ty, |(_, scale)| Type::inferred(38, scale)),
+            (_, Some(ty)) => ty,
+        }
+    }
+
+    /// The least or greatest value, given a way to compute an aggregate. Floats go by way of integers, whose order
+    /// nobody disputes.
+    pub fn extreme(function: Fold, value: Scalar, compute: impl FnOnce(Self) -> Scalar) -> Scalar {
+        let ty = value.ty;
+        if !ty.is_float() {
+            return compute(Self::of(function, vec![value]));
+        }
+        let rank = Scalar::call(Function::Sums(Sums::ToRank), vec![value.cast(Type::Double)], Type::BigInt);
+        Scalar::call(Function::Sums(Sums::FromRank), vec![compute(Self::of(function, vec![rank]))], Type::Double)
+            .cast(ty)
+    }
+
+    pub fn operands(&mut self) -> impl Iterator<Item = &mut Scalar> {
+        self.arguments.iter_mut().chain(self.order.iter_mut().map(|sort| &mut sort.key))
+    }
+}
+
+impl Window {
+    pub fn rank(ranking: Ranking, partition: Vec<Scalar>, order: Vec<Sort>) -> Self {
+        let frame = Frame { by_peers: false, start: None, end: Some(0) };
+        Self { function: WindowFunction::Rank(ranking), arguments: Vec::new(), partition, order, frame }
+    }
+
+    pub fn operands(&mut self) -> impl Iterator<Item = &mut Scalar> {
+        self.arguments.iter_mut().chain(&mut self.partition).chain(self.order.iter_mut().map(|sort| &mut sort.key))
+    }
+}
+
+/// Definitions that pass these columns on as they are.
+pub fn keep(vars: impl IntoIterator<Item = Var>) -> Vec<(Var, Scalar)> {
+    vars.into_iter().map(|var| (var, var.into())).collect()
+}
+
+impl Rel {
+    /// One row with no columns.
+    pub fn unit() -> Self {
+        Self::Values(Vec::new(), vec![Vec::new()])
+    }
+
+    pub fn is_unit(&self) -> bool {
+        matches!(self, Self::Values(columns, rows) if columns.is_empty() && rows.len() == 1)
+    }
+
+    pub fn filter(self, tests: Vec<Scalar>) -> Self {
+        if tests.is_empty() { self } else { Self::Filter(Box::new(self), tests) }
+    }
+
+    pub fn project(self, columns: Vec<(Var, Scalar)>) -> Self {
+        Self::Project(Box::new(self), columns)
+    }
+
+    /// With more columns.
+    pub fn extend(self, columns: Vec<(Var, Scalar)>) -> Self {
+        let own = keep(self.columns());
+        self.project([own, columns].concat())
+    }
+
+    pub fn join(self, kind: JoinKind, right: Self, tests: Vec<Scalar>) -> Self {
+        match kind {
+            JoinKind::Inner if self.is_unit() => right.filter(tests),
+            _ => Self::Join { left: Box::new(self), right: Box::new(right), kind, keys: Vec::new(), tests },
+        }
+    }
+
+    pub fn aggregate(self, keys: Vec<(Var, Scalar)>, aggregates: Vec<(Var, Aggregate)>) -> Self {
+        Self::Aggregate { input: Box::new(self), keys, aggregates }
+    }
+
+    /// Groups by SQL's equality. Where equal values can look different, a group shows the least of its own.
+    pub fn group(self, ids: &mut Ids, values: Vec<(Var, Scalar)>, mut aggregates: Vec<(Var, Aggregate)>) -> Self {
+        let (mut keys, mut columns) = (Vec::new(), keep(aggregates.iter().map(|(var, _)| *var)));
+        for (var, value) in values {
+            let key = value.clone().key();
+            if key == value {
+                keys.push((var, value));
+                columns.push((var, var.into()));
+            } else {
+                keys.push(ids.define(key));
+                let shown = Aggregate::extreme(Fold::Min, value, |least| {
+                    aggregates.push((ids.var(least.ty()), least));
+                    aggregates[aggregates.len() - 1].0.into()
+                });
+                columns.push((var, shown));
+            }
+        }
+        self.aggregate(keys, aggregates).project(columns)
+    }
+
+    /// In each partition, the rows ranked after `offset`, down to `limit` ranks further.
+    pub fn ranked(self, ids: &mut Ids, window: Window, offset: u64, limit: Option<u64>) -> Self {
+        use crate::scalar::Comparison::{AtMost, Greater};
+        let rank = ids.var(Type::BigInt);
+        let bound = |comparison, bound: u64| {
+            Scalar::from(rank).compare(comparison, Scalar::literal(Type::BigInt, bound.min(i64::MAX as u64)))
+        };
+        let tests = (offset > 0)
+            .then(|| bound(Greater, offset))
+            .into_iter()
+            .chain(limit.map(|limit| bound(AtMost, offset + limit)));
+        let columns = keep(self.columns());
+        Self::Window(Box::new(self), rank, window).filter(tests.collect()).project(columns)
+    }
+
+    /// The same rows with just these columns, in a form that is ready to run: tests as early as they can be, joins
+    /// with their keys, no column that isn't needed, and every key and operand a plain column.
+    pub fn optimize(self, ids: &mut Ids, columns: &[Var]) -> Self {
+        self.push(Vec::new()).prune_to(ids, keep(columns.iter().copied()))
+    }
+
+    #[recursive]
+    pub fn columns(&self) -> Vec<Var> {
+        match self {
+            Self::Values(columns, _) | Self::Union(columns, _) => columns.clone(),
+            Self::Scan(_, columns) => columns.iter().map(|column| column.0).collect(),
+            Self::Project(_, columns) => columns.iter().map(|column| column.0).collect(),
+            Self::Filter(input, _) | Self::Sort { input, .. } => input.columns(),
+            Self::Aggregate { keys, aggregates, .. } => {
+                keys.iter().map(|key| key.0).chain(aggregates.iter().map(|aggregate| aggregate.0)).collect()
+            }
+            Self::Join { left, right, .. } => [left.columns(), right.columns()].concat(),
+            Self::Window(input, var, _) => [input.columns(), vec![*var]].concat(),
+        }
+    }
+
+    pub fn ids(&self) -> BTreeSet<Id> {
+        self.columns().iter().map(|var| var.id).collect()
+    }
+
+    pub fn inputs(&self) -> Vec<&Self> {
+        match self {
+            Self::Values(..) | Self::Scan(..) => Vec::new(),
+            Self::Filter(input, _) | Self::Project(input, _) | Self::Window(input, ..) => vec![input],
+            Self::Aggregate { input, .. } | Self::Sort { input, .. } => vec![input],
+            Self::Join { left, right, .. } => vec![left, right],
+            Self::Union(_, inputs) => inputs.iter().collect(),
+        }
+    }
+
+    /// The expressions of this operator alone.
+    fn scalars(&self) -> Vec<&Scalar> {
+        fn keys(order: &[Sort]) -> impl Iterator<Item = &Scalar> {
+            order.iter().map(|sort| &sort.key)
+        }
+        match self {
+            Self::Scan(..) | Self::Union(..) => Vec::new(),
+            Self::Values(_, rows) => rows.iter().flatten().collect(),
+            Self::Filter(_, tests) => tests.iter().collect(),
+            Self::Project(_, columns) => columns.iter().map(|column| &column.1).collect(),
+            Self::Aggregate { keys: own, aggregates, .. } => {
+                let operands = aggregates.iter().flat_map(|(_, call)| call.arguments.iter().chain(keys(&call.order)));
+                own.iter().map(|key| &key.1).chain(operands).collect()
+            }
+            Self::Join { keys, tests, .. } => {
+                keys.iter().flat_map(|(left, right)| [left, right]).chain(tests).collect()
+            }
+            Self::Window(_, _, window) => {
+                window.arguments.iter().chain(&window.partition).chain(keys(&window.order)).collect()
+            }
+            Self::Sort { order, .. } => keys(order).collect(),
+        }
+    }
+
+    /// The columns that it reads of the queries around it.
+    #[recursive]
+    pub fn free(&self) -> BTreeSet<Id> {
+        let mut free: BTreeSet<Id> = self.scalars().into_iter().flat_map(Scalar::columns).collect();
+        self.inputs().iter().flat_map(|input| input.columns()).for_each(|var| _ = free.remove(&var.id));
+        free.extend(self.inputs().into_iter().flat_map(Self::free));
+        free
+    }
+
+    /// Whether two evaluations of it may differ.
+    pub fn is_volatile(&self) -> bool {
+        self.scalars().into_iter().any(Scalar::is_volatile) || self.inputs().into_iter().any(Self::is_volatile)
+    }
+
+    /// How many operators it has, and how many on its longest path.
+    pub fn extent(&self) -> (usize, usize) {
+        self.inputs()
+            .into_iter()
+            .map(Self::extent)
+            .fold((1, 1), |(size, depth), input| (size + input.0, depth.max(input.1 + 1)))
+    }
+}

@@ -1,0 +1,253 @@
+//! Functions of dates, timestamps and intervals.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use chrono::{Datelike, NaiveDate, Timelike};
+use seamline_core::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{DATETIME_OVERFLOW, division_by_zero, unsupported};
+use crate::value::rows::{Rows, from_natives, natives};
+use crate::value::time::{self, DAY, HOUR, MINUTE, SECOND, checked_date, checked_timestamp, date_of, midnight};
+use crate::value::{Interval, Numeric, Type};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Calendar {
+    /// Days to a date, or an interval to a timestamp or an interval.
+    Add,
+    /// The reverse of `Add`.
+    Subtract,
+    /// Of two dates or two timestamps.
+    Difference,
+    Negate,
+    Multiply,
+    Divide,
+    Truncate,
+    Bin,
+    /// Of a value and the name of a field.
+    Extract,
+    MakeDate,
+    /// From seconds since 1970.
+    FromEpoch,
+    /// `to_char`.
+    Format,
+}
+
+impl Calendar {
+    pub(super) fn apply(self, first: Type, rows: Rows) -> Result<ArrayRef> {
+        let signed = |interval: Interval| if self == Self::Subtract { interval.negate() } else { Ok(interval) };
+        match (self, first) {
+            (Self::Add, Type::Date) => {
+                rows.map2(|date: i32, days: i32| checked_date(i64::from(date) + i64::from(days)))
+            }
+            (Self::Subtract, Type::Date) => {
+                rows.map2(|date: i32, days: i32| checked_date(i64::from(date) - i64::from(days)))
+            }
+            (Self::Add | Self::Subtract, Type::Interval) => rows.map2(|a: Interval, b| a.add(signed(b)?)),
+            (Self::Add | Self::Subtract, _) => rows.map2(|at, interval| signed(interval)?.after(at)),
+            (Self::Difference, Type::Date) => rows.map2(|a: i32, b: i32| Ok(a - b)),
+            (Self::Difference, _) => rows
+                .map2(|a: i64, b: i64| Ok(Interval { months: 0, days: ((a - b) / DAY) as i32, micros: (a - b) % DAY })),
+            (Self::Negate, _) => rows.map(Interval::negate),
+            (Self::Multiply, _) => rows.map2(|interval: Interval, factor: f64| interval.scale(|part| part * factor)),
+            (Self::Divide, _) => rows.map2(|interval: Interval, divisor: f64| match divisor {
+                0.0 => Err(division_by_zero()),
+                _ => interval.scale(|part| part / divisor),
+            }),
+            (Self::Truncate, _) => truncate_all(rows),
+            (Self::Bin, _) => rows.map3(bin),
+            (Self::Extract, Type::Date) => rows.map2(|days: i32, field| extract(first, i64::from(days) * DAY, field)),
+            (Self::Extract, Type::Interval) => rows.map2(extract_from_interval),
+            (Self::Extract, _) => rows.map2(|at, field| extract(first, at, field)),
+            (Self::MakeDate, _) => rows.map3(|year: i32, month: i32, day: i32| {
+                let date =
+                    NaiveDate::from_ymd_opt(year + i32::from(year < 0), month as u32, day as u32).filter(|_| year != 0);
+                let error =
+                    || DATETIME_OVERFLOW.error(format!("date field value out of range: {year}-{month:02}-{day:02}"));
+                checked_date(date.ok_or_else(error)?.to_epoch_days().into())
+            }),
+            (Self::FromEpoch, _) => rows.map(|seconds: f64| {
+                // PostgreSQL counts from the year 2000, and so rounds there.
+                const Y2K: i64 = 946_684_800;
+                let micros = ((seconds - Y2K as f64) * 1e6).round_ties_even();
+                checked_timestamp((micros as i64).checked_add(Y2K * SECOND).filter(|_| micros.is_finite()))
+            }),
+            (Self::Format, _) => rows.map2(format),
+        }
+    }
+}
+
+/// The length of a unit, in months or else in microseconds.
+enum Unit {
+    Months(i32),
+    Micros(i64),
+}
+
+const WEEK: i64 = 7 * DAY;
+
+fn unit(name: &str) -> Option<Unit> {
+    match Interval::unit(name) {
+        Some(unit) if unit.months == 0 => Some(Unit::Micros(unit.span() as i64)),
+        Some(unit) => Some(Unit::Months(unit.months)),
+        None => matches!(name, "quarter" | "qtr").then_some(Unit::Months(3)),
+    }
+}
+
+fn unknown_unit(name: &str, ty: Type) -> Error {
+    SqlState::INVALID_ARGUMENT.error(format!("unit \"{name}\" not recognized for type {ty}"))
+}
+
+fn truncate_all(rows: Rows) -> Result<ArrayRef> {
+    /// With its divisor known, the loop needs no division.
+    fn floor<const UNIT: i64>(Rows(arguments, ty): Rows) -> Result<ArrayRef> {
+        let floors = natives::<i64>(&arguments[1]).iter().map(|at| at.wrapping_sub(at.rem_euclid(UNIT))).collect();
+        from_natives::<i64>(ty, floors, arguments[1].nulls().cloned())
+    }
+    let parse = |name: &str| unit(&name.to_ascii_lowercase());
+    let names = rows.0[0].as_string::<i32>();
+    match (names.len() == 1 && names.is_valid(0)).then(|| parse(names.value(0))).flatten() {
+        Some(Unit::Micros(DAY)) => floor::<DAY>(rows),
+        Some(Unit::Micros(HOUR)) => floor::<HOUR>(rows),
+        Some(Unit::Micros(MINUTE)) => floor::<MINUTE>(rows),
+        Some(unit) => Rows(&rows.0[1..], rows.1).map(|at| truncate(&unit, at)),
+        None => rows.map2(|name, at| truncate(&parse(name).ok_or_else(|| unknown_unit(name, rows.1))?, at)),
+    }
+}
+
+fn truncate(unit: &Unit, at: i64) -> Result<i64> {
+    checked_timestamp(match *unit {
+        // 1970 began on a Thursday.
+        Unit::Micros(WEEK) => Some(at - (at + 3 * DAY).rem_euclid(WEEK)),
+        Unit::Micros(micros) => Some(at - at.rem_euclid(micros)),
+        Unit::Months(months) => {
+            // Centuries and millennia start with their year 1.
+            let (date, origin) = (date_of(at), if months > 120 { 12 } else { 0 });
+            let month = date.year() * 12 + date.month0() as i32;
+            let month = month - (month - origin).rem_euclid(months);
+            NaiveDate::from_ymd_opt(month.div_euclid(12), month.rem_euclid(12) as u32 + 1, 1).map(midnight)
+        }
+    })
+}
+
+fn bin(stride: Interval, at: i64, origin: i64) -> Result<i64> {
+    match stride.span() {
+        _ if stride.months != 0 => Err(unsupported("binning by months or years")),
+        ..=0 => Err(DATETIME_OVERFLOW.error("stride must be greater than zero")),
+        span => checked_timestamp((i128::from(at) - i128::from(at - origin).rem_euclid(span)).try_into().ok()),
+    }
+}
+
+/// A field of a time of day or of an interval's last part, named by its unit.
+fn clock_field(unit: i64, micros: i64) -> Numeric {
+    match unit {
+        HOUR => Numeric::new(micros / HOUR, 0),
+        MINUTE => Numeric::new(micros / MINUTE % 60, 0),
+        _ => Numeric::new(micros % MINUTE, unit.ilog10()),
+    }
+}
+
+fn extract(ty: Type, at: i64, field: &str) -> Result<Numeric> {
+    let (date, field) = (date_of(at), field.to_ascii_lowercase());
+    // There is no year 0, nor a century 0.
+    let counted = |year: i32, years: i32| if year > 0 { (year + years - 1) / years } else { -((years - year) / years) };
+    let whole: i64 = match (unit(&field), field.as_str()) {
+        (Some(Unit::Micros(DAY)), _) => date.day().into(),
+        (Some(Unit::Micros(WEEK)), _) => date.iso_week().week().into(),
+        (Some(Unit::Micros(_)), _) if ty == Type::Date => {
+            return Err(unsupported(format!("unit \"{field}\" for type date")));
+        }
+        (Some(Unit::Micros(unit)), _) => return Ok(clock_field(unit, at.rem_euclid(DAY))),
+        (Some(Unit::Months(months @ (1 | 3))), _) => (date.month0() / months as u32 + 1).into(),
+        (Some(Unit::Months(120)), _) => date.year().div_euclid(10).into(),
+        (Some(Unit::Months(months)), _) => counted(date.year(), months / 12).into(),
+        (_, "dow") => date.weekday().num_days_from_sunday().into(),
+        (_, "isodow") => date.weekday().number_from_monday().into(),
+        (_, "doy") => date.ordinal().into(),
+        (_, "isoyear") => counted(date.iso_week().year(), 1).into(),
+        (_, "epoch") if ty == Type::Date => at / SECOND,
+        (_, "epoch") => return Ok(Numeric::new(at, 6)),
+        (_, "timezone" | "timezone_hour" | "timezone_minute") if ty == Type::TimestampTz => 0,
+        (_, "julian" | "timezone" | "timezone_hour" | "timezone_minute") => {
+            return Err(unsupported(format!("unit \"{field}\" for type {ty}")));
+        }
+        _ => return Err(unknown_unit(&field, ty)),
+    };
+    Ok(Numeric::new(whole, 0))
+}
+
+fn extract_from_interval(interval: Interval, field: &str) -> Result<Numeric> {
+    let field = field.to_ascii_lowercase();
+    let whole = match (unit(&field), field.as_str()) {
+        (Some(Unit::Micros(DAY)), _) => interval.days,
+        (Some(Unit::Micros(WEEK)), _) | (_, "dow" | "isodow" | "doy" | "isoyear") => {
+            return Err(unsupported(format!("unit \"{field}\" for type interval")));
+        }
+        (Some(Unit::Micros(unit)), _) => return Ok(clock_field(unit, interval.micros)),
+        (Some(Unit::Months(1)), _) => interval.months % 12,
+        (Some(Unit::Months(3)), _) => interval.months % 12 / 3 + 1,
+        (Some(Unit::Months(months)), _) => interval.months / months,
+        // A year counts as 365.25 days here, not as twelve months of 30.
+        (_, "epoch") => {
+            return Ok(Numeric::new(interval.span() + i128::from(interval.months / 12) * i128::from(DAY * 21 / 4), 6));
+        }
+        _ => return Err(unknown_unit(&field, Type::Interval)),
+    };
+    Ok(Numeric::new(whole, 0))
+}
+
+/// `to_char`, for the common patterns. Any other letter outside quotes is refused, as it may be a pattern.
+fn format(at: i64, mut template: &str) -> Result<String> {
+    let date = date_of(at);
+    let clock = chrono::NaiveTime::MIN + chrono::TimeDelta::microseconds(at.rem_euclid(DAY));
+    let (month, day) = (time::month_name(date), time::day_name(date));
+    let digits = |value: u32, width: usize| format!("{value:0width$}");
+    let mut out = String::new();
+    while let Some(first) = template.chars().next() {
+        let patterns = "yyyy iyyy yy month mon mm mi ms us ddd dd day dy hh24 hh12 hh ss iw id am pm q d";
+        let is_next =
+            |pattern: &&str| template.get(..pattern.len()).is_some_and(|next| next.eq_ignore_ascii_case(pattern));
+        let Some(pattern) =
+            patterns.split(' ').find(is_next).filter(|_| !template.to_ascii_lowercase().starts_with("ssss"))
+        else {
+            let literal = match first {
+                '"' => template[1..].split_once('"'),
+                'T' if !template[1..].starts_with(['H', 'Z', 'M']) => Some(template.split_at(1)),
+                _ if first.is_ascii_alphabetic() => None,
+                _ => Some(template.split_at(first.len_utf8())),
+            };
+            let (literal, rest) =
+                literal.ok_or_else(|| unsupported(format!("the to_char pattern at \"{template}\"")))?;
+            out.push_str(literal);
+            template = rest;
+            continue;
+        };
+        let (written, rest) = template.split_at(pattern.len());
+        let text = match pattern {
+            "yyyy" => digits(date.year_ce().1, 4),
+            "iyyy" => digits(date.iso_week().year().unsigned_abs(), 4),
+            "yy" => digits(date.year_ce().1 % 100, 2),
+            "month" => format!("{month:9}"),
+            "mon" => month[..3].into(),
+            "mm" => digits(date.month(), 2),
+            "ddd" => digits(date.ordinal(), 3),
+            "dd" => digits(date.day(), 2),
+            "day" => format!("{day:9}"),
+            "dy" => day[..3].into(),
+            "d" => digits(date.weekday().number_from_sunday(), 1),
+            "id" => digits(date.weekday().number_from_monday(), 1),
+            "iw" => digits(date.iso_week().week(), 2),
+            "q" => digits(date.quarter(), 1),
+            "hh24" => digits(clock.hour(), 2),
+            "hh12" | "hh" => digits(clock.hour12().1, 2),
+            "mi" => digits(clock.minute(), 2),
+            "ss" => digits(clock.second(), 2),
+            "ms" => digits(clock.nanosecond() / 1_000_000, 3),
+            "us" => digits(clock.nanosecond() / 1000, 6),
+            _ => if clock.hour12().0 { "pm" } else { "am" }.into(),
+        };
+        // A word takes the case of its pattern's first two letters.
+        let upper = |index: usize| written.as_bytes()[index.min(written.len() - 1).min(1)].is_ascii_uppercase();
+        out.extend(text.chars().enumerate().map(|(index, c)| if upper(index) { c.to_ascii_uppercase() } else { c }));
+        template = rest;
+    }
+    Ok(out)
+}

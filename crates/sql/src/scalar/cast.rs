@@ -1,0 +1,104 @@
+//! Conversions between types. The binder decides which are allowed where.
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute;
+use num_traits::NumCast;
+use seamline_core::Result;
+
+use super::arithmetic::check_float;
+use crate::value::rows::{Input, Output, Rows};
+use crate::value::time::DAY;
+use crate::value::{Numeric, Type};
+
+pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
+    use Type::*;
+    let Rows([array], to) = rows else { unreachable!("a cast has one argument") };
+    match (from, to) {
+        (Text | Varchar(_), Text | Varchar(None)) | (Timestamp | TimestampTz, Timestamp | TimestampTz) => {
+            Ok(array.clone())
+        }
+        (Text | Varchar(_), _) => to.parse(array.as_string::<i32>()).map_err(|(_, error)| error),
+        (Boolean, Text) => rows.map(|value| Ok(if value { "true" } else { "false" })),
+        (_, Text) => rows.each(|row| Ok(from.to_text(array, row))),
+        (Date, _) => rows.map(|days: i32| Ok(days as i64 * DAY)),
+        (_, Date) => rows.map(|micros: i64| Ok(micros.div_euclid(DAY) as i32)),
+        (Boolean, _)
+        | (_, Boolean)
+        | (SmallInt, Int)
+        | (SmallInt | Int, BigInt)
+        | (BigInt, Timestamp | TimestampTz)
+        | (SmallInt | Int | BigInt, Real | Double) => Ok(compute::cast(array, &to.data_type())?),
+        (SmallInt, _) => from_scaled::<i16>(0, rows),
+        (Int, _) => from_scaled::<i32>(0, rows),
+        (BigInt, _) => from_scaled::<i64>(0, rows),
+        (Decimal { scale, .. }, _) => from_scaled::<i128>(scale, rows),
+        (Real, _) => from_float::<f32>(f32::DIGITS, rows),
+        (Double, _) => from_float::<f64>(f64::DIGITS, rows),
+        (Numeric, Real) => rows.map(|value: self::Numeric| to.parse_float::<f32>(&value.to_string())),
+        (Numeric, Double) => rows.map(|value: self::Numeric| to.parse_float::<f64>(&value.to_string())),
+        (Numeric, _) => to_scaled(rows, |value: self::Numeric| value.to_scaled(to)),
+        (Bytea | Timestamp | TimestampTz | Interval, _) => unreachable!("no cast from {from} to {to}"),
+    }
+}
+
+/// Makes a column of a type with [`Type::digits`], checking its range.
+fn to_scaled<'a, A: Input<'a>>(rows: Rows<'a>, convert: impl Fn(A) -> Result<i128>) -> Result<ArrayRef> {
+    fn narrow<T: TryFrom<i128> + Output>(value: i128, to: Type) -> Result<T> {
+        value.try_into().map_err(|_| to.overflow())
+    }
+    let to = rows.1;
+    match to {
+        Type::SmallInt => rows.map(|value| narrow::<i16>(convert(value)?, to)),
+        Type::Int => rows.map(|value| narrow::<i32>(convert(value)?, to)),
+        Type::BigInt => rows.map(|value| narrow::<i64>(convert(value)?, to)),
+        _ => {
+            let bound = 10u128.pow(to.digits().expect("a scaled integer").0.into());
+            rows.map(|value| {
+                Some(convert(value)?).filter(|value| value.unsigned_abs() < bound).ok_or_else(|| to.overflow())
+            })
+        }
+    }
+}
+
+fn from_scaled<'a, A: Input<'a> + Into<i128>>(scale: u8, rows: Rows<'a>) -> Result<ArrayRef> {
+    let to = rows.1;
+    let number = |value: A| Numeric::new(value.into(), scale.into());
+    match (to, to.digits()) {
+        (_, Some((_, to_scale))) if to_scale == scale => to_scaled(rows, |value: A| Ok(value.into())),
+        (_, Some((_, to_scale))) if to_scale > scale => {
+            let factor = 10i128.pow((to_scale - scale).into());
+            to_scaled(rows, |value: A| value.into().checked_mul(factor).ok_or_else(|| to.overflow()))
+        }
+        (_, Some((_, to_scale))) => {
+            let divisor = 10i128.pow((scale - to_scale).into());
+            to_scaled(rows, |value: A| Ok(value.into()).map(|value| (value + value.signum() * (divisor / 2)) / divisor))
+        }
+        (Type::Real, _) => rows.map(|value| to.parse_float::<f32>(&number(value).to_string())),
+        (Type::Double, _) => {
+            // One division of two exact floats is correctly rounded.
+            let unit = 10i128.pow(scale.into()) as f64;
+            rows.map(|value: A| match value.into() {
+                value if value.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && scale <= 22 => {
+                    Ok(value as i64 as f64 / unit)
+                }
+                value => to.parse_float(&Numeric::new(value, scale.into()).to_string()),
+            })
+        }
+        _ => rows.map(|value| Ok(number(value))),
+    }
+}
+
+fn from_float<'a, A: Input<'a> + Into<f64>>(digits: u32, rows: Rows<'a>) -> Result<ArrayRef> {
+    let to = rows.1;
+    let number = |value: A| Numeric::from_float(value.into(), digits as usize);
+    match to {
+        Type::Double => rows.map(|value: A| Ok(value.into())),
+        Type::Real => rows.map(|value: A| {
+            let value: f64 = value.into();
+            check_float(value as f32, value.is_infinite(), value == 0.0)
+        }),
+        Type::Numeric => rows.map(number),
+        Type::Decimal { .. } => rows.map(|value| number(value)?.to_scaled(to)),
+        _ => to_scaled(rows, |value: A| NumCast::from(value.into().round_ties_even()).ok_or_else(|| to.overflow())),
+    }
+}

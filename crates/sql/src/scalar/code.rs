@@ -1,0 +1,85 @@
+//! Scalars in the engine's terms: opaque code over the columns of a batch, by position.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use seamline_core::expr::{self, Compiler, Expr, Pin, Selection};
+use seamline_core::ipc::batch_of;
+use seamline_core::{Result, SqlState};
+
+use super::{Comparison, Function, Id, Node, Scalar, Var};
+
+/// Compiles the expressions in views, reads and edits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SqlCompiler;
+
+impl Compiler for SqlCompiler {
+    fn compile(&self, code: &[u8]) -> Result<Arc<dyn expr::Function>> {
+        let scalar = postcard::from_bytes::<Scalar>(code);
+        Ok(Arc::new(scalar.map_err(|error| SqlState::INTERNAL.error(format!("unreadable expression: {error}")))?))
+    }
+}
+
+impl expr::Function for Scalar {
+    fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef> {
+        self.evaluate(arguments.columns(), arguments.num_rows())
+    }
+}
+
+impl Scalar {
+    /// The columns that it reads, and itself with each numbered by its place among them.
+    pub fn close(&self) -> (Vec<Id>, Self) {
+        let ids: Vec<Id> = self.columns().into_iter().collect();
+        let mut closed = self.clone();
+        closed.replace(&|part| Some(Var { id: ids.binary_search(&part.as_var()?.id).ok()? as Id, ty: part.ty }.into()));
+        (ids, closed)
+    }
+
+    /// As an expression over rows with these columns.
+    pub fn encode(&self, row: &[Var]) -> Expr {
+        let position = |id: Id| row.iter().position(|var| var.id == id).expect("a column in scope");
+        if let Node::Column(id) = self.node {
+            return Expr::Column(position(id));
+        }
+        let (ids, closed) = self.close();
+        Expr::Call {
+            code: postcard::to_stdvec(&closed).expect("writing to memory").into(),
+            arguments: ids.into_iter().map(position).collect(),
+            returns: self.ty.data_type(),
+        }
+    }
+
+    /// The rows that pass all `tests`, of a relation with these columns.
+    pub fn selection(tests: Vec<Self>, row: &[Var]) -> Result<Selection> {
+        let mut pins: Vec<Pin> = Vec::new();
+        for (var, values) in tests.iter().filter_map(Self::as_pin) {
+            let column = row.iter().position(|own| own.id == var.id).expect("a column in scope");
+            if pins.iter().all(|pin| pin.column != column) {
+                let values: BTreeSet<_> = values.into_iter().map(Some).collect();
+                let count = values.len();
+                let values = var.ty.parse(values).map_err(|(_, error)| error)?;
+                pins.push(Pin { column, values: batch_of(vec![values], count) });
+            }
+        }
+        Ok(Selection { filter: Self::all(tests).map(|filter| filter.encode(row)), pins })
+    }
+
+    /// A column, and the only values that it can have if this is true.
+    fn as_pin(&self) -> Option<(Var, Vec<&str>)> {
+        match &self.node {
+            Node::Call(Function::In, arguments) => {
+                Some((arguments[0].as_var()?, arguments[1..].iter().filter_map(|value| value.as_literal()?).collect()))
+            }
+            Node::Call(Function::Or, choices) => {
+                let pins: Vec<_> = choices.iter().map(Self::as_pin).collect::<Option<_>>()?;
+                let var = pins.first()?.0;
+                pins.iter().all(|pin| pin.0 == var).then(|| (var, pins.into_iter().flat_map(|pin| pin.1).collect()))
+            }
+            _ => match self.as_bound()? {
+                (var, Comparison::Equal | Comparison::Same, value) => Some((var, vec![value])),
+                _ => None,
+            },
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The evaluator.
+//!
+//! A row fails only by an expression that SQL would have evaluated for that row. So an argument of `AND`, `OR`, `CASE`
+//! or `COALESCE` that can fail is shown just the rows that reach it; one that can't is quicker to run on them all.
+
+use std::collections::HashSet;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, UInt32Array, new_empty_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::{cmp, zip::zip};
+use arrow::compute::{and_kleene, filter, is_null, not, or_kleene, take};
+use arrow::datatypes::DataType;
+use recursive::recursive;
+use seamline_core::{Result, SqlState};
+
+use super::{Comparison, Function, Node, Scalar, cast};
+use crate::value::rows::{self, Input, Output, Rows};
+use crate::value::{Interval, Numeric, Type};
+
+/// An array for Arrow's kernels, which is a constant if it has one row.
+pub struct Operand<'a>(pub &'a ArrayRef);
+
+impl Datum for Operand<'_> {
+    fn get(&self) -> (&dyn Array, bool) {
+        (self.0.as_ref(), self.0.len() == 1)
+    }
+}
+
+/// A column of `rows` rows, from one or from a constant.
+fn spread(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
+    if array.len() == rows {
+        return Ok(array);
+    }
+    rows::check_bytes(array.as_string_opt::<i32>().map_or(0, |text| text.value(0).len() * rows))?;
+    Ok(take(&array, &UInt32Array::from_value(0, rows), None)?)
+}
+
+fn valid(array: &dyn Array) -> BooleanBuffer {
+    array.nulls().map_or_else(|| BooleanBuffer::new_set(array.len()), |nulls| nulls.inner().clone())
+}
+
+fn trues(array: &dyn Array) -> BooleanBuffer {
+    array.as_boolean().values() & &valid(array)
+}
+
+fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<ArrayRef> {
+    Ok(zip(&BooleanArray::new(mask, None), &Operand(then), &Operand(otherwise))?)
+}
+
+impl Scalar {
+    /// Its value for each row. Its columns' ids are indices into `columns`.
+    pub fn evaluate(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        if rows == 0 { Ok(new_empty_array(&self.ty.data_type())) } else { spread(self.run(columns, rows)?, rows) }
+    }
+
+    /// The value of one that reads no column.
+    pub fn constant(&self) -> Result<ArrayRef> {
+        self.run(&[], 1)
+    }
+
+    /// A column or a constant.
+    #[recursive]
+    fn run(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        let (function, arguments) = match &self.node {
+            Node::Column(id) => return Ok(columns[*id as usize].clone()),
+            Node::Literal(text) => return self.ty.parse([text.as_deref()]).map_err(|(_, error)| error),
+            Node::Call(function, arguments) => (*function, arguments),
+        };
+        let nulls = || self.ty.parse([None]).map_err(|(_, error)| error);
+        let mut open = BooleanBuffer::new_set(rows);
+        match function {
+            Function::And | Function::Or => {
+                let mut result = arguments[0].evaluate(columns, rows)?.as_boolean().clone();
+                for argument in &arguments[1..] {
+                    let decisive = if function == Function::Or { result.values().clone() } else { !result.values() };
+                    let next = spread(argument.run_where(&!&(&decisive & &valid(&result)), columns)?, rows)?;
+                    let combine = if function == Function::Or { or_kleene } else { and_kleene };
+                    result = combine(&result, next.as_boolean())?;
+                }
+                Ok(Arc::new(result))
+            }
+            Function::Case => {
+                let (branches, [otherwise]) = arguments.as_chunks() else { unreachable!("a CASE ends with its ELSE") };
+                let mut result = nulls()?;
+                for [when, then] in branches {
+                    let taken = &trues(&spread(when.run_where(&open, columns)?, rows)?) & &open;
+                    open = &open & &!&taken;
+                    result = select(taken.clone(), &then.run_where(&taken, columns)?, &result)?;
+                }
+                select(open.clone(), &otherwise.run_where(&open, columns)?, &result)
+            }
+            Function::Coalesce => {
+                let mut result = arguments[0].evaluate(columns, rows)?;
+                for argument in &arguments[1..] {
+                    if result.null_count() > 0 {
+                        open = !&valid(&result);
+                        result = select(open.clone(), &argument.run_where(&open, columns)?, &result)?;
+                    }
+                }
+                Ok(result)
+            }
+            Function::In => {
+                let list = Self::gather(arguments[0].ty, arguments[1..].iter())?;
+                is_in(&arguments[0].run(columns, rows)?, &list)
+            }
+            Function::Random => f64::collect(self.ty, (0..rows).map(|_| Ok(Some(rand::random())))),
+            _ => {
+                let values =
+                    arguments.iter().map(|argument| argument.run(columns, rows)).collect::<Result<Vec<_>>>()?;
+                apply(function, arguments[0].ty, Rows(&values, self.ty))
+            }
+        }
+    }
+
+    /// Like `run`, but only the rows in `mask` matter.
+    fn run_where(&self, mask: &BooleanBuffer, columns: &[ArrayRef]) -> Result<ArrayRef> {
+        let wanted = mask.count_set_bits();
+        if wanted == 0 {
+            return Self::null(self.ty).constant();
+        } else if wanted == mask.len() || !self.can_fail() {
+            return self.run(columns, mask.len());
+        }
+        let (mut kept, predicate) = (columns.to_vec(), BooleanArray::new(mask.clone(), None));
+        for id in self.columns() {
+            kept[id as usize] = filter(&columns[id as usize], &predicate)?;
+        }
+        let values = self.run(&kept, wanted)?;
+        if values.len() == 1 {
+            return Ok(values);
+        }
+        let mut places = vec![0; mask.len()];
+        mask.set_indices().zip(0..).for_each(|(row, place)| places[row] = place);
+        Ok(take(&values, &UInt32Array::new(places.into(), Some(mask.clone().into())), None)?)
+    }
+}
+
+/// Calls a function that needs all its arguments, of which the first has type `first`.
+fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
+    let values = rows.0;
+    match function {
+        Function::Not => Ok(Arc::new(not(values[0].as_boolean())?)),
+        Function::IsNull => Ok(Arc::new(is_null(&values[0])?)),
+        Function::IsTrue => Ok(Arc::new(BooleanArray::new(trues(&values[0]), None))),
+        Function::Compare(comparison) => Ok(Arc::new(compare(comparison, &values[0], &values[1])?)),
+        Function::Greatest | Function::Least => {
+            let comparison = if function == Function::Least { Comparison::Less } else { Comparison::Greater };
+            let start = spread(values[0].clone(), rows::length(values))?;
+            values[1..].iter().try_fold(start, |best, next| {
+                let better = compare(comparison, &key(first, next)?, &key(first, &best)?)?;
+                select(&trues(&better) | &!&valid(&best), next, &best)
+            })
+        }
+        Function::Key => key(first, &values[0]),
+        Function::Cast => cast::cast(first, rows),
+        Function::AtMostOne => {
+            rows.map(|count: i64| match count {
+                ..=1 => Ok(true),
+                _ => Err(SqlState::CARDINALITY_VIOLATION
+                    .error("more than one row returned by a subquery used as an expression")),
+            })
+        }
+        Function::Required if values[0].null_count() == 0 => Ok(values[0].clone()),
+        Function::Required => Err(SqlState::NOT_NULL_VIOLATION.error(values[1].as_string::<i32>().value(0))),
+        Function::Arithmetic(function) => function.apply(first, rows),
+        Function::Math(function) => function.apply(first, rows),
+        Function::Strings(function) => function.apply(rows),
+        Function::Calendar(function) => function.apply(first, rows),
+        Function::Sums(function) => function.apply(first, rows),
+        Function::And | Function::Or | Function::Case | Function::Coalesce | Function::In | Function::Random => {
+            unreachable!("{function:?} evaluates its own arguments")
+        }
+    }
+}
+
+fn compare(comparison: Comparison, a: &ArrayRef, b: &ArrayRef) -> Result<BooleanArray> {
+    let kernel = match comparison {
+        Comparison::Equal => cmp::eq,
+        Comparison::NotEqual => cmp::neq,
+        Comparison::Less => cmp::lt,
+        Comparison::AtMost => cmp::lt_eq,
+        Comparison::Greater => cmp::gt,
+        Comparison::AtLeast => cmp::gt_eq,
+        Comparison::Same => cmp::not_distinct,
+    };
+    Ok(kernel(&Operand(a), &Operand(b))?)
+}
+
+fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
+    let rows = Rows(std::slice::from_ref(array), ty);
+    match ty {
+        Type::Real => rows.map(|value: f32| Ok(value + 0.0)),
+        Type::Double => rows.map(|value: f64| Ok(value + 0.0)),
+        Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
+        Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
+        _ => Ok(array.clone()),
+    }
+}
+
+fn is_in(values: &ArrayRef, list: &ArrayRef) -> Result<ArrayRef> {
+    /// Up to this many, a comparison with each beats hashing.
+    const FEW: usize = 8;
+
+    fn hashed<'a, T: Input<'a> + Hash + Eq>(values: &'a ArrayRef, list: &'a ArrayRef) -> Result<ArrayRef> {
+        let set: HashSet<T> = (0..list.len()).map(T::reader(list)).collect();
+        Rows(std::slice::from_ref(values), Type::Boolean).map(|value| Ok(set.contains(&value)))
+    }
+
+    match (values.data_type(), values.data_type().primitive_width()) {
+        (DataType::Utf8, _) if list.len() > FEW => hashed::<&str>(values, list),
+        (_, Some(4)) if list.len() > FEW => hashed::<i32>(values, list),
+        (_, Some(8)) if list.len() > FEW => hashed::<i64>(values, list),
+        _ => {
+            let equal = |index| compare(Comparison::Equal, values, &list.slice(index, 1));
+            Ok(Arc::new(
+                (1..list.len())
+                    .try_fold(equal(0)?, |found, index| Result::<_>::Ok(or_kleene(&found, &equal(index)?)?))?,
+            ))
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Functions of numbers.
+
+use arrow::array::ArrayRef;
+use seamline_core::{Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use super::arithmetic::check_float;
+use crate::error::{INVALID_LOGARITHM, INVALID_POWER};
+use crate::value::rows::{Rows, reader};
+use crate::value::{Numeric, Rounding, Type};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Math {
+    Negate,
+    Abs,
+    Sign,
+    /// A numeric takes the number of places as a second argument.
+    Round(Rounding),
+    Scale,
+    TrimScale,
+    /// A numeric may take the result's scale as a second argument.
+    Sqrt,
+    Power,
+    Cbrt,
+    Exp,
+    Ln,
+    Log10,
+    Sin,
+    Cos,
+    Tan,
+    Asin,
+    Acos,
+    Atan,
+    Atan2,
+    Radians,
+    Degrees,
+    BitAnd,
+    BitOr,
+    BitXor,
+    ShiftLeft,
+    ShiftRight,
+}
+
+macro_rules! integers {
+    ($function:expr, $rows:expr, $native:ty, $shift_mask:expr) => {{
+        let (rows, overflow) = ($rows, || $rows.1.overflow());
+        match $function {
+            Math::Negate => rows.map(|a: $native| a.checked_neg().ok_or_else(overflow)),
+            Math::Abs => rows.map(|a: $native| a.checked_abs().ok_or_else(overflow)),
+            Math::BitAnd => rows.map2(|a: $native, b: $native| Ok(a & b)),
+            Math::BitOr => rows.map2(|a: $native, b: $native| Ok(a | b)),
+            Math::BitXor => rows.map2(|a: $native, b: $native| Ok(a ^ b)),
+            Math::ShiftLeft => rows.map2(|a: $native, b: i32| Ok(((a as i64) << (b & $shift_mask)) as $native)),
+            Math::ShiftRight => rows.map2(|a: $native, b: i32| Ok(((a as i64) >> (b & $shift_mask)) as $native)),
+            other => unreachable!("{other:?} of an integer"),
+        }
+    }};
+}
+
+impl Math {
+    pub(super) fn apply(self, ty: Type, rows: Rows) -> Result<ArrayRef> {
+        match (ty, self) {
+            (Type::SmallInt, _) => integers!(self, rows, i16, 31),
+            (Type::Int, _) => integers!(self, rows, i32, 31),
+            (Type::BigInt, _) => integers!(self, rows, i64, 63),
+            (Type::Decimal { .. }, _) => rows.map(|a: i128| Ok(if self == Self::Abs { a.abs() } else { -a })),
+            (Type::Real, _) => rows.map(|a: f32| Ok(if self == Self::Abs { a.abs() } else { -a })),
+            (Type::Double, Self::Power) => rows.map2(power),
+            (Type::Double, Self::Atan2) => rows.map2(|a: f64, b| Ok(a.atan2(b))),
+            (Type::Double, _) => rows.map(|a| self.of_float(a)),
+            _ => self.of_numerics(rows),
+        }
+    }
+
+    fn of_numerics(self, rows: Rows) -> Result<ArrayRef> {
+        match self {
+            Self::Negate => rows.map(|a: Numeric| Ok(a.negate())),
+            Self::Abs => rows.map(|a: Numeric| Ok(if a.sign() < 0.0 { a.negate() } else { a })),
+            Self::Sign => rows.map(|a: Numeric| Numeric::from_float(a.sign().clamp(-1.0, 1.0), 1)),
+            Self::Round(rounding) => rows.map2(|a: Numeric, places| Ok(a.round(places, rounding))),
+            Self::Scale => {
+                let a = reader::<Numeric>(&rows.0[0]);
+                rows.each(|row| Ok(a(row).and_then(|a| a.scale()).map(|scale| scale as i32)))
+            }
+            Self::TrimScale => rows.map(|a: Numeric| Ok(a.trim_scale())),
+            Self::Sqrt if rows.0.len() == 1 => rows.map(|a: Numeric| a.square_root(None)),
+            Self::Sqrt => rows.map2(|a: Numeric, scale: i32| a.square_root(Some(scale as u32))),
+            Self::Power => rows.map2(|a: Numeric, b: Numeric| a.power(&b)),
+            other => unreachable!("{other:?} of a numeric"),
+        }
+    }
+
+    fn of_float(self, a: f64) -> Result<f64> {
+        let out_of_range = || Err(SqlState::OUT_OF_RANGE.error("input is out of range"));
+        Ok(match self {
+            Self::Negate => -a,
+            Self::Abs => a.abs(),
+            Self::Sign => f64::from(i8::from(a > 0.0) - i8::from(a < 0.0)),
+            Self::Round(Rounding::Nearest) => a.round_ties_even(),
+            Self::Round(Rounding::TowardZero) => a.trunc(),
+            Self::Round(Rounding::Up) => a.ceil(),
+            Self::Round(Rounding::Down) => a.floor(),
+            Self::Sqrt if a < 0.0 => return Err(INVALID_POWER.error("cannot take square root of a negative number")),
+            Self::Sqrt => a.sqrt(),
+            Self::Cbrt => a.cbrt(),
+            Self::Exp => check_float(a.exp(), a.is_infinite(), a.is_infinite())?,
+            Self::Ln | Self::Log10 if a <= 0.0 => {
+                let what = if a == 0.0 { "zero" } else { "a negative number" };
+                return Err(INVALID_LOGARITHM.error(format!("cannot take logarithm of {what}")));
+            }
+            Self::Ln => a.ln(),
+            Self::Log10 => a.log10(),
+            Self::Sin | Self::Cos | Self::Tan if a.is_infinite() => return out_of_range(),
+            Self::Sin => a.sin(),
+            Self::Cos => a.cos(),
+            Self::Tan => a.tan(),
+            Self::Asin | Self::Acos if a.abs() > 1.0 => return out_of_range(),
+            Self::Asin => a.asin(),
+            Self::Acos => a.acos(),
+            Self::Atan => a.atan(),
+            Self::Radians => check_float(a.to_radians(), true, a == 0.0)?,
+            Self::Degrees => check_float(a / 1f64.to_radians(), a.is_infinite(), true)?,
+            other => unreachable!("{other:?} of a float"),
+        })
+    }
+}
+
+fn power(base: f64, exponent: f64) -> Result<f64> {
+    if base == 0.0 && exponent < 0.0 {
+        return Err(INVALID_POWER.error("zero raised to a negative power is undefined"));
+    } else if base < 0.0 && !exponent.is_nan() && exponent.floor() != exponent {
+        return Err(INVALID_POWER.error("a negative number raised to a non-integer power yields a complex result"));
+    }
+    let infinite = base.is_infinite() || exponent.is_infinite();
+    check_float(base.powf(exponent), infinite, infinite || base == 0.0)
+}

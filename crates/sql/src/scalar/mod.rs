@@ -1,0 +1,326 @@
+//! Typed expressions over one row, and their evaluation a column at a time.
+//!
+//! Views, reads and edits all run this one evaluator, so they can't disagree. Every conversion is spelt out: a
+//! function's arguments already have just the types that its kernel takes.
+
+mod arithmetic;
+mod calendar;
+mod cast;
+mod code;
+mod evaluate;
+mod math;
+mod strings;
+mod sums;
+
+use std::collections::BTreeSet;
+
+use arrow::array::ArrayRef;
+use seamline_core::Result;
+use serde::{Deserialize, Serialize};
+
+pub use self::arithmetic::Arithmetic;
+pub use self::calendar::Calendar;
+pub use self::code::SqlCompiler;
+pub use self::math::Math;
+pub use self::strings::Strings;
+pub use self::sums::Sums;
+use crate::value::Type;
+
+/// A column's identity within one statement. It keeps it however operators are moved about.
+pub type Id = u32;
+
+/// A column that an operator produces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Var {
+    pub id: Id,
+    pub ty: Type,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scalar {
+    pub ty: Type,
+    pub node: Node,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Node {
+    Column(Id),
+    /// A value as its type prints it, or NULL.
+    Literal(Option<String>),
+    Call(Function, Vec<Scalar>),
+}
+
+/// These are stored in views' definitions by their position, so new ones go at the end, here and in each family.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Function {
+    /// These four evaluate an argument only for the rows that those before it left undecided.
+    And,
+    Or,
+    /// Pairs of a condition and a result, then the result otherwise.
+    Case,
+    Coalesce,
+    Not,
+    IsNull,
+    IsTrue,
+    Compare(Comparison),
+    /// Whether the first argument is among the others, which are literals and not NULL.
+    In,
+    Greatest,
+    Least,
+    /// What a value is compared by: see [`Scalar::key`].
+    Key,
+    Cast,
+    /// Fails if the count of a subquery's rows is above 1.
+    AtMostOne,
+    /// Its first argument, unless that is NULL; then it fails with the second as its message.
+    Required,
+    Random,
+    Arithmetic(Arithmetic),
+    Math(Math),
+    Strings(Strings),
+    Calendar(Calendar),
+    Sums(Sums),
+}
+
+/// Of stored values: the arguments are keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    AtMost,
+    Greater,
+    AtLeast,
+    /// `IS NOT DISTINCT FROM`.
+    Same,
+}
+
+impl Comparison {
+    /// The same test with its arguments swapped.
+    pub fn flip(self) -> Self {
+        match self {
+            Self::Less => Self::Greater,
+            Self::AtMost => Self::AtLeast,
+            Self::Greater => Self::Less,
+            Self::AtLeast => Self::AtMost,
+            symmetric => symmetric,
+        }
+    }
+
+    /// The test that is true just when this operator's is false.
+    pub fn opposite(self) -> Self {
+        match self {
+            Self::Equal | Self::Same => Self::NotEqual,
+            Self::NotEqual => Self::Equal,
+            Self::Less => Self::AtLeast,
+            Self::AtMost => Self::Greater,
+            Self::Greater => Self::AtMost,
+            Self::AtLeast => Self::Less,
+        }
+    }
+}
+
+/// The source of one statement's [`Id`]s.
+#[derive(Default)]
+pub struct Ids(Id);
+
+impl Ids {
+    pub fn var(&mut self, ty: Type) -> Var {
+        self.0 += 1;
+        Var { id: self.0, ty }
+    }
+
+    /// A new column for this value.
+    pub fn define(&mut self, value: impl Into<Scalar>) -> (Var, Scalar) {
+        let value = value.into();
+        (self.var(value.ty), value)
+    }
+}
+
+impl From<Var> for Scalar {
+    fn from(var: Var) -> Self {
+        Self { ty: var.ty, node: Node::Column(var.id) }
+    }
+}
+
+impl Scalar {
+    pub fn literal(ty: Type, text: impl ToString) -> Self {
+        Self { ty, node: Node::Literal(Some(text.to_string())) }
+    }
+
+    pub fn null(ty: Type) -> Self {
+        Self { ty, node: Node::Literal(None) }
+    }
+
+    pub fn boolean(value: bool) -> Self {
+        Self::literal(Type::Boolean, if value { "t" } else { "f" })
+    }
+
+    /// The literal for an array's first value.
+    pub fn of_value(ty: Type, array: &ArrayRef) -> Self {
+        Self { ty, node: Node::Literal(ty.to_text(array, 0)) }
+    }
+
+    /// A call, or its value if that is known already. One that would fail is kept, as no row may ever reach it.
+    pub fn call(function: Function, arguments: Vec<Self>, ty: Type) -> Self {
+        let constant = function != Function::Random && arguments.iter().all(|argument| argument.as_literal().is_some());
+        let call = Self { ty, node: Node::Call(function, arguments) };
+        match constant.then(|| call.constant()) {
+            Some(Ok(value)) => Self::of_value(ty, &value),
+            _ => call,
+        }
+    }
+
+    /// A call that gives a boolean.
+    pub fn test(function: Function, arguments: Vec<Self>) -> Self {
+        Self::call(function, arguments, Type::Boolean)
+    }
+
+    pub fn compare(self, comparison: Comparison, other: Self) -> Self {
+        Self::test(Function::Compare(comparison), vec![self, other])
+    }
+
+    pub fn not(self) -> Self {
+        Self::test(Function::Not, vec![self])
+    }
+
+    pub fn is_null(&self) -> Self {
+        Self::test(Function::IsNull, vec![self.clone()])
+    }
+
+    /// `CASE WHEN self THEN then ELSE otherwise END`.
+    pub fn choose(self, then: Self, otherwise: Self) -> Self {
+        let ty = then.ty;
+        Self::call(Function::Case, vec![self, then, otherwise], ty)
+    }
+
+    pub fn or_else(self, otherwise: Self) -> Self {
+        let ty = self.ty;
+        Self::call(Function::Coalesce, vec![self, otherwise], ty)
+    }
+
+    /// The value as another type. Where nothing about it changes, a column stays a column.
+    pub fn cast(self, to: Type) -> Self {
+        let alike = self.ty.data_type() == to.data_type() && !matches!(to, Type::Varchar(Some(_)));
+        if self.ty == to || alike && self.as_var().is_some() {
+            Self { ty: to, ..self }
+        } else {
+            Self::call(Function::Cast, vec![self], to)
+        }
+    }
+
+    /// A value that is stored alike just when SQL calls two of these equal, and that sorts as they do.
+    pub fn key(self) -> Self {
+        match self.ty {
+            ty @ (Type::Real | Type::Double) => Self::call(Function::Key, vec![self], ty),
+            Type::Numeric | Type::Interval => Self::call(Function::Key, vec![self], Type::Bytea),
+            _ => self,
+        }
+    }
+
+    /// True just when all are. The tests that can't fail go first, and so guard the others.
+    pub fn all(mut tests: Vec<Self>) -> Option<Self> {
+        if tests.len() <= 1 {
+            return tests.pop();
+        }
+        tests.sort_by_key(Self::can_fail);
+        if tests.iter().any(Self::can_fail) {
+            tests = tests.into_iter().map(|test| Self::test(Function::IsTrue, vec![test])).collect();
+        }
+        Some(Self::test(Function::And, tests))
+    }
+
+    /// The tests that must all be true for this one to be.
+    pub fn conjuncts(self) -> Vec<Self> {
+        match self.node {
+            Node::Call(Function::And, tests) => tests.into_iter().flat_map(Self::conjuncts).collect(),
+            _ if self == Self::boolean(true) => Vec::new(),
+            _ => vec![self],
+        }
+    }
+
+    pub fn as_var(&self) -> Option<Var> {
+        match self.node {
+            Node::Column(id) => Some(Var { id, ty: self.ty }),
+            _ => None,
+        }
+    }
+
+    pub fn as_literal(&self) -> Option<Option<&str>> {
+        match &self.node {
+            Node::Literal(text) => Some(text.as_deref()),
+            _ => None,
+        }
+    }
+
+    /// As a comparison of a column with a literal that is not NULL.
+    pub fn as_bound(&self) -> Option<(Var, Comparison, &str)> {
+        let Node::Call(Function::Compare(comparison), sides) = &self.node else { return None };
+        let bound = |a: usize, comparison| Some((sides[a].as_var()?, comparison, sides[1 - a].as_literal()??));
+        bound(0, *comparison).or_else(|| bound(1, comparison.flip()))
+    }
+
+    pub fn arguments(&self) -> &[Self] {
+        match &self.node {
+            Node::Call(_, arguments) => arguments,
+            _ => &[],
+        }
+    }
+
+    /// The columns that it reads.
+    pub fn columns(&self) -> BTreeSet<Id> {
+        match &self.node {
+            Node::Column(id) => BTreeSet::from([*id]),
+            _ => self.arguments().iter().flat_map(Self::columns).collect(),
+        }
+    }
+
+    /// Replaces each outermost part for which `with` has something.
+    pub fn replace(&mut self, with: &impl Fn(&Self) -> Option<Self>) {
+        if let Some(replacement) = with(self) {
+            *self = replacement;
+        } else if let Node::Call(_, arguments) = &mut self.node {
+            arguments.iter_mut().for_each(|argument| argument.replace(with));
+        }
+    }
+
+    /// Replaces columns by their definitions.
+    pub fn inline(&mut self, definitions: &[(Var, Self)]) {
+        self.replace(&|part| {
+            let id = part.as_var()?.id;
+            definitions.iter().find(|(var, _)| var.id == id).map(|(_, definition)| definition.clone().cast(part.ty))
+        });
+    }
+
+    /// How many calls it makes.
+    pub fn size(&self) -> usize {
+        usize::from(matches!(self.node, Node::Call(..))) + self.arguments().iter().map(Self::size).sum::<usize>()
+    }
+
+    /// Whether it may differ from one evaluation to the next.
+    pub fn is_volatile(&self) -> bool {
+        matches!(self.node, Node::Call(Function::Random, _)) || self.arguments().iter().any(Self::is_volatile)
+    }
+
+    /// Whether some row might make it fail.
+    pub fn can_fail(&self) -> bool {
+        use Function::*;
+        let safe = match &self.node {
+            Node::Column(_) | Node::Literal(_) => true,
+            Node::Call(Cast, from) => from[0].ty.is_integer() && (self.ty == Type::BigInt || self.ty.is_float()),
+            Node::Call(function, _) => {
+                matches!(function, And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key)
+            }
+        };
+        !safe || self.arguments().iter().any(Self::can_fail)
+    }
+
+    /// The values of expressions of type `ty` that read no column, as one column.
+    pub fn gather<'a>(ty: Type, scalars: impl Iterator<Item = &'a Self> + Clone) -> Result<ArrayRef> {
+        let computed = scalars.clone().filter(|scalar| scalar.as_literal().is_none());
+        let computed = computed.map(|scalar| Ok(ty.to_text(&scalar.constant()?, 0))).collect::<Result<Vec<_>>>()?;
+        let mut computed = computed.iter().map(Option::as_deref);
+        let texts = scalars.map(|scalar| scalar.as_literal().or_else(|| computed.next()).flatten());
+        ty.parse(texts).map_err(|(_, error)| error)
+    }
+}

@@ -1,0 +1,213 @@
+//! Functions of text, in the `C` collation: only ASCII letters have a case, and positions count characters from 1.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::kernels::comparison::like;
+use md5::{Digest, Md5};
+use regex::{Regex, RegexBuilder};
+use seamline_core::{Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use super::evaluate::Operand;
+use crate::error::{INVALID_ESCAPE, INVALID_REGEX, LIMIT_EXCEEDED, SUBSTRING_ERROR, unsupported};
+use crate::value::rows::{Rows, check_bytes, reader};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Strings {
+    /// `||`.
+    Append,
+    /// `concat_ws`.
+    Join,
+    Length,
+    OctetLength,
+    Lower,
+    Upper,
+    Initcap,
+    Substring,
+    Left,
+    Right,
+    Trim {
+        start: bool,
+        end: bool,
+    },
+    Pad {
+        start: bool,
+    },
+    Position,
+    Replace,
+    Translate,
+    Repeat,
+    Reverse,
+    SplitPart,
+    StartsWith,
+    Ascii,
+    Chr,
+    Md5,
+    /// Of a text and a pattern that `Escape` has checked.
+    Like,
+    /// A pattern with this escape character, as one with a backslash.
+    Escape,
+    Matches {
+        any_case: bool,
+    },
+}
+
+/// Where the character after the first `count` starts.
+fn offset(text: &str, count: i64) -> usize {
+    let count = count.max(0) as usize;
+    if text.is_ascii() {
+        count.min(text.len())
+    } else {
+        text.char_indices().nth(count).map_or(text.len(), |(at, _)| at)
+    }
+}
+
+fn length(text: &str) -> i64 {
+    text.chars().count() as i64
+}
+
+impl Strings {
+    pub(super) fn apply<'a>(self, rows: Rows<'a>) -> Result<ArrayRef> {
+        match self {
+            Self::Append => rows.map2(|a: &str, b: &str| Ok([a, b].concat())),
+            Self::Join => {
+                let parts: Vec<_> = rows.0.iter().map(reader::<&str>).collect();
+                let present = |row| parts[1..].iter().filter_map(|part| part(row)).collect::<Vec<_>>();
+                rows.each(|row| Ok(parts[0](row).map(|separator| present(row).join(separator))))
+            }
+            Self::Length => rows.map(|text| Ok(length(text) as i32)),
+            Self::OctetLength => rows.map(|text: &str| Ok(text.len() as i32)),
+            Self::Lower => rows.map(|text: &str| Ok(text.to_ascii_lowercase())),
+            Self::Upper => rows.map(|text: &str| Ok(text.to_ascii_uppercase())),
+            Self::Initcap => rows.map(|text: &str| {
+                let in_word = [false].into_iter().chain(text.chars().map(|c| c.is_ascii_alphanumeric()));
+                let cased =
+                    |(c, in_word): (char, bool)| if in_word { c.to_ascii_lowercase() } else { c.to_ascii_uppercase() };
+                Ok(text.chars().zip(in_word).map(cased).collect::<String>())
+            }),
+            Self::Substring if rows.0.len() == 2 => {
+                rows.map2(|text: &'a str, start: i32| Ok(&text[offset(text, i64::from(start) - 1)..]))
+            }
+            Self::Substring => rows.map3(|text: &'a str, start: i32, count: i32| {
+                let skipped = i64::from(start) - 1;
+                match count {
+                    ..0 => Err(SUBSTRING_ERROR.error("negative substring length not allowed")),
+                    _ => Ok(&text[offset(text, skipped)..offset(text, skipped + i64::from(count))]),
+                }
+            }),
+            Self::Left => rows.map2(|text: &'a str, count: i32| {
+                Ok(&text[..offset(text, i64::from(count) + if count < 0 { length(text) } else { 0 })])
+            }),
+            Self::Right => rows.map2(|text: &'a str, count: i32| {
+                Ok(&text[offset(text, if count < 0 { 0 } else { length(text) } - i64::from(count))..])
+            }),
+            Self::Trim { start, end } => rows.map2(|text: &'a str, unwanted: &str| {
+                Ok(text
+                    .trim_start_matches(|c| start && unwanted.contains(c))
+                    .trim_end_matches(|c| end && unwanted.contains(c)))
+            }),
+            Self::Pad { start } => rows.map3(|text: &str, width: i32, fill: &str| {
+                check_bytes(width.max(0) as usize * 4)?;
+                let text = &text[..offset(text, width.into())];
+                let padding: String =
+                    fill.chars().cycle().take((i64::from(width) - length(text)).max(0) as usize).collect();
+                Ok(if start { padding + text } else { [text, &padding].concat() })
+            }),
+            Self::Position => {
+                rows.map2(|text: &str, part: &str| Ok(text.find(part).map_or(0, |at| length(&text[..at]) as i32 + 1)))
+            }
+            Self::Replace => rows.map3(|text: &str, from: &str, to: &str| match from {
+                "" => Ok(text.to_owned()),
+                _ => check_bytes(text.matches(from).count() * to.len()).map(|()| text.replace(from, to)),
+            }),
+            Self::Translate => rows.map3(|text: &str, from: &str, to: &str| {
+                let translate =
+                    |c| from.chars().position(|old| old == c).map_or(Some(c), |index| to.chars().nth(index));
+                Ok(text.chars().filter_map(translate).collect::<String>())
+            }),
+            Self::Repeat => rows.map2(|text: &str, times: i32| {
+                check_bytes(text.len() * times.max(0) as usize + 1).map(|()| text.repeat(times.max(0) as usize))
+            }),
+            Self::Reverse => rows.map(|text: &str| Ok(text.chars().rev().collect::<String>())),
+            Self::SplitPart => rows.map3(split_part),
+            Self::StartsWith => rows.map2(|text: &str, prefix: &str| Ok(text.starts_with(prefix))),
+            Self::Ascii => rows.map(|text: &str| Ok(text.chars().next().map_or(0, |c| c as i32))),
+            Self::Chr => rows.map(|code: i32| match char::from_u32(code as u32) {
+                _ if code < 0 => Err(SqlState::INVALID_ARGUMENT.error("character number must be positive")),
+                None | Some('\0') => Err(LIMIT_EXCEEDED.error(format!("requested character not valid: {code}"))),
+                Some(c) => Ok(c.to_string()),
+            }),
+            Self::Md5 => rows.map(|text: &str| {
+                let mut hex = String::with_capacity(32);
+                Md5::digest(text).iter().for_each(|byte| write!(hex, "{byte:02x}").expect("writing to memory"));
+                Ok(hex)
+            }),
+            Self::Like => Ok(Arc::new(like(&Operand(&rows.0[0]), &Operand(&rows.0[1]))?)),
+            Self::Escape => rows.map2(escape),
+            Self::Matches { any_case } => match rows.0[1].as_string::<i32>() {
+                patterns if patterns.len() == 1 && patterns.is_valid(0) => {
+                    // Compiled once, but a bad pattern fails only the rows that reach it.
+                    let regex = regex(patterns.value(0), any_case);
+                    rows.map(|text| regex.as_ref().map(|regex| regex.is_match(text)).map_err(Clone::clone))
+                }
+                _ => rows.map2(|text, pattern| Ok(regex(pattern, any_case)?.is_match(text))),
+            },
+        }
+    }
+}
+
+fn split_part<'a>(text: &'a str, separator: &str, field: i32) -> Result<&'a str> {
+    let skipped = (field.unsigned_abs() as usize).saturating_sub(1);
+    let part = match field {
+        0 => return Err(SqlState::INVALID_ARGUMENT.error("field position must not be zero")),
+        _ if separator.is_empty() => (skipped == 0).then_some(text),
+        1.. => text.split(separator).nth(skipped),
+        _ => text.split(separator).collect::<Vec<_>>().into_iter().nth_back(skipped),
+    };
+    Ok(part.unwrap_or_default())
+}
+
+fn escape(pattern: &str, escape: &str) -> Result<String> {
+    if length(escape) > 1 {
+        return Err(INVALID_ESCAPE.error("invalid escape string"));
+    }
+    let (mut out, mut chars) = (String::new(), pattern.chars());
+    while let Some(c) = chars.next() {
+        let escaped = escape.starts_with(c);
+        let c = if escaped { chars.next() } else { Some(c) };
+        let c = c.ok_or_else(|| INVALID_ESCAPE.error("LIKE pattern must not end with escape character"))?;
+        out.extend((c == '\\' || escaped && "%_".contains(c)).then_some('\\').into_iter().chain([c]));
+    }
+    Ok(out)
+}
+
+/// Compiles a pattern that keeps to what PostgreSQL's dialect and the `regex` crate's have in common.
+fn regex(pattern: &str, any_case: bool) -> Result<Regex> {
+    let foreign = |what: &str| Err(unsupported(format!("{what} in a regular expression")));
+    if let Some(what) =
+        ["(?=", "(?!", "(?<", "&&", "--", "~~", "[[.", "[[="].iter().find(|what| pattern.contains(**what))
+    {
+        return foreign(what);
+    } else if any_case && !pattern.is_ascii() {
+        return foreign("ignoring the case of letters beyond ASCII");
+    }
+    let (mut translated, mut chars) = (String::new(), pattern.chars());
+    while let Some(c) = chars.next() {
+        match (c == '\\').then(|| chars.next()).flatten() {
+            None => translated.push(c),
+            Some('d') => translated.push_str("[0-9]"),
+            Some('D') => translated.push_str("[^0-9]"),
+            Some('s') => translated.push_str("[[:space:]]"),
+            Some('S') => translated.push_str("[^[:space:]]"),
+            Some('w') => translated.push_str("[[:word:]]"),
+            Some('W') => translated.push_str("[^[:word:]]"),
+            Some(c @ ('n' | 'r' | 't')) => translated.extend(['\\', c]),
+            Some(c) if c.is_alphanumeric() => return foreign(&format!("\\{c}")),
+            Some(c) => translated.push_str(&regex::escape(&c.to_string())),
+        }
+    }
+    let regex = RegexBuilder::new(&translated).case_insensitive(any_case).dot_matches_new_line(true).build();
+    regex.map_err(|_| INVALID_REGEX.error(format!("invalid regular expression: \"{pattern}\"")))
+}

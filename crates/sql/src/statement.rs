@@ -1,0 +1,143 @@
+//! The life of a statement: it is parsed once, then described or planned any number of times.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use arrow::array::ArrayRef;
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::Command;
+use seamline_core::{Catalog, Epoch, Result};
+
+use crate::bind::{Binder, Parameter};
+use crate::parse::Syntax;
+use crate::read::Query;
+use crate::value::Type;
+use crate::write::{CopyIn, Mutation};
+
+/// One statement, as syntax.
+#[derive(Clone)]
+pub struct Parsed {
+    /// The whole text that it came from, which positions in errors refer to.
+    pub(crate) text: Arc<str>,
+    pub(crate) tag: &'static str,
+    pub(crate) syntax: Arc<Syntax>,
+}
+
+/// What a statement's names and stable functions mean.
+pub struct Context<'a> {
+    /// The tables and views.
+    pub catalog: &'a Catalog,
+    /// `current_epoch()`.
+    pub epoch: Epoch,
+    /// `now()`: when the transaction began.
+    pub now: SystemTime,
+    /// The value of the setting with this name, which is in lower case.
+    pub setting: &'a (dyn Fn(&str) -> Option<String> + Sync),
+}
+
+/// What a statement takes and gives.
+#[derive(Clone, Debug)]
+pub struct Description {
+    /// The types of `$1`, `$2` and so on.
+    pub parameters: Vec<Type>,
+    /// The columns of its rows, if it returns any.
+    pub fields: Option<Vec<Field>>,
+}
+
+/// A column of a query's result.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Field {
+    /// Its name, which others may share.
+    pub name: String,
+    /// Its type.
+    pub ty: Type,
+}
+
+/// A statement about the session alone.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Control {
+    /// `SET` or `RESET`.
+    Set {
+        /// The setting, in lower case.
+        name: String,
+        /// Its value, with a list joined by `, `; or `None` for its default.
+        value: Option<String>,
+        /// Whether it lasts only until the transaction ends.
+        local: bool,
+    },
+    /// `RESET ALL`.
+    ResetAll,
+    /// `SHOW`, of a setting or of `all`.
+    Show(String),
+    /// `BEGIN`. Every isolation level is met, as a transaction reads one epoch.
+    Begin {
+        /// Whether it said `READ ONLY` or `READ WRITE`, if either.
+        read_only: Option<bool>,
+    },
+    /// `SET TRANSACTION`.
+    SetTransaction {
+        /// As for `Begin`.
+        read_only: Option<bool>,
+        /// Whether it is for all the session's transactions.
+        session: bool,
+    },
+    /// `COMMIT`.
+    Commit,
+    /// `ROLLBACK`.
+    Rollback,
+    /// `DEALLOCATE` of a prepared statement, or of all.
+    Deallocate(Option<String>),
+    /// `DISCARD ALL`.
+    DiscardAll,
+}
+
+/// What a session is to do.
+pub enum Statement {
+    /// Read.
+    Query(Query),
+    /// `INSERT`, `UPDATE` or `DELETE`.
+    Mutation(Mutation),
+    /// Take rows from the client.
+    CopyIn(CopyIn),
+    /// Pass this to the coordinator.
+    Command(Command),
+    /// Create a view, with the session's rate limit and placement.
+    CreateView {
+        /// The view.
+        relation: Relation,
+        /// Whether a name in use is skipped instead of being an error.
+        if_not_exists: bool,
+    },
+}
+
+impl Parsed {
+    /// What it asks of the session, if that is all. Then it is neither described nor planned.
+    pub fn control(&self) -> Option<&Control> {
+        match &*self.syntax {
+            Syntax::Control(control) => Some(control),
+            _ => None,
+        }
+    }
+
+    /// Its command tag, without any counts.
+    pub fn tag(&self) -> &'static str {
+        self.tag
+    }
+
+    /// Checks it, and infers the types of the parameters for which the client gave none.
+    pub fn describe(&self, context: &Context, parameters: &[Option<Type>]) -> Result<Description> {
+        let parameters = parameters.iter().map(|&ty| Parameter { ty, value: None }).collect();
+        let mut binder = Binder::new(context, &self.text, parameters, true);
+        let fields = match binder.statement(&self.syntax)? {
+            Statement::Query(query) => Some(query.fields),
+            _ => None,
+        };
+        Ok(Description { parameters: binder.parameter_types(), fields })
+    }
+
+    /// Plans it, given each parameter's type and its value as an array of one row.
+    pub fn plan(&self, context: &Context, parameters: &[(Type, ArrayRef)]) -> Result<Statement> {
+        let parameters = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
+        Binder::new(context, &self.text, parameters.collect(), false).statement(&self.syntax)
+    }
+}

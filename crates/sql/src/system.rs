@@ -1,0 +1,155 @@
+//! The views in the schema `seamline`. They are small, so their rows are made as text and read like any other input.
+
+use std::time::SystemTime;
+
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::datatypes::Int64Type;
+use futures::{TryStreamExt, stream};
+use seamline_core::catalog::ViewState;
+use seamline_core::cluster::{Cluster, CommitStatus, NodeStatus, PartitionScan, Read, Snapshot, ViewStatus};
+use seamline_core::expr::Selection;
+use seamline_core::{RelationId, Result};
+
+use crate::value::{Type, time};
+
+type Row = Vec<Option<String>>;
+
+#[derive(Clone, Copy, Debug)]
+pub enum SystemView {
+    Views,
+    BackfillPartitions,
+    SourceOffsets,
+    Nodes,
+    Commits,
+}
+
+impl SystemView {
+    pub fn named(name: &str) -> Option<Self> {
+        let all = [Self::Views, Self::BackfillPartitions, Self::SourceOffsets, Self::Nodes, Self::Commits];
+        all.into_iter().find(|view| view.name() == name)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Views => "views",
+            Self::BackfillPartitions => "backfill_partitions",
+            Self::SourceOffsets => "source_offsets",
+            Self::Nodes => "nodes",
+            Self::Commits => "commits",
+        }
+    }
+
+    pub fn columns(self) -> &'static [(&'static str, Type)] {
+        use Type::*;
+        match self {
+            Self::Views => &[
+                ("name", Text),
+                ("state", Text),
+                ("rows_scanned", BigInt),
+                ("rows_total", BigInt),
+                ("eta_seconds", Double),
+                ("throttled_by", Text),
+                ("error", Text),
+            ],
+            Self::BackfillPartitions => &[
+                ("view_name", Text),
+                ("upstream", Text),
+                ("partition_id", Int),
+                ("worker", Text),
+                ("scan_position", Text),
+                ("done", Boolean),
+                ("rows_scanned", BigInt),
+            ],
+            Self::SourceOffsets => &[("table_name", Text), ("producer", Text), ("last_offset", BigInt)],
+            Self::Nodes => &[
+                ("name", Text),
+                ("role", Text),
+                ("state", Text),
+                ("is_leader", Boolean),
+                ("partitions", Int),
+                ("peer_address", Text),
+                ("sql_address", Text),
+                ("flight_address", Text),
+            ],
+            Self::Commits => {
+                &[("epoch", BigInt), ("barrier_at", TimestampTz), ("committed_at", TimestampTz), ("row_count", BigInt)]
+            }
+        }
+    }
+
+    /// All its columns.
+    pub async fn read(self, cluster: &dyn Cluster, snapshot: &dyn Snapshot) -> Result<Vec<ArrayRef>> {
+        let rows: Vec<Row> = match self {
+            Self::Views => cluster.status().await?.views.into_iter().map(view).collect(),
+            Self::BackfillPartitions => cluster.scans().await?.into_iter().map(scan).collect(),
+            Self::SourceOffsets => offsets(snapshot).await?,
+            Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
+            Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
+        };
+        let column = |(index, (_, ty)): (usize, &(_, Type))| ty.parse(rows.iter().map(|row| row[index].as_deref()));
+        self.columns().iter().enumerate().map(column).collect::<Result<_, _>>().map_err(|(_, error)| error)
+    }
+}
+
+fn text(value: impl ToString) -> Option<String> {
+    Some(value.to_string().replace('\0', "\\0"))
+}
+
+fn view(view: ViewStatus) -> Row {
+    let (state, error) = match view.state {
+        ViewState::Queued => ("queued", None),
+        ViewState::Backfilling { .. } => ("backfilling", None),
+        ViewState::Ready { .. } => ("ready", None),
+        ViewState::Failed(reason) => ("failed", text(reason)),
+    };
+    let eta = view.eta_seconds.and_then(text);
+    vec![text(view.name), text(state), text(view.rows_scanned), text(view.rows_total), eta, view.throttled_by, error]
+}
+
+fn scan(scan: PartitionScan) -> Row {
+    let PartitionScan { view, upstream, partition, worker, position, done, rows_scanned } = scan;
+    vec![
+        text(view),
+        text(upstream),
+        text(partition),
+        text(worker),
+        position.and_then(text),
+        text(done),
+        text(rows_scanned),
+    ]
+}
+
+fn node(node: NodeStatus) -> Row {
+    let NodeStatus { name, role, state, is_leader, partitions, addresses } = node;
+    vec![
+        text(name),
+        text(role),
+        text(state),
+        text(is_leader),
+        text(partitions),
+        text(addresses.peer),
+        addresses.sql,
+        addresses.flight,
+    ]
+}
+
+fn commit(commit: CommitStatus) -> Row {
+    let at =
+        |at: SystemTime| Type::TimestampTz.to_text(&TimestampMicrosecondArray::from(vec![time::timestamp_of(at)]), 0);
+    vec![text(commit.epoch), at(commit.barrier_at), at(commit.committed_at), text(commit.row_count)]
+}
+
+/// The offsets of the tables that still exist.
+async fn offsets(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {
+    let read = Read { relation: RelationId::OFFSETS, selection: Selection::default(), columns: vec![0, 1, 2] };
+    let (mut batches, mut rows) = (stream::select_all(snapshot.read(read).await?), Vec::new());
+    while let Some(batch) = batches.try_next().await? {
+        for (row, &table) in batch.column(0).as_primitive::<Int64Type>().values().iter().enumerate() {
+            if let Some(table) = snapshot.catalog().get(RelationId(table as u32)) {
+                let producer = Type::Text.to_text(batch.column(1), row).and_then(text);
+                rows.push(vec![text(&table.name), producer, Type::BigInt.to_text(batch.column(2), row)]);
+            }
+        }
+    }
+    Ok(rows)
+}

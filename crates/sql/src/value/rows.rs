@@ -1,0 +1,188 @@
+//! Functions of values, lifted to functions of columns.
+//!
+//! An argument of one row stands for a constant, and a NULL argument gives NULL. The loops are compiled once for each
+//! function, so a row costs no dispatch.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, BooleanArray, GenericByteBuilder, NullBufferBuilder, make_array,
+};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, LargeBinaryType, Utf8Type};
+use seamline_core::Result;
+
+use super::{Interval, Numeric, Type};
+use crate::error::LIMIT_EXCEEDED;
+
+/// The most bytes of strings in one column of one batch. Arrow's offsets would overflow at twice that.
+pub const MAX_BYTES: usize = 1 << 30;
+
+/// A Rust type that a column's values can be read as.
+pub trait Input<'a>: Sized {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self;
+}
+
+/// A Rust type that a column can be made of.
+pub trait Output: Sized {
+    fn collect(ty: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef>;
+}
+
+/// Any fixed-width column, whatever its logical type.
+pub fn natives<T: ArrowNativeType>(array: &dyn Array) -> ScalarBuffer<T> {
+    let data = array.to_data();
+    ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len())
+}
+
+/// The reverse of [`natives`].
+pub fn from_natives<T: ArrowNativeType>(ty: Type, values: Vec<T>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    let data = ArrayData::builder(ty.data_type()).len(values.len()).add_buffer(values.into()).nulls(nulls);
+    Ok(make_array(data.build()?))
+}
+
+macro_rules! native {
+    ($($native:ty => $canonical:expr),*) => {$(
+        impl<'a> Input<'a> for $native {
+            fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+                let values = natives::<Self>(array);
+                move |row| values[row]
+            }
+        }
+
+        impl Output for $native {
+            fn collect(ty: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
+                let mut natives = Vec::with_capacity(values.size_hint().0);
+                let mut nulls = NullBufferBuilder::new(natives.capacity());
+                for value in values {
+                    let value = value?;
+                    nulls.append(value.is_some());
+                    natives.push(value.map($canonical).unwrap_or_default());
+                }
+                from_natives::<Self>(ty, natives, nulls.finish())
+            }
+        }
+    )*};
+}
+
+native!(
+    i16 => Self::from, i32 => Self::from, i64 => Self::from, i128 => Self::from,
+    f32 => |x| if x.is_nan() { f32::NAN } else { x },
+    f64 => |x| if x.is_nan() { f64::NAN } else { x }
+);
+
+impl<'a> Input<'a> for bool {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let array = array.as_boolean();
+        move |row| array.value(row)
+    }
+}
+
+impl<'a> Input<'a> for &'a str {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let array = array.as_string::<i32>();
+        move |row| array.value(row)
+    }
+}
+
+impl<'a> Input<'a> for &'a [u8] {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let large = array.as_binary_opt::<i64>();
+        move |row| large.map_or_else(|| array.as_binary::<i32>().value(row), |large| large.value(row))
+    }
+}
+
+impl<'a> Input<'a> for Numeric {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let array = array.as_binary::<i64>();
+        move |row| Self::decode(array.value(row))
+    }
+}
+
+impl<'a> Input<'a> for Interval {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let array = array.as_binary::<i64>();
+        move |row| Self::decode(array.value(row))
+    }
+}
+
+impl Output for bool {
+    fn collect(_: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
+        Ok(Arc::new(BooleanArray::from(values.collect::<Result<Vec<_>>>()?)))
+    }
+}
+
+macro_rules! bytes {
+    ($($value:ty => $array:ty, $encode:expr;)*) => {$(
+        impl Output for $value {
+            fn collect(_: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
+                collect_bytes::<$array, _>(values.map(|value| value?.map($encode).transpose()))
+            }
+        }
+    )*};
+}
+
+bytes! {
+    &str => Utf8Type, Ok;
+    String => Utf8Type, Ok;
+    &[u8] => BinaryType, Ok;
+    Vec<u8> => BinaryType, Ok;
+    Numeric => LargeBinaryType, Numeric::encode;
+    Interval => LargeBinaryType, |interval| Ok(interval.encode());
+}
+
+fn collect_bytes<T: ByteArrayType, V: AsRef<T::Native>>(
+    values: impl Iterator<Item = Result<Option<V>>>,
+) -> Result<ArrayRef> {
+    let mut builder = GenericByteBuilder::<T>::with_capacity(values.size_hint().0, 0);
+    for value in values {
+        let value = value?;
+        let length = value.as_ref().map_or(0, |value| AsRef::<[u8]>::as_ref(value.as_ref()).len());
+        check_bytes(builder.values_slice().len() + length)?;
+        builder.append_option(value);
+    }
+    Ok(Arc::new(builder.finish()))
+}
+
+/// Fails if strings of this many bytes are too long to make.
+pub fn check_bytes(bytes: usize) -> Result<()> {
+    if bytes <= MAX_BYTES { Ok(()) } else { Err(LIMIT_EXCEEDED.error("requested length too large")) }
+}
+
+/// The value of each row of a column or a constant.
+pub fn reader<'a, A: Input<'a>>(array: &'a ArrayRef) -> impl Fn(usize) -> Option<A> {
+    let (read, nulls, step) = (A::reader(array.as_ref()), array.nulls(), usize::from(array.len() != 1));
+    move |row| nulls.is_none_or(|nulls| nulls.is_valid(row * step)).then(|| read(row * step))
+}
+
+/// How many rows a function of these columns and constants has.
+pub fn length(arguments: &[ArrayRef]) -> usize {
+    arguments.iter().map(|array| array.len()).find(|&length| length != 1).unwrap_or(1)
+}
+
+/// A call's evaluated arguments, and the type of its result.
+#[derive(Clone, Copy)]
+pub struct Rows<'a>(pub &'a [ArrayRef], pub Type);
+
+impl<'a> Rows<'a> {
+    pub fn each<R: Output>(self, f: impl FnMut(usize) -> Result<Option<R>>) -> Result<ArrayRef> {
+        R::collect(self.1, (0..length(self.0)).map(f))
+    }
+
+    pub fn map<A: Input<'a>, R: Output>(self, mut f: impl FnMut(A) -> Result<R>) -> Result<ArrayRef> {
+        let a = reader(&self.0[0]);
+        self.each(|row| a(row).map(&mut f).transpose())
+    }
+
+    pub fn map2<A: Input<'a>, B: Input<'a>, R: Output>(self, mut f: impl FnMut(A, B) -> Result<R>) -> Result<ArrayRef> {
+        let (a, b) = (reader(&self.0[0]), reader(&self.0[1]));
+        self.each(|row| a(row).zip(b(row)).map(|(a, b)| f(a, b)).transpose())
+    }
+
+    pub fn map3<A: Input<'a>, B: Input<'a>, C: Input<'a>, R: Output>(
+        self,
+        mut f: impl FnMut(A, B, C) -> Result<R>,
+    ) -> Result<ArrayRef> {
+        let (a, b, c) = (reader(&self.0[0]), reader(&self.0[1]), reader(&self.0[2]));
+        self.each(|row| a(row).zip(b(row)).zip(c(row)).map(|((a, b), c)| f(a, b, c)).transpose())
+    }
+}

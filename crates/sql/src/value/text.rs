@@ -1,0 +1,169 @@
+//! Values as text. Whatever is printed reads back as the same value.
+
+use std::fmt::{Display, LowerExp, Write};
+use std::num::{IntErrorKind, ParseIntError};
+use std::str::FromStr;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{
+    Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type, TimestampMicrosecondType,
+};
+use num_traits::Float;
+use seamline_core::{Error, Result, SqlState};
+
+use super::rows::{Input, Output};
+use super::time::{self, DAY};
+use super::{Interval, Numeric, Type};
+use crate::error::{INVALID_CHARACTER, INVALID_TEXT, STRING_TOO_LONG};
+
+impl Type {
+    /// Reads a column of this type. An error comes with the index of its value.
+    pub fn parse<'a>(self, values: impl IntoIterator<Item = Option<&'a str>>) -> Result<ArrayRef, (usize, Error)> {
+        let mut read = 0;
+        let values = values.into_iter().inspect(|_| read += 1);
+        let column = match self {
+            Self::Boolean => self.column(values, parse_boolean),
+            Self::SmallInt => self.column(values, |text| self.parse_integer::<i16>(text)),
+            Self::Int => self.column(values, |text| self.parse_integer::<i32>(text)),
+            Self::BigInt => self.column(values, |text| self.parse_integer::<i64>(text)),
+            Self::Real => self.column(values, |text| self.parse_float::<f32>(text)),
+            Self::Double => self.column(values, |text| self.parse_float::<f64>(text)),
+            Self::Numeric => self.column(values, parse_numeric),
+            Self::Decimal { .. } => self.column(values, |text| parse_numeric(text)?.to_scaled(self)),
+            Self::Text | Self::Varchar(_) => self.column(values, |text| self.fit(text)),
+            Self::Bytea => self.column(values, parse_bytes),
+            Self::Date => self.column(values, |text| Ok((time::parse(self, text)? / DAY) as i32)),
+            Self::Timestamp | Self::TimestampTz => self.column(values, |text| time::parse(self, text)),
+            Self::Interval => self.column(values, Interval::parse),
+        };
+        column.map_err(|error| (read - 1, error))
+    }
+
+    /// Appends the value at `row`, which is not NULL.
+    pub fn print(self, array: &dyn Array, row: usize, out: &mut String) {
+        let mut show = |value: &dyn Display| write!(out, "{value}").expect("writing to memory");
+        match self {
+            Self::Boolean => out.push(if array.as_boolean().value(row) { 't' } else { 'f' }),
+            Self::SmallInt => show(&array.as_primitive::<Int16Type>().value(row)),
+            Self::Int => show(&array.as_primitive::<Int32Type>().value(row)),
+            Self::BigInt => show(&array.as_primitive::<Int64Type>().value(row)),
+            Self::Real => print_float(array.as_primitive::<Float32Type>().value(row), 6, out),
+            Self::Double => print_float(array.as_primitive::<Float64Type>().value(row), 15, out),
+            Self::Numeric => show(&Numeric::reader(array)(row)),
+            Self::Decimal { scale: 0, .. } => show(&array.as_primitive::<Decimal128Type>().value(row)),
+            Self::Decimal { scale, .. } => {
+                let (value, unit) = (array.as_primitive::<Decimal128Type>().value(row), 10i128.pow(scale.into()));
+                let (sign, width) = (if value < 0 { "-" } else { "" }, usize::from(scale));
+                show(&format_args!("{sign}{}.{:0width$}", value.abs() / unit, value.abs() % unit));
+            }
+            Self::Text | Self::Varchar(_) => out.push_str(array.as_string::<i32>().value(row)),
+            Self::Bytea => {
+                show(&"\\x");
+                array.as_binary::<i32>().value(row).iter().for_each(|byte| show(&format_args!("{byte:02x}")));
+            }
+            Self::Date => time::print(self, i64::from(array.as_primitive::<Date32Type>().value(row)) * DAY, out),
+            Self::Timestamp | Self::TimestampTz => {
+                time::print(self, array.as_primitive::<TimestampMicrosecondType>().value(row), out);
+            }
+            Self::Interval => show(&Interval::reader(array)(row)),
+        }
+    }
+
+    /// The value at `row` as text, or `None` for NULL.
+    pub(crate) fn to_text(self, array: &dyn Array, row: usize) -> Option<String> {
+        array.is_valid(row).then(|| {
+            let mut text = String::new();
+            self.print(array, row, &mut text);
+            text
+        })
+    }
+
+    /// A string as a value of this text type. Only spaces may be cut off.
+    pub(crate) fn fit(self, text: &str) -> Result<&str> {
+        if text.contains('\0') {
+            return Err(INVALID_CHARACTER.error("invalid byte sequence for encoding \"UTF8\": 0x00"));
+        }
+        let Self::Varchar(Some(length)) = self else { return Ok(text) };
+        match text.char_indices().nth(length as usize) {
+            None => Ok(text),
+            Some((end, _)) if text[end..].bytes().all(|byte| byte == b' ') => Ok(&text[..end]),
+            Some(_) => Err(STRING_TOO_LONG.error(format!("value too long for type {self}"))),
+        }
+    }
+
+    fn column<'a, T: Output>(
+        self,
+        values: impl Iterator<Item = Option<&'a str>>,
+        parse: impl Fn(&'a str) -> Result<T>,
+    ) -> Result<ArrayRef> {
+        T::collect(self, values.map(|value| value.map(&parse).transpose()))
+    }
+
+    fn invalid(self, text: &str) -> Error {
+        INVALID_TEXT.error(format!("invalid input syntax for type {self}: \"{text}\""))
+    }
+
+    fn parse_integer<T: FromStr<Err = ParseIntError>>(self, text: &str) -> Result<T> {
+        text.trim_ascii().parse().map_err(|error: ParseIntError| match error.kind() {
+            IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => {
+                SqlState::OUT_OF_RANGE.error(format!("value \"{text}\" is out of range for type {self}"))
+            }
+            _ => self.invalid(text),
+        })
+    }
+
+    pub(crate) fn parse_float<T: Float + FromStr>(self, text: &str) -> Result<T> {
+        let value: T = text.trim_ascii().parse().map_err(|_| self.invalid(text))?;
+        let has_digits =
+            || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
+        if (value.is_infinite() || value.is_zero()) && has_digits() {
+            return Err(SqlState::OUT_OF_RANGE.error(format!("\"{text}\" is out of range for type {self}")));
+        }
+        Ok(value)
+    }
+}
+
+pub fn parse_boolean(text: &str) -> Result<bool> {
+    match text.trim_ascii().to_ascii_lowercase().as_str() {
+        "t" | "tr" | "tru" | "true" | "y" | "ye" | "yes" | "on" | "1" => Ok(true),
+        "f" | "fa" | "fal" | "fals" | "false" | "n" | "no" | "of" | "off" | "0" => Ok(false),
+        _ => Err(Type::Boolean.invalid(text)),
+    }
+}
+
+fn parse_numeric(text: &str) -> Result<Numeric> {
+    Numeric::parse(text.trim_ascii()).unwrap_or_else(|| Err(Type::Numeric.invalid(text)))
+}
+
+fn parse_bytes(text: &str) -> Result<Vec<u8>> {
+    let byte = |digits: &[u8], radix: u32| {
+        let value = digits.iter().try_fold(0, |sum, &digit| Some(sum * radix + char::from(digit).to_digit(radix)?));
+        value.and_then(|value| u8::try_from(value).ok())
+    };
+    if let Some(hex) = text.strip_prefix("\\x") {
+        let digits: Vec<u8> = hex.bytes().filter(|byte| !byte.is_ascii_whitespace()).collect();
+        let bytes: Option<_> = digits.chunks(2).map(|pair| byte(pair, 16).filter(|_| pair.len() == 2)).collect();
+        return bytes.ok_or_else(|| SqlState::INVALID_ARGUMENT.error("invalid hexadecimal data"));
+    }
+    let (mut bytes, mut rest) = (Vec::new(), text.as_bytes());
+    loop {
+        let (next, length) = match rest {
+            [] => return Ok(bytes),
+            [b'\\', b'\\', ..] => (Some(b'\\'), 2),
+            [b'\\', after @ ..] => (after.get(..3).and_then(|octal| byte(octal, 8)), 4),
+            [plain, ..] => (Some(*plain), 1),
+        };
+        bytes.push(next.ok_or_else(|| Type::Bytea.invalid(text))?);
+        rest = &rest[length..];
+    }
+}
+
+/// The shortest digits that read back, with an exponent if it is below -4 or at least `plain_digits`.
+fn print_float<T: Float + Display + LowerExp>(value: T, plain_digits: i32, out: &mut String) {
+    let scientific = format!("{value:e}");
+    let _ = match scientific.split_once('e').map(|(digits, exponent)| (digits, exponent.parse().unwrap_or(0))) {
+        Some((_, exponent)) if (-4..plain_digits).contains(&exponent) => write!(out, "{value}"),
+        Some((digits, exponent)) => write!(out, "{digits}e{exponent:+03}"),
+        None => write!(out, "{}", Numeric::Special(value.to_f64().unwrap_or(f64::NAN))),
+    };
+}

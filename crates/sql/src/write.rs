@@ -1,0 +1,157 @@
+//! Rows on their way into a table, whether from `INSERT`, `COPY` or a producer.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, new_empty_array, new_null_array};
+use arrow::compute::concat;
+use futures::TryStreamExt;
+use seamline_core::catalog::{Kind, Relation};
+use seamline_core::cluster::{Cluster, Snapshot};
+use seamline_core::ipc::batch_of;
+use seamline_core::write::{Action, ConflictUpdate, Edit, Put, Write};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
+
+use crate::error::LIMIT_EXCEEDED;
+use crate::read::Query;
+use crate::scalar::{Scalar, Var};
+use crate::value::Type;
+
+/// The most that one `INSERT` may write. It is held in memory, and lies inside one epoch.
+const MAX_INSERT_BYTES: usize = 1 << 30;
+
+/// A table to write to, and the columns that the writer gives.
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// The table's id.
+    pub table: RelationId,
+    /// The table.
+    pub relation: Arc<Relation>,
+    /// Indices into its columns.
+    pub columns: Vec<usize>,
+}
+
+impl Target {
+    /// All columns of the table with this name.
+    pub fn find(catalog: &Catalog, name: &str) -> Result<Self> {
+        match catalog.find(name) {
+            None => Err(SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"))),
+            Some((_, relation)) if relation.view().is_some() => {
+                Err(SqlState::WRONG_KIND.error(format!("cannot change materialized view \"{name}\"")))
+            }
+            Some((table, relation)) => {
+                Ok(Self { table, relation: relation.clone(), columns: (0..relation.columns.len()).collect() })
+            }
+        }
+    }
+
+    /// The type of each of `columns`.
+    pub fn types(&self) -> Vec<Type> {
+        self.columns.iter().map(|&index| Type::of(&self.relation.columns[index])).collect()
+    }
+
+    /// The write of one array for each of `columns`, with NULL in the others. `deletes` is empty, or says of each row
+    /// whether it removes its key. An error comes with the index of its row.
+    pub fn put(&self, arrays: Vec<ArrayRef>, deletes: Vec<bool>) -> Result<Put, (usize, Error)> {
+        let rows = arrays.first().map_or(0, |array| array.len());
+        let columns = self.relation.columns.iter().enumerate().map(|(index, column)| {
+            let given = self.columns.iter().position(|&given| given == index);
+            let array = given.map_or_else(|| new_null_array(&column.data_type, rows), |given| arrays[given].clone());
+            let (ty, is_key) = (Type::of(column), self.key().contains(&index));
+            if column.not_null && array.null_count() > 0 {
+                let is_missing = |&row: &usize| array.is_null(row) && (is_key || deletes.get(row) != Some(&true));
+                if let Some(row) = (0..rows).find(is_missing) {
+                    return Err((row, SqlState::NOT_NULL_VIOLATION.error(self.null_message(index))));
+                }
+            }
+            // So that 0 and -0 are one key.
+            let stored = if is_key { Scalar::from(Var { id: 0, ty }).key() } else { Var { id: 0, ty }.into() };
+            stored.evaluate(&[array], rows).map_err(|error| (0, error))
+        });
+        Ok(Put { table: self.table, rows: batch_of(columns.collect::<Result<_, _>>()?, rows), deletes })
+    }
+
+    pub(crate) fn key(&self) -> &[usize] {
+        match &self.relation.kind {
+            Kind::Table { key } => key,
+            Kind::View(_) => &[],
+        }
+    }
+
+    pub(crate) fn null_message(&self, column: usize) -> String {
+        let (column, table) = (&self.relation.columns[column].name, &self.relation.name);
+        format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint")
+    }
+}
+
+/// An `INSERT`, an `UPDATE` or a `DELETE`.
+pub struct Mutation(pub(crate) Change);
+
+pub enum Change {
+    Edit(Edit),
+    Insert(Target, Query, OnConflict),
+}
+
+pub enum OnConflict {
+    Replace,
+    Skip,
+    Update(ConflictUpdate),
+}
+
+impl Mutation {
+    /// The write that carries it out. An `INSERT`'s rows are computed now, at the snapshot.
+    pub async fn into_write(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Write> {
+        let (target, query, on_conflict) = match self.0 {
+            Change::Edit(edit) => return Ok(Write::Edit(edit)),
+            Change::Insert(target, query, on_conflict) => (target, query, on_conflict),
+        };
+        let mut parts: Vec<_> = target.types().iter().map(|ty| vec![new_empty_array(&ty.data_type())]).collect();
+        let (mut batches, mut bytes) = (query.run(cluster, snapshot).await?, 0);
+        while let Some(batch) = batches.try_next().await? {
+            for (parts, column) in parts.iter_mut().zip(batch.columns()) {
+                bytes += column.to_data().get_slice_memory_size()?;
+                parts.push(column.clone());
+            }
+            if bytes > MAX_INSERT_BYTES {
+                return Err(LIMIT_EXCEEDED.error("one INSERT can write at most 1 GiB; split it, or stream the rows"));
+            }
+        }
+        let arrays = parts.into_iter().map(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
+        let put = target.put(arrays.collect::<Result<_, _>>()?, Vec::new()).map_err(|(_, error)| error)?;
+        let on_conflict = match on_conflict {
+            OnConflict::Replace => return Ok(Write::Put(put)),
+            OnConflict::Skip => None,
+            OnConflict::Update(update) => Some(update),
+        };
+        Ok(Write::Edit(Edit { table: put.table, action: Action::Insert { rows: put.rows, on_conflict } }))
+    }
+}
+
+/// `COPY ... FROM STDIN`, with each option given or defaulted.
+#[derive(Clone, Debug)]
+pub struct CopyIn {
+    /// Where the rows go.
+    pub target: Target,
+    /// How they are written.
+    pub format: CopyFormat,
+    /// What separates values.
+    pub delimiter: u8,
+    /// What stands for NULL.
+    pub null: String,
+    /// Whether the first line is skipped.
+    pub header: bool,
+    /// What surrounds a value in CSV.
+    pub quote: u8,
+    /// What precedes a quote inside one.
+    pub escape: u8,
+}
+
+/// PostgreSQL's formats for `COPY`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyFormat {
+    /// Tabs and backslashes.
+    Text,
+    /// Commas and quotes.
+    Csv,
+    /// Lengths and bytes.
+    Binary,
+}
