@@ -1,6 +1,7 @@
 //! The doors for clients. Each speaks a standard protocol on one side and to a [`Cluster`] on the other, and keeps
 //! nothing that outlives a connection.
 //!
+//! * [`serve_sql`] speaks the PostgreSQL protocol.
 //! * [`serve_flight`] takes streams of Arrow batches.
 //! * [`serve_http`] answers probes.
 //!
@@ -8,8 +9,14 @@
 //!
 //! [`Cluster`]: seamline_core::cluster::Cluster
 
+mod copy;
 mod flight;
+mod guard;
 mod http;
+mod postgres;
+mod session;
+mod value;
 
 pub use flight::serve_flight;
 pub use http::serve_http;
+pub use postgres::serve_sql;

@@ -22,6 +22,6 @@ mod write;
 pub use parse::parse;
 pub use read::Query;
 pub use scalar::SqlCompiler;
-pub use statement::{Context, Control, Description, Field, Parsed, Statement};
+pub use statement::{Context, Control, Description, Field, Parsed, Statement, TransactionMode};
 pub use value::{Interval, Type};
 pub use write::{CopyFormat, CopyIn, Mutation, Target};

@@ -11,7 +11,7 @@ use seamline_core::cluster::Command;
 use seamline_core::{Error, Result, SqlState};
 
 use crate::error::{SYNTAX_ERROR, locate, too_complex, unsupported};
-use crate::statement::{Control, Parsed};
+use crate::statement::{Control, Parsed, TransactionMode};
 use crate::value::parse_boolean;
 
 /// The most tokens on any path into a statement. The parser builds `1 + 1 + ...` in a loop, but dropping it recurses.
@@ -161,13 +161,13 @@ impl<'a> Reader<'a> {
             return Ok(Some((tag, if tag == "COMMIT" { Control::Commit } else { Control::Rollback })));
         }
         Ok(Some(if self.eat("begin work") || self.eat("begin transaction") || self.eat("begin") {
-            ("BEGIN", Control::Begin { read_only: self.transaction_modes() })
+            ("BEGIN", Control::Begin(self.transaction_mode()))
         } else if self.eat("start transaction") {
-            ("START TRANSACTION", Control::Begin { read_only: self.transaction_modes() })
+            ("START TRANSACTION", Control::Begin(self.transaction_mode()))
         } else if self.eat("set transaction") {
-            ("SET", Control::SetTransaction { read_only: self.transaction_modes(), session: false })
+            ("SET", Control::SetTransaction { mode: self.transaction_mode(), session: false })
         } else if self.eat("set session characteristics as transaction") {
-            ("SET", Control::SetTransaction { read_only: self.transaction_modes(), session: true })
+            ("SET", Control::SetTransaction { mode: self.transaction_mode(), session: true })
         } else if self.eat("set") {
             let local = !self.eat("session") && self.eat("local");
             ("SET", Control::Set { name: self.setting()?, value: self.assigned()?, local })
@@ -188,20 +188,22 @@ impl<'a> Reader<'a> {
         }))
     }
 
-    fn transaction_modes(&mut self) -> Option<bool> {
-        let levels = ["serializable", "repeatable read", "read committed", "read uncommitted"];
-        let mut read_only = None;
+    fn transaction_mode(&mut self) -> TransactionMode {
+        let mut mode = TransactionMode::default();
         loop {
             if self.eat("read only") {
-                read_only = Some(true);
+                mode.read_only = Some(true);
             } else if self.eat("read write") {
-                read_only = Some(false);
-            } else if !(levels.iter().any(|level| self.eat(&format!("isolation level {level}")))
-                || self.eat("deferrable")
+                mode.read_only = Some(false);
+            } else if self.eat("isolation level serializable") || self.eat("isolation level repeatable read") {
+                mode.repeatable = Some(true);
+            } else if self.eat("isolation level read committed") || self.eat("isolation level read uncommitted") {
+                mode.repeatable = Some(false);
+            } else if !(self.eat("deferrable")
                 || self.eat("not deferrable")
                 || self.parser.consume_token(&Token::Comma))
             {
-                return read_only;
+                return mode;
             }
         }
     }

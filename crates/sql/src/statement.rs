@@ -1,9 +1,11 @@
 //! The life of a statement: it is parsed once, then described or planned any number of times.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use arrow::array::ArrayRef;
+use datafusion::sql::sqlparser::ast::visit_relations;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::{Catalog, Epoch, Result};
@@ -69,15 +71,12 @@ pub enum Control {
     ResetAll,
     /// `SHOW`, of a setting or of `all`.
     Show(String),
-    /// `BEGIN`. Every isolation level is met, as a transaction reads one epoch.
-    Begin {
-        /// Whether it said `READ ONLY` or `READ WRITE`, if either.
-        read_only: Option<bool>,
-    },
+    /// `BEGIN`.
+    Begin(TransactionMode),
     /// `SET TRANSACTION`.
     SetTransaction {
-        /// As for `Begin`.
-        read_only: Option<bool>,
+        /// What to change.
+        mode: TransactionMode,
         /// Whether it is for all the session's transactions.
         session: bool,
     },
@@ -110,6 +109,15 @@ pub enum Statement {
     },
 }
 
+/// What is asked of a transaction. `None` is what was not mentioned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionMode {
+    /// `READ ONLY`, or `READ WRITE`.
+    pub read_only: Option<bool>,
+    /// Whether the isolation level is `REPEATABLE READ` or above.
+    pub repeatable: Option<bool>,
+}
+
 impl Parsed {
     /// What it asks of the session, if that is all. Then it is neither described nor planned.
     pub fn control(&self) -> Option<&Control> {
@@ -122,6 +130,12 @@ impl Parsed {
     /// Its command tag, without any counts.
     pub fn tag(&self) -> &'static str {
         self.tag
+    }
+
+    /// Whether it is an `INSERT` that looks at no rows, and so comes to a `Put` whatever was written before it.
+    pub fn is_blind_insert(&self) -> bool {
+        let Syntax::Insert(insert) = &*self.syntax else { return false };
+        insert.on.is_none() && visit_relations(&insert.source, |_| ControlFlow::Break(())).is_continue()
     }
 
     /// Checks it, and infers the types of the parameters for which the client gave none.

@@ -11,36 +11,25 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{self, root_as_message};
 use arrow_flight::FlightData;
-use seamline_core::catalog::Relation;
 use seamline_core::write::Put;
-use seamline_core::{Error, RelationId, Result};
+use seamline_core::{Error, Result};
+use seamline_sql::Target;
 use serde::Deserialize;
 
-use super::invalid;
 use super::layout::Layout;
-
-/// The most that a batch's columns may take, as sent and as stored.
-pub const MAX_BATCH_BYTES: usize = 64 << 20;
-
-pub fn too_large() -> Error {
-    invalid("the batch is larger than 64 MiB; send it as several")
-}
+use super::{MAX_BATCH_BYTES, invalid, too_large};
 
 /// Reads one stream's messages, in order.
 pub struct Decoder {
-    table: RelationId,
-    relation: Arc<Relation>,
+    target: Target,
     /// Known once the schema has come.
     layout: Option<Layout>,
     dictionaries: HashMap<i64, ArrayRef>,
 }
 
 impl Decoder {
-    pub fn new(table: RelationId, relation: Arc<Relation>) -> Result<Self> {
-        if relation.view().is_some() {
-            return Err(invalid(format!("\"{}\" is a materialized view, not a table", relation.name)));
-        }
-        Ok(Self { table, relation, layout: None, dictionaries: HashMap::new() })
+    pub fn new(target: Target) -> Self {
+        Self { target, layout: None, dictionaries: HashMap::new() }
     }
 
     /// The message's batch and its offset, if it has one.
@@ -60,7 +49,7 @@ impl Decoder {
         let header = root_as_message(&message.data_header).map_err(|e| invalid(format!("invalid Arrow data: {e}")))?;
         if header.header_as_schema().is_some() {
             let schema = Schema::try_from(&message).map_err(malformed)?;
-            self.layout = Some(Layout::new(self.relation.clone(), Arc::new(schema))?);
+            self.layout = Some(Layout::new(self.target.clone(), Arc::new(schema))?);
             self.dictionaries.clear();
             return Ok(None);
         }
@@ -68,7 +57,7 @@ impl Decoder {
         let (body, version) = (Buffer::from(message.data_body.clone()), header.version());
         if let Some(dictionary) = header.header_as_dictionary_batch() {
             dictionary.data().map_or(Ok(()), check_size)?;
-            read_dictionary(&body, dictionary, layout.schema(), &mut self.dictionaries, &version).map_err(malformed)?;
+            read_dictionary(&body, dictionary, &layout.schema, &mut self.dictionaries, &version).map_err(malformed)?;
             let bytes: Result<usize, _> = self.dictionaries.values().map(|d| d.to_data().get_slice_memory_size()).sum();
             return if bytes.map_err(malformed)? > MAX_BATCH_BYTES { Err(too_large()) } else { Ok(None) };
         }
@@ -76,10 +65,10 @@ impl Decoder {
         let offset = offset_of(&message.app_metadata)?;
         check_size(batch)
             .and_then(|()| {
-                read_record_batch(&body, batch, layout.schema().clone(), &self.dictionaries, None, &version)
+                read_record_batch(&body, batch, layout.schema.clone(), &self.dictionaries, None, &version)
                     .map_err(malformed)
             })
-            .and_then(|batch| layout.put(self.table, &batch))
+            .and_then(|batch| layout.put(&batch))
             .map(|put| Some((offset, put)))
             .map_err(|error| invalid(format!("offset {offset}: {}", error.message)))
     }

@@ -21,6 +21,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use seamline_core::cluster::{Acknowledgement, Cluster};
 use seamline_core::{Error, Result, SqlState};
+use seamline_sql::Target;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -28,7 +29,8 @@ use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Code, Request, Response, Status, Streaming};
 
-use self::decode::{Decoder, MAX_BATCH_BYTES, too_large};
+use self::decode::Decoder;
+use crate::guard::joined;
 
 /// Enough for a thousand batches a second while commits stall for four minutes. The queue holds no rows.
 const MAX_UNACKNOWLEDGED: usize = 1 << 18;
@@ -37,6 +39,8 @@ const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// gRPC clients put all their streams on one connection, where those that are held back must not starve the rest.
 const MAX_STREAMS: u32 = 256;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
+/// The most that a batch's columns may take, as sent and once unpacked.
+const MAX_BATCH_BYTES: usize = 64 << 20;
 /// Room for a batch's header and padding.
 const MAX_MESSAGE_BYTES: usize = MAX_BATCH_BYTES + (1 << 20);
 const MAX_PRODUCER_NAME_BYTES: usize = 1024;
@@ -66,12 +70,11 @@ async fn receive(
         Some([table, name]) if (1..=MAX_PRODUCER_NAME_BYTES).contains(&name.len()) => (table.clone(), name.clone()),
         _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
     };
-    let catalog = cluster.snapshot().await?.catalog().clone();
-    let (id, relation) = catalog.find(&table).ok_or_else(|| invalid(format!("table \"{table}\" does not exist")))?;
-    let mut decoder = Decoder::new(id, relation.clone())?;
+    let target = Target::find(cluster.snapshot().await?.catalog(), &table)?;
+    let mut decoder = Decoder::new(target.clone());
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
     let mut batch = decoder.decode(first)?;
-    let mut producer = cluster.produce(id, &name).await?;
+    let mut producer = cluster.produce(target.table, &name).await?;
     loop {
         if let Some((offset, put)) = batch {
             let acknowledgement = producer.send(offset, put).await?;
@@ -98,7 +101,7 @@ fn acknowledge(cluster: Arc<dyn Cluster>, messages: Streaming<FlightData>) -> An
     let receiving = AbortOnDropHandle::new(tokio::spawn(receive(cluster, messages, sender)));
     let answers = stream::try_unfold((queue, receiving), |(mut queue, receiving)| async move {
         let Some((offset, acknowledgement)) = queue.recv().await else {
-            return receiving.await.map_err(|panic| SqlState::INTERNAL.error(panic))?.map(|()| None);
+            return joined(receiving.await).map(|()| None);
         };
         let epoch = acknowledgement.await?;
         let app_metadata = format!(r#"{{"offset": {offset}, "epoch": {epoch}}}"#).into();
@@ -120,6 +123,10 @@ fn status_of(error: Error) -> Status {
 
 fn invalid(reason: impl std::fmt::Display) -> Error {
     SqlState::INVALID_ARGUMENT.error(reason)
+}
+
+fn too_large() -> Error {
+    invalid("the batch is larger than 64 MiB; send it as several")
 }
 
 struct Ingest {

@@ -1,0 +1,186 @@
+//! Cuts `COPY`'s three formats into records and fields, without yet asking what a field means.
+
+use std::ops::Range;
+
+use bytes::Buf;
+use seamline_core::{Error, Result, SqlState};
+use seamline_sql::{CopyFormat, CopyIn};
+
+const BAD_COPY_FORMAT: SqlState = SqlState::new("22P04");
+const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+/// In the text formats, a line that ends the data.
+const END_MARKER: &[u8] = b"\\.";
+
+pub fn malformed(reason: impl std::fmt::Display) -> Error {
+    BAD_COPY_FORMAT.error(reason)
+}
+
+/// The fields of consecutive records, with their quoting and escapes removed.
+#[derive(Default)]
+pub struct Fields {
+    bytes: Vec<u8>,
+    /// `None` is NULL.
+    ranges: Vec<Option<Range<usize>>>,
+}
+
+impl Fields {
+    pub fn len(&self) -> usize {
+        self.ranges.len()
+    }
+
+    pub fn get(&self, index: usize) -> Option<&[u8]> {
+        self.ranges[index].clone().map(|range| &self.bytes[range])
+    }
+
+    fn end_field(&mut self, start: usize, is_null: bool) {
+        self.ranges.push((!is_null).then_some(start..self.bytes.len()));
+    }
+}
+
+/// What the input starts with.
+pub enum Next {
+    /// Something that is not all there yet. Any fields that were added are to be ignored.
+    Partial,
+    /// A record of this many bytes, whose fields were added.
+    Record(usize),
+    /// The mark that ends the data.
+    End,
+}
+
+/// The length of the binary format's header, if it is all there.
+pub fn binary_header(input: &[u8]) -> Result<Option<usize>> {
+    let Some((header, _)) = input.split_first_chunk::<19>() else { return Ok(None) };
+    let mut rest = header.strip_prefix(SIGNATURE).ok_or_else(|| malformed("COPY file signature not recognized"))?;
+    if rest.get_u32() >> 16 != 0 {
+        return Err(malformed("unrecognized critical flags in COPY file header"));
+    }
+    Ok(Some(header.len() + rest.get_u32() as usize).filter(|&len| len <= input.len()))
+}
+
+/// Reads one record, of which it keeps at most one field too many. `is_last` says that no more input will come.
+pub fn next(copy: &CopyIn, input: &[u8], is_last: bool, fields: &mut Fields) -> Result<Next> {
+    if copy.format == CopyFormat::Binary {
+        return binary_record(input, copy.target.columns.len(), fields);
+    }
+    let (line, len) = match line_end(copy, input) {
+        Some(end) => (&input[..end], end + 1),
+        None if is_last && !input.is_empty() => (input, input.len()),
+        None => return Ok(Next::Partial),
+    };
+    let line = without_return(copy, line);
+    if line == END_MARKER {
+        return Ok(Next::End);
+    }
+    let field = if copy.format == CopyFormat::Csv { csv_field } else { text_field };
+    let mut at = 0;
+    for _ in 0..=copy.target.columns.len() {
+        let start = fields.bytes.len();
+        let end = at + field(copy, &line[at..], &mut fields.bytes)?;
+        fields.end_field(start, line[at..end] == *copy.null.as_bytes());
+        if end == line.len() {
+            break;
+        }
+        at = end + 1;
+    }
+    Ok(Next::Record(len))
+}
+
+/// The first newline that is neither quoted nor escaped.
+fn line_end(copy: &CopyIn, input: &[u8]) -> Option<usize> {
+    let is_csv = copy.format == CopyFormat::Csv;
+    let (mut at, mut quoted) = (0, false);
+    while let Some(&byte) = input.get(at) {
+        match byte {
+            b'\n' if !quoted => return Some(at),
+            b'\\' if !is_csv => at += 1,
+            _ if quoted && byte == copy.escape && byte != copy.quote => at += 1,
+            _ if is_csv && byte == copy.quote => quoted = !quoted,
+            _ => {}
+        }
+        at += 1;
+    }
+    None
+}
+
+fn without_return<'a>(copy: &CopyIn, line: &'a [u8]) -> &'a [u8] {
+    let Some(rest) = line.strip_suffix(b"\r") else { return line };
+    let escaped = copy.format == CopyFormat::Text && rest.iter().rev().take_while(|&&b| b == b'\\').count() % 2 == 1;
+    if escaped { line } else { rest }
+}
+
+/// Appends the first field's value, and returns its length in `line`.
+fn text_field(copy: &CopyIn, line: &[u8], out: &mut Vec<u8>) -> Result<usize> {
+    let mut at = 0;
+    loop {
+        let plain = line[at..].iter().take_while(|&&b| b != copy.delimiter && b != b'\\' && b != b'\r').count();
+        out.extend_from_slice(&line[at..at + plain]);
+        at += plain;
+        match line[at..] {
+            [b'\r', ..] => return Err(malformed("literal carriage return found in data; write it as \\r")),
+            [b'\\'] => return Err(malformed("the data ends in a backslash")),
+            [b'\\', ref escape @ ..] => {
+                let (byte, len) = unescape(escape);
+                out.push(byte);
+                at += 1 + len;
+            }
+            _ => return Ok(at),
+        }
+    }
+}
+
+/// The byte that is meant by what follows a backslash, and how much of it was used.
+fn unescape(escape: &[u8]) -> (u8, usize) {
+    let number = |digits: &[u8], radix: u32, most: usize| {
+        let digits = digits.iter().take(most).map_while(|&digit| char::from(digit).to_digit(radix));
+        (digits.clone().fold(0, |n, digit| n * radix + digit) as u8, digits.count())
+    };
+    match *escape {
+        [b'0'..=b'7', ..] => number(escape, 8, 3),
+        [b'x', digit, ..] if digit.is_ascii_hexdigit() => {
+            let (byte, len) = number(&escape[1..], 16, 2);
+            (byte, 1 + len)
+        }
+        _ => (b"btnvfr".iter().position(|&letter| letter == escape[0]).map_or(escape[0], |nth| 8 + nth as u8), 1),
+    }
+}
+
+/// Appends the first field's value, and returns its length in `line`.
+fn csv_field(copy: &CopyIn, line: &[u8], out: &mut Vec<u8>) -> Result<usize> {
+    let (mut at, mut quoted) = (0, false);
+    loop {
+        match line[at..] {
+            [] if quoted => return Err(malformed("unterminated CSV quoted field")),
+            [] => return Ok(at),
+            [byte, ..] if !quoted && byte == copy.delimiter => return Ok(at),
+            [b'\r', ..] if !quoted => return Err(malformed("unquoted carriage return found in data")),
+            [byte, next, ..] if quoted && byte == copy.escape && (next == copy.quote || next == copy.escape) => {
+                out.push(next);
+                at += 1;
+            }
+            [byte, ..] if byte == copy.quote => quoted = !quoted,
+            [byte, ..] => out.push(byte),
+        }
+        at += 1;
+    }
+}
+
+fn binary_record(input: &[u8], columns: usize, fields: &mut Fields) -> Result<Next> {
+    let mut rest = input;
+    match rest.try_get_i16() {
+        Err(_) => return Ok(Next::Partial),
+        Ok(-1) => return Ok(Next::End),
+        Ok(count) if count as usize == columns => {}
+        Ok(count) => return Err(malformed(format!("row field count is {count}, expected {columns}"))),
+    }
+    for _ in 0..columns {
+        let Ok(len) = rest.try_get_i32() else { return Ok(Next::Partial) };
+        if len < -1 {
+            return Err(malformed("invalid field size"));
+        }
+        let Some(value) = rest.split_off(..len.max(0) as usize) else { return Ok(Next::Partial) };
+        let start = fields.bytes.len();
+        fields.bytes.extend_from_slice(value);
+        fields.end_field(start, len == -1);
+    }
+    Ok(Next::Record(input.len() - rest.len()))
+}

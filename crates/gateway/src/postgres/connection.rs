@@ -1,0 +1,279 @@
+//! One client's conversation: a message at a time, grouped into requests that each end with `ReadyForQuery`.
+//!
+//! A statement waits for its commit, which would make a pipeline of a thousand `INSERT`s wait for a thousand. So a run
+//! of inserts that read nothing is *gathered* into one write. Their answers wait in the output, which is never sent
+//! before that write is settled; if it fails they are taken back, and it is as though the first insert had failed.
+
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use futures::FutureExt;
+use pgwire::messages::PgWireFrontendMessage as Frontend;
+use pgwire::messages::copy::CopyInResponse;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
+use seamline_core::cluster::Cluster;
+use seamline_core::write::{Put, Write};
+use seamline_core::{RelationId, Result, SqlState};
+use seamline_sql::{CopyIn, Parsed};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use super::cancel::Registration;
+use super::extended::Prepared;
+use super::results;
+use super::wire::{Failure, Wire, violation};
+use crate::copy::Loader;
+use crate::guard::{compute, panicked};
+use crate::session::{Block, Interrupt, Notice, Parameter, Response, Rows, Session, Settings, counted};
+use crate::value::Format;
+
+const MAX_GATHERED_BYTES: usize = 16 << 20;
+
+pub struct Connection<'a> {
+    pub(super) wire: &'a mut Wire,
+    pub(super) session: Session,
+    pub(super) prepared: Prepared,
+    notices: mpsc::UnboundedReceiver<Notice>,
+    registration: Registration,
+    /// Cancels the request being served, if there is one.
+    request: Option<CancellationToken>,
+    /// After an error in the extended protocol, messages are skipped until `Sync`.
+    skipping: bool,
+    gathered: Option<Gathered>,
+    /// The settings as the client was last told them.
+    reported: HashMap<&'static str, String>,
+}
+
+/// Inserts that are answered in the output, but not yet written.
+struct Gathered {
+    table: RelationId,
+    /// One for each statement.
+    batches: Vec<RecordBatch>,
+    bytes: usize,
+    /// Where in the output the first one's answer is.
+    answers_from: usize,
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(wire: &'a mut Wire, cluster: Arc<dyn Cluster>, settings: Settings, registration: Registration) -> Self {
+        let (sender, notices) = mpsc::unbounded_channel();
+        Self {
+            wire,
+            session: Session::new(cluster, settings, sender),
+            prepared: Prepared::default(),
+            notices,
+            registration,
+            request: None,
+            skipping: false,
+            gathered: None,
+            reported: HashMap::new(),
+        }
+    }
+
+    pub async fn serve(mut self) -> Result<(), Failure> {
+        self.end_request().await?;
+        loop {
+            let message = match self.wire.buffered()? {
+                Some(message) => message,
+                None => {
+                    self.session.await_client();
+                    self.wire.receive().await?
+                }
+            };
+            let ends_request = match message {
+                Frontend::Terminate(_) => return Ok(()),
+                // What remains of a `COPY` that failed.
+                Frontend::CopyData(_) | Frontend::CopyDone(_) | Frontend::CopyFail(_) => continue,
+                Frontend::Sync(_) => true,
+                _ if self.skipping => continue,
+                _ => matches!(message, Frontend::Query(_)),
+            };
+            self.request.get_or_insert_with(|| self.registration.start_request());
+            let flushes = ends_request || matches!(message, Frontend::Flush(_));
+            let handled = AssertUnwindSafe(self.handle(message)).catch_unwind().await;
+            let handled = handled.unwrap_or_else(|panic| Err(panicked(panic).into()));
+            if let Err(failure @ (Failure::Fatal(_) | Failure::Disconnected)) = handled {
+                return Err(failure);
+            }
+            if flushes || handled.is_err() || self.wire.is_full() {
+                let settled = self.settle().await.map_err(Failure::from);
+                self.send_notices();
+                if let Err(Failure::Statement(error, place)) = settled.and(handled) {
+                    self.wire.send_error(error, self.session.fail(), place);
+                    self.skipping = true;
+                }
+                if ends_request { self.end_request().await? } else { self.wire.flush().await? }
+            }
+        }
+    }
+
+    async fn handle(&mut self, message: Frontend) -> Result<(), Failure> {
+        match message {
+            Frontend::Query(query) => self.query(query.query).await,
+            Frontend::Parse(parse) => self.prepare(parse).await,
+            Frontend::Bind(bind) => Ok(self.bind(bind)?),
+            Frontend::Describe(describe) => self.describe(describe),
+            Frontend::Execute(execute) => self.execute(execute).await,
+            Frontend::Close(close) => self.close(close).await,
+            Frontend::Sync(_) | Frontend::Flush(_) => Ok(()),
+            _ => Err(violation("unexpected message")),
+        }
+    }
+
+    async fn end_request(&mut self) -> Result<(), Failure> {
+        (self.request, self.skipping) = (None, false);
+        self.session.end_request();
+        let status = match self.session.block() {
+            Block::Outside => TransactionStatus::Idle,
+            Block::Open => TransactionStatus::Transaction,
+            Block::Failed => TransactionStatus::Error,
+        };
+        if status != TransactionStatus::Transaction {
+            self.prepared.close_portals();
+        }
+        for (name, value) in self.session.settings().reported() {
+            if self.reported.get(name).is_none_or(|known| known != value) {
+                self.reported.insert(name, value.into());
+                self.wire.send(ParameterStatus::new(name.into(), value.into()));
+            }
+        }
+        self.wire.send(ReadyForQuery::new(status));
+        self.wire.flush().await
+    }
+
+    /// The simple protocol: any number of statements, with results in text.
+    async fn query(&mut self, sql: String) -> Result<(), Failure> {
+        let statements = self.parse(sql).await?;
+        if statements.is_empty() {
+            self.wire.send(EmptyQueryResponse::new());
+        }
+        for statement in &statements {
+            let interrupt = self.interrupt();
+            let Some(mut rows) = self.start(statement, Vec::new(), &interrupt).await? else { continue };
+            let formats = vec![Format::Text; rows.fields.len()];
+            self.wire.send(results::describe(&rows.fields, &formats));
+            let sent = results::send(self.wire, &mut rows, &formats, usize::MAX, &interrupt).await?;
+            self.complete(counted(statement.tag(), sent as u64));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn parse(&mut self, sql: String) -> Result<Vec<Parsed>> {
+        self.wire.check_sql_encoding()?;
+        compute(move || seamline_sql::parse(&sql)).await
+    }
+
+    /// For a statement that starts now.
+    pub(super) fn interrupt(&self) -> Interrupt {
+        Interrupt::new(self.request.clone().unwrap_or_default(), self.session.settings().statement_timeout())
+    }
+
+    /// Runs a statement and completes it, unless it has rows: those are left to the caller.
+    pub(super) async fn start(
+        &mut self,
+        statement: &Parsed,
+        parameters: Vec<Parameter>,
+        interrupt: &Interrupt,
+    ) -> Result<Option<Rows>, Failure> {
+        if statement.is_blind_insert() {
+            let put = interrupt.guard(self.session.rows_of_insert(statement, parameters)).await?;
+            self.gather(put).await?;
+            return Ok(None);
+        }
+        self.settle().await?;
+        let response = {
+            let mut executing = std::pin::pin!(self.session.execute(statement, parameters, interrupt));
+            loop {
+                tokio::select! {
+                    biased;
+                    response = &mut executing => break response?,
+                    Some(notice) = self.notices.recv() => {
+                        self.wire.send_notice(notice);
+                        self.wire.flush().await?;
+                    }
+                }
+            }
+        };
+        if let Some(control) = statement.control() {
+            self.prepared.follow(control)?;
+        }
+        match response {
+            Response::Done(tag) => self.complete(tag),
+            Response::Rows(rows) => return Ok(Some(rows)),
+            Response::CopyIn(copy) => self.copy_in(copy, interrupt).await?,
+        }
+        Ok(None)
+    }
+
+    pub(super) fn complete(&mut self, tag: String) {
+        self.send_notices();
+        self.wire.send(CommandComplete::new(tag));
+    }
+
+    fn send_notices(&mut self) {
+        while let Ok(notice) = self.notices.try_recv() {
+            self.wire.send_notice(notice);
+        }
+    }
+
+    async fn gather(&mut self, Put { table, rows, .. }: Put) -> Result<()> {
+        let bytes = rows.get_array_memory_size();
+        if self.gathered.as_ref().is_some_and(|g| g.table != table || g.bytes + bytes > MAX_GATHERED_BYTES) {
+            self.settle().await?;
+        }
+        let answers_from = self.wire.output.len();
+        self.complete(counted("INSERT", rows.num_rows() as u64));
+        let gathered = self.gathered.get_or_insert(Gathered { table, batches: Vec::new(), bytes: 0, answers_from });
+        gathered.bytes += bytes;
+        gathered.batches.push(rows);
+        Ok(())
+    }
+
+    /// Writes the gathered inserts, or takes back their answers.
+    pub(super) async fn settle(&mut self) -> Result<()> {
+        let Some(Gathered { table, batches, answers_from, .. }) = self.gathered.take() else { return Ok(()) };
+        let answers = self.wire.output.split_off(answers_from);
+        let put = Put { table, rows: concat_batches(batches[0].schema_ref(), &batches)?, deletes: Vec::new() };
+        self.session.write(Write::Put(put), batches.len(), &self.interrupt()).await?;
+        self.send_notices();
+        self.wire.output.unsplit(answers);
+        Ok(())
+    }
+
+    async fn copy_in(&mut self, copy: CopyIn, interrupt: &Interrupt) -> Result<(), Failure> {
+        let columns = copy.target.columns.len();
+        let mut loader = Loader::new(copy);
+        let format = loader.format();
+        self.wire.send(CopyInResponse::new(format as i8, columns as i16, vec![format as i16; columns]));
+        self.wire.flush().await?;
+        loop {
+            let message = tokio::select! {
+                biased;
+                message = self.wire.receive() => message?,
+                cause = interrupt.raised() => return Err(cause.into()),
+            };
+            match message {
+                Frontend::CopyData(data) => {
+                    if loader.push(&data.data) {
+                        loader = interrupt.guard(compute(move || Ok(loader.convert()))).await??;
+                    }
+                }
+                Frontend::CopyDone(_) => break,
+                Frontend::CopyFail(fail) => {
+                    return Err(SqlState::CANCELLED.error(format!("COPY from stdin failed: {}", fail.message)).into());
+                }
+                // A driver may send these before it knows that its statement was a `COPY`.
+                Frontend::Sync(_) | Frontend::Flush(_) => {}
+                _ => return Err(violation("unexpected message during COPY")),
+            }
+        }
+        let put = compute(move || Ok(loader.finish())).await??;
+        let rows = self.session.write(Write::Put(put), 1, interrupt).await?;
+        self.complete(counted("COPY", rows));
+        Ok(())
+    }
+}

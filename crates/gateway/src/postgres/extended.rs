@@ -1,0 +1,225 @@
+//! The extended protocol: statements that are prepared, bound to parameters as portals, and executed.
+//!
+//! A prepared statement keeps its syntax and its types, but no plan, so each execution sees the catalog of its own
+//! snapshot.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
+    TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
+};
+use pgwire::messages::response::EmptyQueryResponse;
+use seamline_core::{Error, Result, SqlState};
+use seamline_sql::{Control, Description, Field, Parsed, Type};
+
+use super::connection::Connection;
+use super::results;
+use super::wire::{Failure, PROTOCOL_VIOLATION, violation};
+use crate::session::{Parameter, Rows, counted};
+use crate::value::{self, Format};
+
+const UNDEFINED_STATEMENT: SqlState = SqlState::new("26000");
+const UNDEFINED_PORTAL: SqlState = SqlState::new("34000");
+const SYNTAX_ERROR: SqlState = SqlState::new("42601");
+const DUPLICATE_PORTAL: SqlState = SqlState::new("42P03");
+const DUPLICATE_STATEMENT: SqlState = SqlState::new("42P05");
+
+/// The two ways for a client to leave a parameter's type to us.
+const UNSPECIFIED_OIDS: [u32; 2] = [0, 705];
+
+/// A connection's statements and portals, by name. The empty name may be used again without being closed.
+#[derive(Default)]
+pub struct Prepared {
+    statements: HashMap<String, Arc<Statement>>,
+    portals: HashMap<String, Portal>,
+}
+
+struct Statement {
+    /// None if the text was empty.
+    parsed: Option<Parsed>,
+    /// Each parameter's type as the client knows it, and as we read it.
+    parameters: Vec<(u32, Type)>,
+    fields: Option<Vec<Field>>,
+}
+
+struct Portal {
+    statement: Arc<Statement>,
+    formats: Vec<Format>,
+    progress: Progress,
+}
+
+enum Progress {
+    Bound(Vec<Parameter>),
+    Fetching(Rows),
+    Done,
+}
+
+impl Prepared {
+    pub fn close_portals(&mut self) {
+        self.portals.clear();
+    }
+
+    /// Does the protocol's part of a statement about the session.
+    pub fn follow(&mut self, control: &Control) -> Result<()> {
+        match control {
+            Control::Deallocate(Some(name)) => drop(self.statements.remove(name).ok_or_else(|| no_statement(name))?),
+            Control::Deallocate(None) | Control::DiscardAll => self.statements.retain(|name, _| name.is_empty()),
+            Control::Commit | Control::Rollback => self.close_portals(),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn statement(&self, name: &str) -> Result<&Arc<Statement>> {
+        self.statements.get(name).ok_or_else(|| no_statement(name))
+    }
+}
+
+impl Connection<'_> {
+    pub(super) async fn prepare(&mut self, message: Parse) -> Result<(), Failure> {
+        let name = message.name.unwrap_or_default();
+        if name.is_empty() {
+            self.prepared.statements.remove("");
+        } else if self.prepared.statements.contains_key(&name) {
+            return Err(DUPLICATE_STATEMENT.error(format!("prepared statement \"{name}\" already exists")).into());
+        } else {
+            // This outlasts the request, so its answer must not be taken back.
+            self.settle().await?;
+        }
+        let mut statements = self.parse(message.query).await?;
+        if statements.len() > 1 {
+            return Err(SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement").into());
+        }
+        let parsed = statements.pop();
+        let given = message.type_oids.iter().map(|&oid| Type::from_oid(oid)).collect();
+        let Description { parameters, fields } = match &parsed {
+            Some(parsed) => self.interrupt().guard(self.session.describe(parsed, given)).await?,
+            None => Description { parameters: Vec::new(), fields: None },
+        };
+        let oid = |i: usize| message.type_oids.get(i).copied().filter(|oid| !UNSPECIFIED_OIDS.contains(oid));
+        let parameters = parameters.into_iter().enumerate().map(|(i, ty)| (oid(i).unwrap_or(ty.oid()), ty)).collect();
+        self.prepared.statements.insert(name, Arc::new(Statement { parsed, parameters, fields }));
+        self.wire.send(ParseComplete::new());
+        Ok(())
+    }
+
+    pub(super) fn bind(&mut self, message: Bind) -> Result<()> {
+        let statement = self.prepared.statement(&message.statement_name.unwrap_or_default())?.clone();
+        let name = message.portal_name.unwrap_or_default();
+        if !name.is_empty() && self.prepared.portals.contains_key(&name) {
+            return Err(DUPLICATE_PORTAL.error(format!("portal \"{name}\" already exists")));
+        }
+        let (given, wanted) = (message.parameters.len(), statement.parameters.len());
+        if given != wanted {
+            return Err(
+                PROTOCOL_VIOLATION.error(format!("{given} parameters were bound, but the statement has {wanted}"))
+            );
+        }
+        let mut parameters = Vec::with_capacity(wanted);
+        for (i, format) in formats(&message.parameter_format_codes, wanted)?.into_iter().enumerate() {
+            let (oid, ty) = statement.parameters[i];
+            if format == Format::Binary && Type::from_oid(oid).is_none() {
+                return Err(SqlState::NOT_SUPPORTED.error(format!("parameter ${} has the unknown type {oid}", i + 1)));
+            }
+            let value = value::read(ty, format, &[message.parameters[i].as_deref()]).map_err(|(_, error)| error)?;
+            parameters.push((ty, value));
+        }
+        let formats = match &statement.fields {
+            Some(fields) => formats(&message.result_column_format_codes, fields.len())?,
+            None => Vec::new(),
+        };
+        self.prepared.portals.insert(name, Portal { statement, formats, progress: Progress::Bound(parameters) });
+        self.wire.send(BindComplete::new());
+        Ok(())
+    }
+
+    pub(super) fn describe(&mut self, message: Describe) -> Result<(), Failure> {
+        let name = message.name.unwrap_or_default();
+        let rows = match message.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => {
+                let statement = self.prepared.statement(&name)?;
+                self.wire.send(ParameterDescription::new(statement.parameters.iter().map(|&(oid, _)| oid).collect()));
+                statement.fields.as_ref().map(|fields| results::describe(fields, &vec![Format::Text; fields.len()]))
+            }
+            TARGET_TYPE_BYTE_PORTAL => {
+                let portal = self.prepared.portals.get(&name).ok_or_else(|| no_portal(&name))?;
+                portal.statement.fields.as_ref().map(|fields| results::describe(fields, &portal.formats))
+            }
+            _ => return Err(violation("invalid target of Describe")),
+        };
+        match rows {
+            Some(rows) => self.wire.send(rows),
+            None => self.wire.send(NoData::new()),
+        }
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, message: Execute) -> Result<(), Failure> {
+        let name = message.name.unwrap_or_default();
+        let Portal { statement, formats, progress } =
+            self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        let interrupt = self.interrupt();
+        let rows = match (&statement.parsed, progress) {
+            (None, _) => {
+                self.wire.send(EmptyQueryResponse::new());
+                None
+            }
+            (Some(parsed), Progress::Bound(parameters)) => self.start(parsed, parameters, &interrupt).await?,
+            (_, Progress::Fetching(rows)) => self.settle().await.map(|()| Some(rows))?,
+            (_, Progress::Done) => return Err(SqlState::NOT_READY.error(format!("portal \"{name}\" has run")).into()),
+        };
+        let mut progress = Progress::Done;
+        if let Some((mut rows, parsed)) = rows.zip(statement.parsed.as_ref()) {
+            let oids = |fields: &[Field]| fields.iter().map(|field| field.ty.oid()).collect::<Vec<_>>();
+            if statement.fields.as_deref().map(oids) != Some(oids(&rows.fields)) {
+                return Err(SqlState::NOT_SUPPORTED.error("cached plan must not change result type").into());
+            }
+            let limit = if message.max_rows > 0 { message.max_rows as usize } else { usize::MAX };
+            match results::send(self.wire, &mut rows, &formats, limit, &interrupt).await? {
+                sent if sent == limit => self.wire.send(PortalSuspended::new()),
+                sent => self.complete(counted(parsed.tag(), sent as u64)),
+            }
+            progress = Progress::Fetching(rows);
+        }
+        self.prepared.portals.insert(name, Portal { statement, formats, progress });
+        Ok(())
+    }
+
+    pub(super) async fn close(&mut self, message: Close) -> Result<(), Failure> {
+        self.settle().await?;
+        let name = message.name.unwrap_or_default();
+        match message.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => drop(self.prepared.statements.remove(&name)),
+            TARGET_TYPE_BYTE_PORTAL => drop(self.prepared.portals.remove(&name)),
+            _ => return Err(violation("invalid target of Close")),
+        }
+        self.wire.send(CloseComplete::new());
+        Ok(())
+    }
+}
+
+/// The formats of `count` values. No code means text, and one code serves for all.
+fn formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
+    let format = |&code: &i16| match code {
+        0 => Ok(Format::Text),
+        1 => Ok(Format::Binary),
+        _ => Err(PROTOCOL_VIOLATION.error(format!("unsupported format code: {code}"))),
+    };
+    match codes {
+        [] => Ok(vec![Format::Text; count]),
+        [only] => Ok(vec![format(only)?; count]),
+        _ if codes.len() == count => codes.iter().map(format).collect(),
+        _ => Err(PROTOCOL_VIOLATION.error(format!("{} format codes for {count} values", codes.len()))),
+    }
+}
+
+fn no_statement(name: &str) -> Error {
+    UNDEFINED_STATEMENT.error(format!("prepared statement \"{name}\" does not exist"))
+}
+
+fn no_portal(name: &str) -> Error {
+    UNDEFINED_PORTAL.error(format!("portal \"{name}\" does not exist"))
+}

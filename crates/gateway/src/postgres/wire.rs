@@ -1,0 +1,153 @@
+//! Messages on a socket. Memory follows the bytes that have really come, never a length that a client claims.
+
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::{
+    DecodeContext, Message, PgWireFrontendMessage as Frontend, ProtocolVersion, SslNegotiationMetaMessage,
+};
+use seamline_core::{Error, Result, SqlState};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::copy::BadData;
+use crate::session::Notice;
+use crate::value;
+
+pub const PROTOCOL_VIOLATION: SqlState = SqlState::new("08P01");
+
+/// A syntax tree takes about a hundred times the space of its text.
+const MAX_SQL_BYTES: usize = 32 << 20;
+const READ_BYTES: usize = 32 << 10;
+/// Output is sent once there is this much, asked for or not.
+const FULL_BYTES: usize = 256 << 10;
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Why a message could not be served.
+pub enum Failure {
+    /// The statement has failed, perhaps at some place in its data, and the connection goes on.
+    Statement(Error, Option<String>),
+    /// The client is told why, and cut off.
+    Fatal(Error),
+    Disconnected,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Statement(error, None)
+    }
+}
+
+impl From<BadData> for Failure {
+    fn from(BadData { mut error, place }: BadData) -> Self {
+        // Some drivers show the message alone.
+        error.message = format!("{} ({place})", error.message);
+        Self::Statement(error, Some(place))
+    }
+}
+
+pub fn violation(reason: impl std::fmt::Display) -> Failure {
+    Failure::Fatal(PROTOCOL_VIOLATION.error(reason))
+}
+
+pub struct Wire {
+    socket: TcpStream,
+    context: DecodeContext,
+    input: BytesMut,
+    /// What is not yet sent.
+    pub output: BytesMut,
+    sql_encoding: Result<()>,
+}
+
+impl Wire {
+    pub fn new(socket: TcpStream) -> Self {
+        // If this fails the socket is dead, as the first read will find.
+        let _ = socket.set_nodelay(true);
+        let context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+        Self { socket, context, input: BytesMut::new(), output: BytesMut::new(), sql_encoding: Ok(()) }
+    }
+
+    pub async fn receive(&mut self) -> Result<Frontend, Failure> {
+        loop {
+            if let Some(message) = self.buffered()? {
+                return Ok(message);
+            }
+            self.input.reserve(READ_BYTES);
+            if !matches!(self.socket.read_buf(&mut self.input).await, Ok(1..)) {
+                return Err(Failure::Disconnected);
+            }
+        }
+    }
+
+    /// The next message, if it has already come.
+    pub fn buffered(&mut self) -> Result<Option<Frontend>, Failure> {
+        if !self.context.awaiting_frontend_startup {
+            self.inspect_sql()?;
+        }
+        let message = Frontend::decode(&mut self.input, &self.context).map_err(violation)?;
+        match message {
+            Some(Frontend::SslNegotiation(SslNegotiationMetaMessage::None)) => {
+                self.context.awaiting_frontend_ssl = false
+            }
+            Some(Frontend::Startup(_)) => self.context.awaiting_frontend_startup = false,
+            _ => {}
+        }
+        Ok(message)
+    }
+
+    /// pgwire would take a gigabyte of SQL, and would quietly replace whatever in it is not UTF-8.
+    fn inspect_sql(&mut self) -> Result<(), Failure> {
+        let [kind @ (b'Q' | b'P'), ref frame @ ..] = self.input[..] else { return Ok(()) };
+        let Ok(len) = (&mut &frame[..]).try_get_u32() else { return Ok(()) };
+        if len as usize > MAX_SQL_BYTES {
+            return Err(violation("a statement may be 32 MiB at most; use COPY for more data"));
+        }
+        if let Some(body) = frame.get(4..len as usize) {
+            let sql = body.split(|&byte| byte == 0).nth(usize::from(kind == b'P')).unwrap_or_default();
+            self.sql_encoding = value::text(sql).map(drop);
+        }
+        Ok(())
+    }
+
+    /// Fails if the SQL in the last message was not UTF-8.
+    pub fn check_sql_encoding(&self) -> Result<()> {
+        self.sql_encoding.clone()
+    }
+
+    pub fn send(&mut self, message: impl Message) {
+        message.encode(&mut self.output).expect("a message of a size that the protocol allows");
+    }
+
+    pub fn send_notice(&mut self, notice: Notice) {
+        self.send(NoticeResponse::new(fields(notice.severity, notice.content, [])));
+    }
+
+    pub fn send_error(&mut self, error: Error, detail: Option<String>, place: Option<String>) {
+        self.send(ErrorResponse::new(fields("ERROR", error, [(b'D', detail), (b'W', place)])));
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.output.len() >= FULL_BYTES
+    }
+
+    pub async fn flush(&mut self) -> Result<(), Failure> {
+        self.socket.write_all_buf(&mut self.output).await.map_err(|_| Failure::Disconnected)
+    }
+
+    /// Ends the connection. What is unsent is dropped, as it may speak of writes that were never made.
+    pub async fn close(mut self, reason: Error) {
+        self.output.clear();
+        self.send(ErrorResponse::new(fields("FATAL", reason, [])));
+        let _ = timeout(FAREWELL_TIMEOUT, self.flush()).await;
+    }
+}
+
+fn fields<const N: usize>(severity: &str, error: Error, more: [(u8, Option<String>); N]) -> Vec<(u8, String)> {
+    let always = [(b'S', severity), (b'V', severity), (b'C', error.state.as_str()), (b'M', &error.message)];
+    let sometimes = more.into_iter().chain([(b'P', error.position.map(|position| position.to_string()))]);
+    // A zero byte would end a field early, and a message may quote a client's data.
+    let always = always.into_iter().map(|(code, text)| (code, text.replace('\0', "\\0")));
+    always.chain(sometimes.filter_map(|(code, text)| Some((code, text?)))).collect()
+}

@@ -1,0 +1,85 @@
+//! The statements that concern the session alone.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StringArray};
+use futures::{StreamExt, stream};
+use seamline_core::{Result, SqlState, ipc};
+use seamline_sql::{Control, Field, Type};
+
+use super::{Block, Response, Rows, Session};
+
+const ACTIVE_TRANSACTION: SqlState = SqlState::new("25001");
+const NO_ACTIVE_TRANSACTION: SqlState = SqlState::new("25P01");
+
+impl Session {
+    pub(super) fn control(&mut self, control: &Control, tag: &'static str) -> Result<Response> {
+        match *control {
+            Control::Show(ref name) => return self.show(name),
+            Control::Set { ref name, ref value, local } => self.settings_mut().set(name, value.as_deref(), local)?,
+            Control::ResetAll | Control::DiscardAll => self.settings_mut().reset_all(),
+            Control::Begin(_) if self.block() == Block::Open => {
+                self.warn(ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
+            }
+            Control::Begin(mode) => {
+                self.transaction().block = Block::Open;
+                self.transaction().set_mode(mode)?;
+            }
+            Control::SetTransaction { mode, session: false } => {
+                self.transaction().set_mode(mode)?;
+            }
+            Control::SetTransaction { mode, session: true } => {
+                if let Some(read_only) = mode.read_only {
+                    self.settings_mut().set("default_transaction_read_only", Some(on_or_off(read_only)), false)?;
+                }
+                if let Some(repeatable) = mode.repeatable {
+                    self.settings_mut().set("default_transaction_isolation", Some(isolation(repeatable)), false)?;
+                }
+            }
+            Control::Commit | Control::Rollback => return self.end_block(*control == Control::Commit),
+            // Prepared statements belong to the protocol.
+            Control::Deallocate(_) => {}
+        }
+        Ok(Response::Done(tag.into()))
+    }
+
+    fn end_block(&mut self, commit: bool) -> Result<Response> {
+        if self.block() == Block::Outside {
+            self.warn(NO_ACTIVE_TRANSACTION.error("there is no transaction in progress"));
+        }
+        if commit && self.block() != Block::Failed {
+            self.commit();
+            return Ok(Response::Done("COMMIT".into()));
+        }
+        match self.roll_back() {
+            Some(not_undone) => Err(SqlState::NOT_SUPPORTED.error(format!("cannot roll back: {not_undone}"))),
+            None => Ok(Response::Done("ROLLBACK".into())),
+        }
+    }
+
+    fn show(&mut self, name: &str) -> Result<Response> {
+        let column = |values: Vec<&str>| Arc::new(StringArray::from(values)) as ArrayRef;
+        let columns = match name {
+            "all" => <[_; 2]>::from(self.settings.all().unzip()).map(column).into(),
+            "transaction_isolation" => vec![column(vec![isolation(self.transaction().reads_one_epoch())])],
+            "transaction_read_only" => vec![column(vec![on_or_off(self.transaction().read_only)])],
+            _ => vec![column(vec![self.settings.get(name)?])],
+        };
+        let rows = columns[0].len();
+        let batches = stream::iter([Ok(ipc::batch_of(columns, rows))]).boxed();
+        Ok(Response::Rows(Rows::new(fields_of_show(name), batches, None)))
+    }
+}
+
+pub fn fields_of_show(name: &str) -> Vec<Field> {
+    let names = if name == "all" { &["name", "setting"][..] } else { &[name] };
+    names.iter().map(|&name| Field { name: name.into(), ty: Type::Text }).collect()
+}
+
+fn on_or_off(on: bool) -> &'static str {
+    if on { "on" } else { "off" }
+}
+
+fn isolation(repeatable: bool) -> &'static str {
+    if repeatable { "repeatable read" } else { "read committed" }
+}

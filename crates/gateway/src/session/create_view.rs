@@ -1,0 +1,139 @@
+//! `CREATE MATERIALIZED VIEW`, from the definition until the view can be read.
+//!
+//! The cluster builds the view whether or not anyone waits, so the wait changes nothing and can be abandoned, as it is
+//! when the connection is lost. Only an interrupt drops the view. How the wait ends is read from a committed catalog,
+//! so no recovery can take the answer back.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use seamline_core::catalog::{Kind, Relation, ViewState};
+use seamline_core::cluster::{Command, ViewStatus};
+use seamline_core::{Error, RelationId, Result, SqlState};
+use tokio::time::{sleep, timeout};
+
+use super::{Interrupt, Session};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a cancelled statement tries to drop its view: enough to see a recovery through.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(60);
+
+impl Session {
+    pub(super) async fn create_view(
+        &mut self,
+        mut relation: Relation,
+        if_not_exists: bool,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        if let Kind::View(view) = &mut relation.kind {
+            view.rate_limit = self.settings.backfill_rate_limit();
+            view.placement = self.settings.backfill_placement();
+        }
+        let name = relation.name.clone();
+        // This can't be interrupted: until it returns, there is no id to drop.
+        let created = self.command(Command::Create { relation, if_not_exists }, &Interrupt::default()).await?;
+        let Some(&view) = created.first() else { return Ok(()) };
+        let wait = async {
+            if self.settings.background_ddl() {
+                return Ok(());
+            }
+            self.notice(format!("materialized view \"{name}\" is defined; waiting for its backfill"));
+            tokio::select! {
+                result = self.until_ready(view, &name) => result,
+                never = self.report_progress(view) => match never {},
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            cause = interrupt.raised() => self.cancel_view(view, &name, cause).await,
+            result = wait => result,
+        };
+        if result.as_ref().is_err_and(|error| error.state == SqlState::CANCELLED) {
+            self.transaction().applied -= 1;
+        }
+        result
+    }
+
+    async fn until_ready(&self, view: RelationId, name: &str) -> Result<()> {
+        loop {
+            let (epoch, state) = self.committed_state(view).await?;
+            match state {
+                Some(ViewState::Queued | ViewState::Backfilling { .. }) => {
+                    // The timeout is for a worker that hears of no commits, as when it is cut off.
+                    let _ = timeout(PROGRESS_INTERVAL, self.cluster.commit_after(epoch)).await;
+                }
+                Some(ViewState::Ready { rows_scanned }) => {
+                    self.notice(format!("materialized view \"{name}\" is ready: {rows_scanned} rows scanned"));
+                    return Ok(());
+                }
+                Some(ViewState::Failed(reason)) => {
+                    return Err(SqlState::NOT_READY.error(format!("materialized view \"{name}\" failed: {reason}")));
+                }
+                None => {
+                    let message = format!("materialized view \"{name}\" was dropped before it was ready");
+                    return Err(SqlState::CANCELLED.error(message));
+                }
+            }
+        }
+    }
+
+    async fn committed_state(&self, view: RelationId) -> Result<(seamline_core::Epoch, Option<ViewState>)> {
+        let snapshot = persist(|| self.cluster.snapshot()).await?;
+        let state = snapshot.catalog().get(view).and_then(|relation| Some(relation.view()?.state.clone()));
+        Ok((snapshot.epoch(), state))
+    }
+
+    async fn report_progress(&self, view: RelationId) -> Infallible {
+        loop {
+            sleep(PROGRESS_INTERVAL).await;
+            match self.cluster.status().await {
+                Ok(status) => status.views.iter().filter(|v| v.id == view).for_each(|v| self.notice(progress(v))),
+                Err(error) => self.notice(format!("waiting for the cluster: {}", error.message)),
+            }
+        }
+    }
+
+    /// Drops the view and fails with `cause`; or succeeds, if the view became ready first.
+    async fn cancel_view(&self, view: RelationId, name: &str, cause: Error) -> Result<()> {
+        let cancel = async {
+            persist(|| self.cluster.command(Command::Cancel(view))).await?;
+            self.committed_state(view).await
+        };
+        let Ok(committed) = timeout(CANCEL_PATIENCE, cancel).await else {
+            let message = format!("{}, but the drop of materialized view \"{name}\" is not confirmed", cause.message);
+            return Err(SqlState::OUTCOME_UNKNOWN.error(message));
+        };
+        match committed? {
+            (_, Some(ViewState::Ready { .. })) => Ok(()),
+            _ => Err(cause),
+        }
+    }
+}
+
+/// Repeats a call that is safe to repeat, for as long as the cluster is recovering.
+async fn persist<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+    loop {
+        match call().await {
+            Err(error) if [SqlState::UNAVAILABLE, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {}
+            result => return result,
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn progress(view: &ViewStatus) -> String {
+    let ViewStatus { name, rows_scanned, rows_total, .. } = view;
+    if view.state == ViewState::Queued {
+        return format!("materialized view \"{name}\" is queued");
+    }
+    let percent = (100 * rows_scanned).checked_div(*rows_total).unwrap_or(0).min(100);
+    let mut line = format!("backfilling \"{name}\": {rows_scanned} of about {rows_total} rows ({percent}%)");
+    if let Some(seconds) = view.eta_seconds {
+        line += &format!(", about {seconds:.0} s left");
+    }
+    if let Some(cause) = &view.throttled_by {
+        line += &format!(", throttled by {cause}");
+    }
+    line
+}

@@ -1,0 +1,47 @@
+//! The two things that stop a statement early: a request to cancel, and `statement_timeout`.
+
+use std::time::Duration;
+
+use seamline_core::{Error, Result, SqlState};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+/// What may stop one statement.
+#[derive(Clone, Default)]
+pub struct Interrupt {
+    cancel: CancellationToken,
+    deadline: Option<Instant>,
+}
+
+impl Interrupt {
+    /// For a statement that starts now.
+    pub fn new(cancel: CancellationToken, timeout: Option<Duration>) -> Self {
+        Self { cancel, deadline: timeout.map(|timeout| Instant::now() + timeout) }
+    }
+
+    /// Waits until the statement should stop, and says why.
+    pub async fn raised(&self) -> Error {
+        let cause = tokio::select! {
+            () = self.cancel.cancelled() => "user request",
+            () = until(self.deadline) => "statement timeout",
+        };
+        SqlState::CANCELLED.error(format!("canceling statement due to {cause}"))
+    }
+
+    /// Does `work` unless the statement is stopped first. It must be safe to abandon.
+    pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            error = self.raised() => Err(error),
+            result = work => result,
+        }
+    }
+}
+
+/// Waits for a deadline, and for ever if there is none.
+pub async fn until(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) => sleep_until(deadline).await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,286 @@
+//! One SQL client's state, and what each of its statements does. It knows no socket and no wire format.
+//!
+//! A statement is planned against one snapshot, and reads that one alone. A statement that changes something answers
+//! only once the change is committed, or says that its outcome is unknown.
+
+mod control;
+mod create_view;
+mod interrupt;
+mod rows;
+mod settings;
+mod transaction;
+
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use seamline_core::cluster::{Cluster, Command, Snapshot};
+use seamline_core::write::{Put, Write};
+use seamline_core::{Error, RelationId, Result, SqlState};
+use seamline_sql::{Context, Control, CopyIn, Description, Parsed, Statement, Type};
+use tokio::sync::mpsc;
+
+pub use self::interrupt::Interrupt;
+pub use self::rows::Rows;
+pub use self::settings::Settings;
+pub use self::transaction::Block;
+use self::transaction::{Pin, Transaction};
+use crate::guard::{compute, joined};
+
+const SUCCESS: SqlState = SqlState::new("00000");
+const WARNING: SqlState = SqlState::new("01000");
+const IN_FAILED_TRANSACTION: SqlState = SqlState::new("25P02");
+
+/// The value of a statement's parameter, as an array of one row.
+pub type Parameter = (Type, ArrayRef);
+
+/// What a statement came to.
+pub enum Response {
+    /// It is over, and this is its command tag.
+    Done(String),
+    Rows(Rows),
+    /// The client is to send rows, for [`Session::write`].
+    CopyIn(CopyIn),
+}
+
+/// Something that the client should hear at once, though the statement goes on.
+pub struct Notice {
+    pub severity: &'static str,
+    pub content: Error,
+}
+
+pub struct Session {
+    cluster: Arc<dyn Cluster>,
+    notices: mpsc::UnboundedSender<Notice>,
+    settings: Arc<Settings>,
+    /// Begun by the first statement that needs one.
+    transaction: Option<Transaction>,
+    /// A snapshot that is newer than all that the client has sent, and so serves until it sends more.
+    recent: Option<Arc<dyn Snapshot>>,
+}
+
+impl Session {
+    pub fn new(cluster: Arc<dyn Cluster>, settings: Settings, notices: mpsc::UnboundedSender<Notice>) -> Self {
+        Self { cluster, notices, settings: Arc::new(settings), transaction: None, recent: None }
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub fn block(&self) -> Block {
+        self.transaction.as_ref().map_or(Block::Outside, |transaction| transaction.block)
+    }
+
+    /// Must be called before more is read from the client, who may by then know of newer commits.
+    pub fn await_client(&mut self) {
+        self.recent = None;
+    }
+
+    /// The types of a statement's parameters and results.
+    pub async fn describe(&mut self, parsed: &Parsed, given: Vec<Option<Type>>) -> Result<Description> {
+        self.admit(parsed)?;
+        if let Some(control) = parsed.control() {
+            let fields = if let Control::Show(name) = control { Some(control::fields_of_show(name)) } else { None };
+            return Ok(Description { parameters: given.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields });
+        }
+        let (snapshot, parsed) = (self.snapshot().await?, parsed.clone());
+        self.in_context(&*snapshot, move |context| parsed.describe(context, &given)).await
+    }
+
+    pub async fn execute(
+        &mut self,
+        parsed: &Parsed,
+        parameters: Vec<Parameter>,
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
+        let tag = parsed.tag();
+        self.admit(parsed)?;
+        if let Some(control) = parsed.control() {
+            return self.control(control, tag);
+        }
+        let (statement, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
+        self.recent = None;
+        match statement {
+            Statement::Query(query) => {
+                let fields = query.fields().to_vec();
+                let batches = interrupt.guard(query.run(self.cluster.clone(), snapshot)).await?;
+                let expires = self.transaction().pin.as_ref().map(|pin| pin.expires);
+                return Ok(Response::Rows(Rows::new(fields, batches, expires)));
+            }
+            Statement::Mutation(mutation) => {
+                let write = interrupt.guard(mutation.into_write(self.cluster.clone(), snapshot)).await?;
+                let rows = self.write(write, 1, interrupt).await?;
+                return Ok(Response::Done(counted(tag, rows)));
+            }
+            Statement::CopyIn(copy) => return Ok(Response::CopyIn(copy)),
+            Statement::Command(command) => {
+                drop(snapshot);
+                self.command(command, interrupt).await?;
+            }
+            Statement::CreateView { relation, if_not_exists } => {
+                drop(snapshot);
+                self.create_view(relation, if_not_exists, interrupt).await?;
+            }
+        }
+        Ok(Response::Done(tag.into()))
+    }
+
+    /// The rows of an `INSERT` that reads nothing, for [`Self::write`].
+    pub async fn rows_of_insert(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<Put> {
+        self.admit(parsed)?;
+        if let (Statement::Mutation(insert), snapshot) = self.plan(parsed, parameters).await?
+            && let Write::Put(put) = insert.into_write(self.cluster.clone(), snapshot).await?
+        {
+            return Ok(put);
+        }
+        unreachable!("an INSERT that reads nothing is a Put")
+    }
+
+    /// Applies the write of one or more `statements`, and returns how many rows it wrote.
+    pub async fn write(&mut self, write: Write, statements: usize, interrupt: &Interrupt) -> Result<u64> {
+        let cluster = self.cluster.clone();
+        self.apply(async move { cluster.write(write).await }, statements, interrupt).await
+    }
+
+    /// Ends a request that had no error.
+    pub fn end_request(&mut self) {
+        if self.block() == Block::Outside {
+            self.commit();
+        }
+    }
+
+    /// Takes note of an error. Returns a warning if the client may wrongly think that it undid earlier statements.
+    pub fn fail(&mut self) -> Option<String> {
+        if self.block() == Block::Outside {
+            return self.roll_back();
+        }
+        let transaction = self.transaction();
+        (transaction.block, transaction.pin) = (Block::Failed, None);
+        None
+    }
+
+    fn commit(&mut self) {
+        self.transaction = None;
+        self.settings_mut().end_transaction();
+    }
+
+    /// Ends the transaction, and says what of it can't be undone.
+    fn roll_back(&mut self) -> Option<String> {
+        let transaction = self.transaction.take()?;
+        self.settings = transaction.settings_before.clone();
+        transaction.not_undone()
+    }
+
+    fn transaction(&mut self) -> &mut Transaction {
+        self.transaction.get_or_insert_with(|| Transaction::implicit(&self.settings))
+    }
+
+    fn settings_mut(&mut self) -> &mut Settings {
+        Arc::make_mut(&mut self.settings)
+    }
+
+    fn admit(&mut self, parsed: &Parsed) -> Result<()> {
+        let ends_block = matches!(parsed.control(), Some(Control::Commit | Control::Rollback));
+        if self.transaction().block == Block::Failed && !ends_block {
+            let message = "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(IN_FAILED_TRANSACTION.error(message));
+        }
+        Ok(())
+    }
+
+    async fn snapshot(&mut self) -> Result<Arc<dyn Snapshot>> {
+        if let Some(pin) = &self.transaction().pin {
+            return pin.snapshot();
+        }
+        let snapshot = match self.recent.take() {
+            Some(recent) => recent,
+            None => self.cluster.snapshot().await?,
+        };
+        if self.transaction().reads_one_epoch() {
+            self.transaction().pin = Some(Pin::new(snapshot.clone(), self.settings.transaction_timeout()));
+        } else {
+            self.recent = Some(snapshot.clone());
+        }
+        Ok(snapshot)
+    }
+
+    async fn plan(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Statement, Arc<dyn Snapshot>)> {
+        let (snapshot, tag, parsed) = (self.snapshot().await?, parsed.tag(), parsed.clone());
+        let statement = self.in_context(&*snapshot, move |context| parsed.plan(context, &parameters)).await?;
+        if !matches!(statement, Statement::Query(_) | Statement::Command(Command::Flush)) {
+            self.transaction().allow_write(tag)?;
+        }
+        Ok((statement, snapshot))
+    }
+
+    async fn in_context<T: Send + 'static>(
+        &mut self,
+        snapshot: &dyn Snapshot,
+        work: impl FnOnce(&Context) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (catalog, epoch) = (snapshot.catalog().clone(), snapshot.epoch());
+        let (settings, now) = (self.settings.clone(), self.transaction().started_at);
+        let setting = move |name: &str| settings.get(name).ok().map(String::from);
+        compute(move || work(&Context { catalog: &catalog, epoch, now, setting: &setting })).await
+    }
+
+    /// Has a command carried out, and returns the relations that it created or dropped.
+    async fn command(&mut self, command: Command, interrupt: &Interrupt) -> Result<Vec<RelationId>> {
+        let outcome = if let Command::Flush = command {
+            interrupt.guard(self.cluster.command(command)).await?
+        } else {
+            let cluster = self.cluster.clone();
+            self.apply(async move { cluster.command(command).await }, 1, interrupt).await?
+        };
+        outcome.notices.into_iter().for_each(|notice| self.notice(notice));
+        Ok(outcome.relations)
+    }
+
+    /// Makes a change. Once sent it can't be called back, so an interrupt only ends the wait for its outcome.
+    async fn apply<T: Send + 'static>(
+        &mut self,
+        change: impl Future<Output = Result<T>> + Send + 'static,
+        statements: usize,
+        interrupt: &Interrupt,
+    ) -> Result<T> {
+        self.recent = None;
+        // Until then, an interrupt is in time.
+        interrupt.guard(async { Ok(()) }).await?;
+        let result = tokio::select! {
+            biased;
+            result = tokio::spawn(change) => joined(result),
+            cause = interrupt.raised() => {
+                let message = format!("{} while waiting for its commit; it may still take effect", cause.message);
+                Err(SqlState::OUTCOME_UNKNOWN.error(message))
+            }
+        };
+        let in_block = self.block() == Block::Open;
+        // Outside a block, the error itself says that the outcome is unknown; inside, the rollback must too.
+        if result.as_ref().err().is_none_or(|error| in_block && error.state == SqlState::OUTCOME_UNKNOWN) {
+            if in_block && self.transaction().applied == 0 {
+                self.warn(WARNING.error("each statement commits by itself, and ROLLBACK will not undo this one"));
+            }
+            self.transaction().applied += statements;
+        }
+        result
+    }
+
+    fn notice(&self, message: String) {
+        if self.settings.wants_notices() {
+            let _ = self.notices.send(Notice { severity: "NOTICE", content: SUCCESS.error(message) });
+        }
+    }
+
+    fn warn(&self, content: Error) {
+        let _ = self.notices.send(Notice { severity: "WARNING", content });
+    }
+}
+
+/// The command tag of a statement that wrote or returned `rows` rows.
+pub fn counted(tag: &str, rows: u64) -> String {
+    match tag {
+        "INSERT" => format!("INSERT 0 {rows}"),
+        "SELECT" | "UPDATE" | "DELETE" | "COPY" => format!("{tag} {rows}"),
+        _ => tag.into(),
+    }
+}

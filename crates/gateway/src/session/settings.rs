@@ -1,0 +1,234 @@
+//! `SET`, `SHOW` and `RESET`.
+//!
+//! A value is checked and put in canonical form as it is set, so reading it can't fail. A setting that would change
+//! an answer (the time zone, say) takes only the value that we honour.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::catalog::Placement;
+use seamline_core::{Result, SqlState};
+
+const UNDEFINED_OBJECT: SqlState = SqlState::new("42704");
+const CANT_CHANGE: SqlState = SqlState::new("55P02");
+
+/// The values that a setting takes.
+#[derive(Clone, Copy)]
+enum Domain {
+    Boolean,
+    Duration,
+    /// A number of rows a second, or `unlimited`.
+    Rate,
+    OneOf(&'static [&'static str]),
+    /// These spellings of its default.
+    Only(&'static [&'static str]),
+    /// Anything, as it has no effect here.
+    Any,
+    Fixed,
+}
+
+const ISOLATION_LEVELS: &[&str] = &["read uncommitted", "read committed", "repeatable read", "serializable"];
+const MESSAGE_LEVELS: &[&str] = &["debug", "debug1", "log", "info", "notice", "warning", "error"];
+
+const KNOWN: &[(&str, &str, Domain)] = &[
+    ("backfill_placement", "owner", Domain::OneOf(&["owner", "other"])),
+    ("backfill_rate_limit", "unlimited", Domain::Rate),
+    ("background_ddl", "off", Domain::Boolean),
+    ("client_min_messages", "notice", Domain::OneOf(MESSAGE_LEVELS)),
+    ("default_transaction_isolation", "read committed", Domain::OneOf(ISOLATION_LEVELS)),
+    ("default_transaction_read_only", "off", Domain::Boolean),
+    ("statement_timeout", "0", Domain::Duration),
+    ("transaction_timeout", "10min", Domain::Duration),
+    // What drivers and tools send or ask for.
+    ("application_name", "", Domain::Any),
+    ("bytea_output", "hex", Domain::Only(&["hex"])),
+    ("check_function_bodies", "on", Domain::Boolean),
+    ("client_encoding", "UTF8", Domain::Only(&["utf8", "utf-8", "unicode"])),
+    ("DateStyle", "ISO, MDY", Domain::Only(&["iso", "iso, mdy", "iso,mdy"])),
+    ("extra_float_digits", "1", Domain::Any),
+    ("idle_in_transaction_session_timeout", "0", Domain::Duration),
+    ("integer_datetimes", "on", Domain::Fixed),
+    ("IntervalStyle", "postgres", Domain::Only(&["postgres"])),
+    ("is_superuser", "on", Domain::Fixed),
+    ("jit", "off", Domain::Boolean),
+    ("lc_collate", "C", Domain::Fixed),
+    ("lock_timeout", "0", Domain::Duration),
+    ("max_identifier_length", "63", Domain::Fixed),
+    ("row_security", "on", Domain::Boolean),
+    ("search_path", "public", Domain::Any),
+    ("server_encoding", "UTF8", Domain::Fixed),
+    ("server_version", "15.0", Domain::Fixed),
+    ("server_version_num", "150000", Domain::Fixed),
+    ("session_authorization", "seamline", Domain::Any),
+    ("standard_conforming_strings", "on", Domain::Only(&["on", "true"])),
+    ("synchronous_commit", "on", Domain::Any),
+    ("TimeZone", "UTC", Domain::Only(&["utc", "etc/utc", "gmt", "z", "0", "+00", "+00:00"])),
+];
+
+/// The settings whose values a client is told, at the start and whenever they change.
+const REPORTED: &[&str] = &[
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "default_transaction_read_only",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+/// One session's settings. Names are compared without regard to case.
+#[derive(Clone, Default)]
+pub struct Settings {
+    /// What the client asked for as it connected, to which `RESET` returns.
+    initial: BTreeMap<String, String>,
+    session: BTreeMap<String, String>,
+    /// Those of `SET LOCAL`.
+    local: BTreeMap<String, String>,
+}
+
+impl Settings {
+    /// The settings that a connection starts with.
+    pub fn initial<'a>(asked: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Self> {
+        let mut settings = Self::default();
+        for (name, value) in asked {
+            match canonical(name, value) {
+                Ok(value) => drop(settings.initial.insert(name.to_lowercase(), value)),
+                // Drivers send their machine's time zone and encoding unasked, and then go by what we report.
+                Err(error) if error.state == SqlState::NOT_SUPPORTED => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(settings)
+    }
+
+    /// Sets a value, or with none, resets it.
+    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let name = name.to_lowercase();
+        let value = canonical(&name, value.or(self.default_of(&name)).unwrap_or_default())?;
+        self.local.remove(&name);
+        if local { &mut self.local } else { &mut self.session }.insert(name, value);
+        Ok(())
+    }
+
+    pub fn reset_all(&mut self) {
+        self.session.clear();
+        self.local.clear();
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.local.clear();
+    }
+
+    pub fn get(&self, name: &str) -> Result<&str> {
+        let name = name.to_lowercase();
+        let set = self.local.get(&name).or(self.session.get(&name));
+        set.map(String::as_str).or(self.default_of(&name)).ok_or_else(|| unrecognized(&name))
+    }
+
+    fn default_of(&self, name: &str) -> Option<&str> {
+        self.initial.get(name).map(String::as_str).or(known(name).map(|(default, _)| default))
+    }
+
+    fn value(&self, name: &str) -> &str {
+        self.get(name).expect("a known setting")
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        KNOWN.iter().map(|&(name, ..)| (name, self.value(name)))
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        REPORTED.iter().map(|&name| (name, self.value(name)))
+    }
+
+    pub fn background_ddl(&self) -> bool {
+        self.value("background_ddl") == "on"
+    }
+
+    pub fn backfill_rate_limit(&self) -> Option<u64> {
+        self.value("backfill_rate_limit").parse().ok()
+    }
+
+    pub fn backfill_placement(&self) -> Placement {
+        if self.value("backfill_placement") == "other" { Placement::Other } else { Placement::Owner }
+    }
+
+    pub fn wants_notices(&self) -> bool {
+        !matches!(self.value("client_min_messages"), "warning" | "error")
+    }
+
+    pub fn default_read_only(&self) -> bool {
+        self.value("default_transaction_read_only") == "on"
+    }
+
+    pub fn default_repeatable(&self) -> bool {
+        matches!(self.value("default_transaction_isolation"), "repeatable read" | "serializable")
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        duration(self.value("statement_timeout")).filter(|timeout| !timeout.is_zero())
+    }
+
+    pub fn transaction_timeout(&self) -> Option<Duration> {
+        duration(self.value("transaction_timeout")).filter(|timeout| !timeout.is_zero())
+    }
+}
+
+fn known(name: &str) -> Option<(&'static str, Domain)> {
+    KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name)).map(|&(_, default, domain)| (default, domain))
+}
+
+fn unrecognized(name: &str) -> seamline_core::Error {
+    UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\""))
+}
+
+fn canonical(name: &str, value: &str) -> Result<String> {
+    // As in PostgreSQL, a name with a dot is the application's own.
+    let own = name.contains('.').then_some(("", Domain::Any));
+    let (default, domain) = known(name).or(own).ok_or_else(|| unrecognized(name))?;
+    let invalid = |wanted: &str| {
+        SqlState::INVALID_ARGUMENT.error(format!("invalid value for parameter \"{name}\": \"{value}\"; give {wanted}"))
+    };
+    let word = value.trim().to_lowercase();
+    match domain {
+        Domain::Boolean => match &*word {
+            "on" | "true" | "t" | "yes" | "y" | "1" => Ok("on".into()),
+            "off" | "false" | "f" | "no" | "n" | "0" => Ok("off".into()),
+            _ => Err(invalid("on or off")),
+        },
+        Domain::Duration => duration(&word).map(print_duration).ok_or_else(|| invalid("a time, such as '30s'")),
+        Domain::Rate if word == default => Ok(word),
+        Domain::Rate => word.parse().map(|n: u64| n.to_string()).map_err(|_| invalid("rows a second, or DEFAULT")),
+        Domain::OneOf(words) if words.contains(&&*word) => Ok(word),
+        Domain::OneOf(words) => Err(invalid(&format!("one of {}", words.join(", ")))),
+        Domain::Only(spellings) if spellings.contains(&&*word) => Ok(default.into()),
+        Domain::Only(_) => Err(SqlState::NOT_SUPPORTED.error(format!("\"{name}\" can only be \"{default}\""))),
+        Domain::Any if value.len() <= 1024 => Ok(value.into()),
+        Domain::Any => Err(invalid("at most 1024 bytes")),
+        Domain::Fixed => Err(CANT_CHANGE.error(format!("parameter \"{name}\" cannot be changed"))),
+    }
+}
+
+const MILLISECONDS_IN: [(&str, u32); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+/// A number with a unit, which is milliseconds if left out.
+fn duration(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic()).unwrap_or(text.len()));
+    let scale = if unit.is_empty() { 1 } else { MILLISECONDS_IN.iter().find(|(name, _)| *name == unit)?.1 };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * f64::from(scale)).round();
+    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then(|| Duration::from_millis(milliseconds as u64))
+}
+
+fn print_duration(duration: Duration) -> String {
+    let milliseconds = duration.as_millis() as u32;
+    match MILLISECONDS_IN.iter().find(|(_, scale)| milliseconds > 0 && milliseconds.is_multiple_of(*scale)) {
+        Some((unit, scale)) => format!("{}{unit}", milliseconds / scale),
+        None => "0".into(),
+    }
+}

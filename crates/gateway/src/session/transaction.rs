@@ -1,0 +1,127 @@
+//! What a transaction can mean where each statement commits by itself.
+//!
+//! One that only reads is honoured in full: all its statements read one pinned commit. One that writes is not atomic,
+//! so it counts the statements that took effect, and is never reported as rolled back once any has.
+//!
+//! As in PostgreSQL, every statement is in a transaction. Outside a block, that is an implicit one, which lasts for one
+//! request: a string of statements, or a pipeline up to its `Sync`.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use seamline_core::cluster::Snapshot;
+use seamline_core::{Error, Result, SqlState};
+use seamline_sql::TransactionMode;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::settings::Settings;
+
+const ACTIVE_TRANSACTION: SqlState = SqlState::new("25001");
+const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
+
+/// The longest that a client may keep a commit's objects from being collected.
+pub const MAX_PIN: Duration = Duration::from_secs(600);
+
+/// Where a session stands between `BEGIN` and `COMMIT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Block {
+    Outside,
+    Open,
+    /// A statement has failed, and only the end of the block is accepted.
+    Failed,
+}
+
+pub struct Transaction {
+    pub block: Block,
+    pub started_at: SystemTime,
+    pub read_only: bool,
+    /// Whether `REPEATABLE READ` or `SERIALIZABLE` was asked for.
+    pub repeatable: bool,
+    /// The statements that took effect, or may have.
+    pub applied: usize,
+    /// What a rollback restores.
+    pub settings_before: Arc<Settings>,
+    pub pin: Option<Pin>,
+}
+
+impl Transaction {
+    pub fn implicit(settings: &Arc<Settings>) -> Self {
+        Self {
+            block: Block::Outside,
+            started_at: SystemTime::now(),
+            read_only: settings.default_read_only(),
+            repeatable: settings.default_repeatable(),
+            applied: 0,
+            settings_before: settings.clone(),
+            pin: None,
+        }
+    }
+
+    /// Whether all its statements read one commit.
+    pub fn reads_one_epoch(&self) -> bool {
+        self.block == Block::Open && (self.read_only || self.repeatable)
+    }
+
+    pub fn set_mode(&mut self, TransactionMode { read_only, repeatable }: TransactionMode) -> Result<()> {
+        let mode = (read_only.unwrap_or(self.read_only), repeatable.unwrap_or(self.repeatable));
+        if self.pin.is_some() && mode != (self.read_only, self.repeatable) {
+            return Err(ACTIVE_TRANSACTION.error("a transaction's mode must be set before any query"));
+        }
+        (self.read_only, self.repeatable) = mode;
+        Ok(())
+    }
+
+    /// Refuses a statement that changes something, if this transaction can't.
+    pub fn allow_write(&self, tag: &str) -> Result<()> {
+        if self.read_only {
+            return Err(READ_ONLY_TRANSACTION.error(format!("cannot execute {tag} in a read-only transaction")));
+        }
+        if self.reads_one_epoch() {
+            let reason = "each statement commits by itself, so a write can't be isolated with the reads before it";
+            let message = format!("cannot execute {tag} in a REPEATABLE READ or SERIALIZABLE transaction: {reason}");
+            return Err(SqlState::NOT_SUPPORTED.error(message));
+        }
+        Ok(())
+    }
+
+    /// What a client that expects a rollback must be told, if anything.
+    pub fn not_undone(&self) -> Option<String> {
+        let statements = match self.applied {
+            0 => return None,
+            1 => "1 earlier statement of this transaction is".into(),
+            n => format!("{n} earlier statements of this transaction are"),
+        };
+        Some(format!("{statements} not undone, as each statement commits by itself"))
+    }
+}
+
+/// A snapshot that lets go of its commit at a deadline, even if its client is never heard from again.
+pub struct Pin {
+    snapshot: Arc<Mutex<Option<Arc<dyn Snapshot>>>>,
+    pub expires: Instant,
+    _timer: AbortOnDropHandle<()>,
+}
+
+impl Pin {
+    pub fn new(snapshot: Arc<dyn Snapshot>, lifetime: Option<Duration>) -> Self {
+        let expires = Instant::now() + lifetime.unwrap_or(MAX_PIN).min(MAX_PIN);
+        let snapshot = Arc::new(Mutex::new(Some(snapshot)));
+        let expiring = snapshot.clone();
+        let timer = tokio::spawn(async move {
+            sleep_until(expires).await;
+            expiring.lock().take();
+        });
+        Self { snapshot, expires, _timer: AbortOnDropHandle::new(timer) }
+    }
+
+    pub fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
+        self.snapshot.lock().clone().ok_or_else(too_old)
+    }
+}
+
+pub fn too_old() -> Error {
+    SqlState::SNAPSHOT_TOO_OLD
+        .error("snapshot too old: the transaction has outlived the epoch that it reads; start anew")
+}

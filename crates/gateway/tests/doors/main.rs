@@ -1,0 +1,8 @@
+//! Real clients on real sockets, against a cluster whose commits and failures the test decides.
+
+mod copy;
+mod fake;
+mod flight;
+mod protocol;
+mod transactions;
+mod views;
