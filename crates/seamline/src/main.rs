@@ -1,3 +1,57 @@
-//! The command line.
+//! The command line: where the crates are wired to real ports, folders, threads and signals.
+//!
+//! `coordinator` and `worker` are one [`node`] each, and [`up`] runs a cluster of them. `status`, `demo` and `bench`
+//! are clients, and use only what any client can.
 
-fn main() {}
+mod demo;
+mod flags;
+mod lock;
+mod node;
+mod ports;
+mod status;
+mod up;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A distributed streaming SQL engine that adds views over live data, fast and exactly
+#[derive(Parser)]
+#[command(name = "seamline", version, args_override_self = true)]
+enum Command {
+    /// Run a cluster on this machine, until Ctrl-C
+    Up(up::Options),
+    /// Run one coordinator
+    Coordinator(node::coordinator::Options),
+    /// Run one worker. SIGTERM makes it hand its partitions over and leave
+    Worker(node::worker::Options),
+    /// Show a running cluster's nodes, views and latest commits
+    Status(status::Options),
+    /// Watch a view being added to live data, and checked
+    Demo(demo::Options),
+    /// Time new views under load, and check that they are exact
+    Bench(seamline_bench::Options),
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Up(options) => up::run(options)?,
+        Command::Coordinator(options) => node::coordinator::run(options)?,
+        Command::Worker(options) => node::worker::run(options)?,
+        Command::Status(options) => status::run(options)?,
+        Command::Demo(options) => demo::run(options)?,
+        Command::Bench(options) => return seamline_bench::bench(options),
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,171 @@
+//! The groups of flags that `up` takes and passes on to its nodes. Each can write itself back as arguments.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::{PathBuf, absolute};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::builder::RangedU64ValueParser;
+use clap::{Args, ValueEnum};
+use seamline_core::Ownership;
+use seamline_node::Settings;
+
+/// A command line in the making.
+#[derive(Clone, Default)]
+pub struct Argv(pub Vec<String>);
+
+impl Argv {
+    pub fn flag(mut self, name: &str, value: impl ToString) -> Self {
+        self.0.extend([format!("--{name}"), value.to_string()]);
+        self
+    }
+
+    pub fn optional(self, name: &str, value: Option<impl ToString>) -> Self {
+        value.into_iter().fold(self, |argv, value| argv.flag(name, value))
+    }
+}
+
+/// Takes a count from 1 to `most`.
+pub fn count(most: usize) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..=most as u64)
+}
+
+/// Who can reach a node.
+#[derive(Args)]
+#[command(next_help_heading = "Network")]
+pub struct Access {
+    /// The address to listen on. Beyond loopback it takes --secret-file or --insecure
+    #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::LOCALHOST.into())]
+    pub listen: IpAddr,
+    /// The host that others should dial [default: the address listened on, or else this machine's name]
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// A file with a secret that all nodes share, and prove to each other
+    #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
+    secret_file: Option<PathBuf>,
+    /// Listen beyond loopback without a secret
+    #[arg(long)]
+    insecure: bool,
+}
+
+impl Access {
+    /// What peers must prove that they know; empty for nothing.
+    pub fn secret(&self) -> Result<Vec<u8>> {
+        let Some(path) = &self.secret_file else {
+            ensure!(
+                self.listen.is_loopback() || self.insecure,
+                "listening on {} lets other machines in: give --secret-file, or --insecure on a network that you trust",
+                self.listen
+            );
+            return Ok(Vec::new());
+        };
+        let secret = std::fs::read(path).with_context(|| format!("can't read the secret in {}", path.display()))?;
+        ensure!(!secret.trim_ascii().is_empty(), "{} is empty", path.display());
+        Ok(secret.trim_ascii().to_vec())
+    }
+
+    /// The `host:port` at which others reach one of our ports.
+    pub fn address(&self, port: u16) -> String {
+        let host =
+            self.advertise.clone().unwrap_or_else(|| match std::fs::read_to_string("/proc/sys/kernel/hostname") {
+                Ok(name) if self.listen.is_unspecified() => name.trim().to_owned(),
+                _ => self.listen.to_string(),
+            });
+        if host.contains(':') && !host.starts_with('[') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+    }
+
+    pub fn pass_on(&self, mut argv: Argv) -> Result<Argv> {
+        argv.0.extend(self.insecure.then(|| "--insecure".into()));
+        let secret_file = self.secret_file.as_ref().map(absolute).transpose()?;
+        let argv = argv.flag("listen", self.listen).optional("advertise", self.advertise.as_ref());
+        Ok(argv.optional("secret-file", secret_file.as_ref().map(|path| path.display())))
+    }
+}
+
+/// What a worker may use.
+#[derive(Args)]
+#[command(next_help_heading = "Each worker")]
+pub struct Resources {
+    /// Threads that compute [default: its share of the machine's cores]
+    #[arg(long, value_name = "N", value_parser = count(1024))]
+    threads: Option<usize>,
+    /// Memory
+    #[arg(long, value_name = "SIZE", default_value = "2GiB", value_parser = size)]
+    pub memory: u64,
+    /// Disk, for its cache of the store
+    #[arg(long, value_name = "SIZE", default_value = "32GiB", value_parser = size)]
+    pub cache: u64,
+}
+
+impl Resources {
+    /// The threads of each worker, on a machine with this many.
+    pub fn threads(&self, workers: usize) -> usize {
+        self.threads
+            .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, |cores| (cores.get() / workers).max(1)))
+    }
+
+    pub fn pass_on(&self, argv: Argv, workers: usize) -> Argv {
+        let size = |bytes: u64| format!("{}KiB", bytes / 1024);
+        argv.flag("threads", self.threads(workers)).flag("memory", size(self.memory)).flag("cache", size(self.cache))
+    }
+}
+
+fn size(text: &str) -> Result<u64, &'static str> {
+    match text.parse::<ByteSize>() {
+        Ok(size) if size >= ByteSize::mib(1) => Ok(size.as_u64()),
+        _ => Err("give a size of 1MiB or more, such as 512MiB or 4GiB"),
+    }
+}
+
+/// How the coordinator cuts up data and time.
+#[derive(Args)]
+#[command(next_help_heading = "The cluster")]
+pub struct Cadence {
+    /// How many partitions a new cluster has. An existing one keeps its own
+    #[arg(long, value_name = "N", default_value_t = 1024, value_parser = count(Ownership::MAX_PARTITIONS))]
+    partitions: usize,
+    /// The length of an epoch
+    #[arg(long, value_name = "TIME", default_value = "250ms", value_parser = interval)]
+    barrier_interval: Duration,
+    /// Commit at every N-th barrier
+    #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    commit_every: u32,
+    /// Whether a waiting statement brings the next commit forward
+    #[arg(long, value_enum, default_value_t = Switch::On)]
+    early_commit: Switch,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Switch {
+    On,
+    Off,
+}
+
+impl Cadence {
+    pub fn settings(&self, expected_workers: usize) -> Settings {
+        let Self { partitions, barrier_interval, commit_every, early_commit } = *self;
+        Settings {
+            partitions,
+            expected_workers,
+            barrier_interval,
+            commit_every,
+            early_commit: early_commit == Switch::On,
+        }
+    }
+
+    pub fn pass_on(&self, argv: Argv) -> Argv {
+        argv.flag("partitions", self.partitions)
+            .flag("barrier-interval", humantime::format_duration(self.barrier_interval))
+            .flag("commit-every", self.commit_every)
+            .flag("early-commit", if self.early_commit == Switch::On { "on" } else { "off" })
+    }
+}
+
+fn interval(text: &str) -> Result<Duration, &'static str> {
+    let range = Duration::from_millis(1)..=Duration::from_secs(3600);
+    humantime::parse_duration(text)
+        .ok()
+        .filter(|time| range.contains(time))
+        .ok_or("give a time from 1ms to 1h, such as 250ms")
+}

@@ -1,0 +1,33 @@
+//! `seamline coordinator`: it leads or stands by until it is stopped.
+
+use anyhow::Result;
+use seamline_node::Coordinator;
+use tokio::net::TcpListener;
+
+use super::process::{self, Pool};
+use super::{Footing, Identity};
+use crate::flags::{Cadence, count};
+use crate::ports;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// How many workers a new cluster waits for
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = count(4096))]
+    workers: usize,
+    #[command(flatten)]
+    identity: Identity,
+    #[command(flatten)]
+    cadence: Cadence,
+}
+
+pub fn run(Options { workers, identity, cadence }: Options) -> Result<()> {
+    process::prepare();
+    let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(1)?);
+    let Footing { listeners: [_, _, http], peer_address, bucket, environment, .. } =
+        identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle())?;
+    clients.spawn(async { seamline_gateway::serve_http(TcpListener::from_std(http)?, None).await });
+    peers.block_on(async {
+        let coordinator = Coordinator::new(identity.name, peer_address, cadence.settings(workers), bucket, environment);
+        Err(coordinator.run().await.into())
+    })
+}

@@ -1,0 +1,85 @@
+//! One node as a process: its folder, ports, log and threads.
+//!
+//! A node is crash-only. All that matters is in the store, so it has nothing to save on its way out, and being killed
+//! is an ordinary way to stop.
+
+pub mod coordinator;
+mod process;
+pub mod worker;
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use seamline_node::{Environment, Tcp};
+use seamline_store::Bucket;
+use seamline_store::log::CommitLog;
+use tokio::runtime::Handle;
+
+use crate::flags::Access;
+use crate::lock;
+use crate::ports::Ports;
+
+/// The flags of both roles.
+#[derive(clap::Args)]
+struct Identity {
+    /// The node's name, which no other node of the cluster has
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    name: String,
+    /// Its own folder: a cache, which can be wiped whenever it is down
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where committed data lives: s3://bucket/prefix, or a folder that all nodes share
+    #[arg(long, value_name = "URL")]
+    store: String,
+    /// Where commits are decided: etcd://host:port,.../prefix, or a folder [default: one inside the store's]
+    #[arg(long, value_name = "URL")]
+    meta: Option<String>,
+    /// The first of its four ports: SQL, Flight, HTTP and peers. 0 takes free ones [default: 4567, or 4563 for a coordinator]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Where peers dial it, if not at its advertised host and its fourth port
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    peer_advertise: Option<String>,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// What a node holds before it speaks to anyone.
+struct Footing {
+    ports: Ports,
+    /// For SQL, Flight and HTTP.
+    listeners: [TcpListener; 3],
+    peer_address: String,
+    bucket: Bucket,
+    environment: Environment,
+}
+
+impl Identity {
+    /// `peers` is the runtime that talks to other nodes.
+    fn settle(&self, default_port: u16, peers: &Handle) -> Result<Footing> {
+        let secret = self.access.secret()?;
+        lock::hold(&self.dir)?;
+        let ports = Ports::choose(self.access.listen, self.port.unwrap_or(default_port))?;
+        let [sql, flight, http, peer] = ports.bind(self.access.listen)?;
+        let peer_address = self.peer_advertise.clone().unwrap_or_else(|| self.access.address(ports.peer()));
+
+        let _context = peers.enter();
+        let log = CommitLog::open(self.meta.as_deref(), &self.store).context("can't open the commit log")?;
+        let bucket = Bucket::open(&self.store).with_context(|| format!("can't open the store {}", self.store))?;
+        let network = Arc::new(Tcp::new(peer, peers)?);
+        let environment =
+            Environment { network, log, clock: Arc::new(SystemTime::now), runtime: peers.clone(), secret };
+        tracing::info!(name = self.name, pid = std::process::id(), port = ports.0, store = self.store, "started");
+        Ok(Footing { ports, listeners: [sql, flight, http], peer_address, bucket, environment })
+    }
+}
+
+fn host_and_port(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.to_owned()),
+        _ => Err("give a host and a port, such as 10.0.0.7:4570"),
+    }
+}

@@ -1,0 +1,79 @@
+//! A node's threads, and what a panic on each of them means.
+//!
+//! A panic is a broken invariant, and ends the process: the cluster then recovers from its last commit. The exception
+//! is the pool that serves clients, where it costs one client its connection. Otherwise any statement that found a bug
+//! could take down one worker after another.
+
+use std::io::IsTerminal;
+
+use anyhow::Result;
+use tokio::runtime::{Builder, Runtime};
+use tracing_subscriber::EnvFilter;
+
+/// Planning recurses as deep as a statement nests. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 32 << 20;
+/// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
+const PURGE_DELAY_MS: libc::c_long = 250;
+const LOWEST_PRIORITY: libc::c_int = 19;
+
+/// A set of threads with one job.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pool {
+    /// Heartbeats, barriers and bytes between nodes, which nothing else may hold up.
+    Peers,
+    /// Sessions, streams and one-off queries.
+    Clients,
+    /// The work that a barrier waits for.
+    Foreground,
+    /// Scans and compaction, which get only the time that the others leave.
+    Background,
+}
+
+impl Pool {
+    /// Starts the pool. It lasts as long as the process, whose end waits for none of its tasks.
+    pub fn start(self, threads: usize) -> Result<&'static Runtime> {
+        let mut builder = Builder::new_multi_thread();
+        builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
+        if self == Self::Background {
+            builder.on_thread_start(|| {
+                // SAFETY: a plain system call, which on Linux affects the calling thread alone.
+                unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, LOWEST_PRIORITY) };
+            });
+        }
+        Ok(Box::leak(Box::new(builder.build()?)))
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Peers => "peers",
+            Self::Clients => "clients",
+            Self::Foreground => "foreground",
+            Self::Background => "background",
+        }
+    }
+}
+
+/// Sets up logging, panics, the allocator and the limit on open files. Call it before any thread is started.
+pub fn prepare() {
+    let filter = EnvFilter::try_from_env("SEAMLINE_LOG").unwrap_or_else(|_| EnvFilter::new("warn,seamline=info"));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
+
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if std::thread::current().name() != Some(Pool::Clients.name()) {
+            // SAFETY: it only ends the process, and runs nothing that the broken invariant could reach.
+            unsafe { libc::_exit(101) };
+        }
+    }));
+
+    let mut files = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: no other thread is allocating yet, and the limits are passed as pointers to a live `rlimit`.
+    unsafe {
+        libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS);
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut files) == 0 {
+            libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: files.rlim_max, ..files });
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! `seamline worker`: the dataflow, with the gateways in front of it. It ends with success only once it has left.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use seamline_core::Addresses;
+use seamline_core::cluster::Cluster;
+use seamline_dataflow::{Host, Tuning};
+use seamline_gateway::{serve_flight, serve_http, serve_sql};
+use seamline_node::Worker;
+use seamline_sql::SqlCompiler;
+use seamline_store::Store;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::process::{self, Pool};
+use super::{Footing, Identity};
+use crate::flags::Resources;
+use crate::ports;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    identity: Identity,
+    #[command(flatten)]
+    resources: Resources,
+}
+
+pub fn run(Options { identity, resources }: Options) -> Result<()> {
+    process::prepare();
+    let threads = resources.threads(1);
+    let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
+    let Footing { ports, listeners: [sql, flight, http], peer_address, bucket, environment } =
+        identity.settle(ports::DEFAULT, peers.handle())?;
+    let cache = identity.dir.join("cache");
+    let host = Host {
+        store: Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?,
+        compiler: Arc::new(SqlCompiler),
+        foreground: Pool::Foreground.start(threads)?.handle().clone(),
+        background: Pool::Background.start(threads)?.handle().clone(),
+        threads,
+        memory_bytes: resources.memory,
+        tuning: Tuning::default(),
+    };
+    let address = |port| Some(identity.access.address(port));
+    let addresses = Addresses { peer: peer_address, sql: address(ports.sql()), flight: address(ports.flight()) };
+
+    clients.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let worker = Worker::start(identity.name, addresses, host, environment);
+        let cluster: Arc<dyn Cluster> = Arc::new(worker.clone());
+        let leave = async {
+            terminate.recv().await;
+            tracing::info!("handing its partitions over");
+            worker.drain().await;
+            tracing::info!("left");
+        };
+        // Only their loops of accepting run on this thread; each connection is a task of the pool's.
+        let failure = tokio::select! {
+            () = leave => return Ok(()),
+            ended = serve_sql(TcpListener::from_std(sql)?, cluster.clone()) => ended,
+            ended = serve_flight(TcpListener::from_std(flight)?, cluster.clone()) => ended,
+            ended = serve_http(TcpListener::from_std(http)?, Some(cluster.clone())) => ended,
+        };
+        failure?;
+        bail!("a gateway stopped serving")
+    })
+}

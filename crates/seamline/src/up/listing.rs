@@ -1,0 +1,50 @@
+//! `cluster.json`: how scripts find a local cluster's nodes. It exists only while `up` runs, unless that was killed.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "cluster.json";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub nodes: Vec<Entry>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    pub role: String,
+    /// Of its latest process.
+    pub pid: u32,
+    /// Whether that is still there. A node that is down stays listed, so that its `argv` can bring it back.
+    pub running: bool,
+    pub dir: PathBuf,
+    pub argv: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sql: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub flight: Option<String>,
+    pub http: String,
+    pub peer: String,
+}
+
+impl Listing {
+    pub fn read(dir: &Path) -> Result<Self> {
+        Ok(serde_json::from_slice(&fs::read(dir.join(FILE))?)?)
+    }
+
+    /// Replaces the file in one step, so that a reader never sees half of it.
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        let draft = dir.join(format!(".{FILE}"));
+        let written =
+            fs::write(&draft, serde_json::to_vec_pretty(self)?).and_then(|()| fs::rename(draft, dir.join(FILE)));
+        written.with_context(|| format!("can't write {FILE} in {}", dir.display()))
+    }
+
+    pub fn remove(dir: &Path) {
+        fs::remove_file(dir.join(FILE)).ok();
+    }
+}

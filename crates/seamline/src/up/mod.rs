@@ -1,0 +1,187 @@
+//! `seamline up`: a cluster on one machine, one process for each node.
+//!
+//! It holds no state of the cluster's, and nodes don't know of it: each has a command line that would do as well by hand.
+//! Since nodes are crash-only, it stops them by killing them, which loses nothing that was acknowledged.
+
+pub mod listing;
+mod ward;
+
+use std::io::Write;
+use std::path::{Path, PathBuf, absolute};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use listing::{Entry, Listing};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+use ward::Ward;
+
+use crate::flags::{Access, Argv, Cadence, Resources, count};
+use crate::ports::{self, Ports};
+use crate::{lock, status};
+
+const WATCH_EVERY: Duration = Duration::from_millis(20);
+/// A start that takes longer than this is remarked on.
+const SLOW_START: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// How many workers
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = count(1024))]
+    workers: usize,
+    /// How many coordinators: one leads, the others stand by
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = count(16))]
+    coordinators: usize,
+    /// The cluster's folder. If it holds one already, that resumes
+    #[arg(long, default_value = ".seamline")]
+    dir: PathBuf,
+    /// The first worker's SQL port; each node takes the next four. 0 takes free ones
+    #[arg(long, default_value_t = ports::DEFAULT)]
+    port: u16,
+    /// Where committed data lives: s3://bucket/prefix, or a folder [default: <dir>/store]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// Where commits are decided: etcd://host:port,.../prefix, or a folder [default: one inside the store's]
+    #[arg(long, value_name = "URL")]
+    meta: Option<String>,
+    /// Leave a node that dies dead
+    #[arg(long)]
+    no_restart: bool,
+    #[command(flatten)]
+    resources: Resources,
+    #[command(flatten)]
+    cadence: Cadence,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    options.access.secret()?;
+    let dir = absolute(&options.dir)?;
+    lock::hold(&dir)?;
+    Listing::remove(&dir);
+    let mut wards: Vec<_> = options.entries(&dir)?.into_iter().map(Ward::new).collect();
+
+    // On this one thread, because a node is killed when the thread that started it ends.
+    let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+            outcome = async { start(&mut wards, &dir).await?; watch(&mut wards, &dir, !options.no_restart).await } => outcome,
+        }
+    });
+    Listing::remove(&dir);
+    wards.iter_mut().for_each(Ward::kill);
+    outcome
+}
+
+impl Options {
+    /// The workers, and then the coordinators.
+    fn entries(&self, dir: &Path) -> Result<Vec<Entry>> {
+        let program = std::env::current_exe()?.display().to_string();
+        let store = self.store.as_deref().map_or_else(|| Ok(dir.join("store").display().to_string()), location)?;
+        let meta = self.meta.as_deref().map(location).transpose()?;
+        let workers = (0..self.workers).map(|number| ("worker", number));
+        let nodes = workers.chain((0..self.coordinators).map(|number| ("coordinator", number)));
+        let entry = |((role, number), place): ((&str, usize), u16)| {
+            let name = format!("{role}-{number}");
+            let dir = dir.join(&name);
+            lock::await_free(&dir).with_context(|| format!("{name} is still running"))?;
+            let first = if self.port == 0 { Some(0) } else { self.port.checked_add(place * ports::PER_NODE) };
+            let ports = Ports::choose(self.access.listen, first.context("--port is too high for so many nodes")?)?;
+            ports.bind(self.access.listen)?;
+
+            let argv = Argv(vec![program.clone(), role.to_owned()]).flag("name", &name).flag("dir", dir.display());
+            let argv = self
+                .access
+                .pass_on(argv.flag("store", &store).optional("meta", meta.as_ref()).flag("port", ports.0))?;
+            let is_worker = role == "worker";
+            let Argv(argv) = match is_worker {
+                true => self.resources.pass_on(argv, self.workers),
+                false => self.cadence.pass_on(argv.flag("workers", self.workers)),
+            };
+            let address = |port| self.access.address(port);
+            let sql = is_worker.then(|| format!("postgresql://seamline@{}/seamline", address(ports.sql())));
+            let flight = is_worker.then(|| format!("grpc://{}", address(ports.flight())));
+            let (http, peer) = (format!("http://{}", address(ports.http())), address(ports.peer()));
+            Ok(Entry { name, role: role.to_owned(), pid: 0, running: false, dir, argv, sql, flight, http, peer })
+        };
+        nodes.zip(0..).map(entry).collect()
+    }
+}
+
+/// A URL as it is, or a folder in a form that holds from any working directory.
+fn location(text: &str) -> Result<String> {
+    Ok(if text.contains("://") { text.to_owned() } else { absolute(text)?.display().to_string() })
+}
+
+/// Returns once every worker serves SQL. A node that gives up before then won't do better a second time.
+async fn start(wards: &mut [Ward], dir: &Path) -> Result<()> {
+    let urls: Vec<_> = wards.iter().filter_map(|ward| ward.entry.sql.clone()).collect();
+    let serving = join_all(urls.iter().map(async |url| {
+        while !matches!(timeout(SLOW_START, status::query(url, "SELECT current_epoch()")).await, Ok(Ok(_))) {
+            sleep(WATCH_EVERY).await;
+        }
+    }));
+    let failing = async {
+        for round in 0.. {
+            for ward in wards.iter_mut() {
+                if let Some(status) = ward.tend(true)?.filter(|status| status.code().is_some()) {
+                    bail!("{} couldn't start ({status}):\n{}", ward.entry.name, ward.last_words());
+                }
+            }
+            if WATCH_EVERY * round == SLOW_START {
+                say(format!("Still waiting for the nodes. Their logs are in {}", dir.display()));
+            }
+            sleep(WATCH_EVERY).await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        outcome = failing => outcome?,
+        _ = serving => {}
+    }
+    let (workers, coordinators) = (urls.len(), wards.len() - urls.len());
+    say(format!(
+        "Seamline is up, in {} (workers: {workers}, coordinators: {coordinators}). Ctrl-C stops it.",
+        dir.display()
+    ));
+    say(format!("\n    psql {}\n", urls[0]));
+    Ok(())
+}
+
+/// Keeps the nodes running and `cluster.json` current, for ever.
+async fn watch(wards: &mut [Ward], dir: &Path, restart: bool) -> Result<()> {
+    let mut written = None;
+    loop {
+        for ward in wards.iter_mut() {
+            match ward.tend(restart) {
+                Ok(None) => {}
+                Ok(Some(status)) if status.success() => say(format!("{} has left the cluster", ward.entry.name)),
+                Ok(Some(status)) => {
+                    say(format!("{} died ({status}){}", ward.entry.name, if restart { "; restarting it" } else { "" }));
+                }
+                // The others can go on without it.
+                Err(error) => say(format!("{error:#}")),
+            }
+        }
+        let listing = Listing { nodes: wards.iter().map(|ward| ward.entry.clone()).collect() };
+        if written.as_ref() != Some(&listing) {
+            match listing.write(dir) {
+                Ok(()) => written = Some(listing),
+                Err(error) if written.is_none() => return Err(error),
+                // A full disk is no reason to stop a cluster: try again next time.
+                Err(_) => {}
+            }
+        }
+        sleep(WATCH_EVERY).await;
+    }
+}
+
+/// Unlike `println!`, doesn't panic if nobody is listening any more.
+fn say(line: String) {
+    writeln!(std::io::stdout(), "{line}").ok();
+}

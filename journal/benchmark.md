@@ -1,0 +1,48 @@
+# How the benchmark checks answers and measures staleness
+
+## Checking a view while the load runs
+
+The standard run has 200M rows, and a view must be checked at a moment when changes are still flowing: stopping the
+load first would never look at an epoch that has writes in flight. The check may use nothing of the engine's.
+
+A view and `seamline.source_offsets` are read in one transaction. The offsets say how many changes each table holds at
+that epoch, so what is needed is the tables' contents as a function of those counts. Keeping a copy of what was sent, or
+loading it into another database, would cost as much as the system under test; neither was built. Instead every row is a
+pure function of (seed, key, version), and the n-th change a pure function of (seed, n). A table is then four bytes for
+each key, its latest version, and `tracking`, which only grows, is nothing at all. The query is run from scratch, drawing
+only the columns that it needs.
+
+At 200M rows and 30M changes, in a dev build on a shared 32-core machine, recomputing took from 0.1 s (`speeding`) to
+3.3 s (`best_bid`, with 19.8M groups), and the process peaked at 3.7 GiB. That peak is the groups, not the tables.
+Both sides are sorted and compared whole, rather than by a digest, so that a failure names its rows.
+
+Each view is said twice, in SQL and as a small description for the oracle, which could disagree. They were compared once
+outside the engine: the batches of a 200,000-row workload and 70,000 changes were applied to PostgreSQL 15, and its rows
+for the eight views and 120 standing ones (406,953 in all) equalled the oracle's. The tests keep a smaller check of the
+same kind, and show that a missing, repeated or altered row is noticed.
+
+The price of purity: the n-th change can't know which keys are deleted, so an update that hits one brings it back, and a
+delete that hits one does nothing. An update draws all columns afresh but keys, times, references and a bid's shipment.
+Pings arrive five to a shipment but faster than shipments do, so their ids run ahead; no view joins the two.
+
+## Staleness
+
+A probe that records "how old was what I just read" samples only the moments at which the cluster answered, and so
+misses a stall. Here a clock writes what falls due into a ledger every 25 ms, whatever the producers manage to send.
+Each finished read of a standing view moves a frontier to the oldest batch that it didn't show. Staleness at *any* moment
+is that moment less the frontier, so the maximum and the 99th percentile are over time, not over reads. The 25 ms of
+batching and the probe's 50 ms pause both count against the cluster.
+
+The probe reads one small standing view, which stands for all because they commit together. Were that ever to change,
+it would have to read each.
+
+The figures cover the time from the start of the load until a read has shown everything that was due when the last view
+became ready. The checks come afterwards, and read whole views; the staleness meanwhile is printed on a line of its own.
+Peak memory covers the whole run.
+
+## Scenarios prove their own premise
+
+An exact view says nothing about uncommitted writes if none were uncommitted. So the two scenarios that hold commits fail
+unless the producers count enough changes as sent and unacknowledged all the while that each view scans a quarter of its
+rows; unless the commits that follow hold that many; and unless every scan ran on a worker other than the one that an
+ordinary, paused view shows for the same partition.
