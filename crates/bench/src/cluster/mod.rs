@@ -32,7 +32,7 @@ impl Cluster {
     pub async fn discover(url: &str) -> Result<Self> {
         let given: Config = url.parse().with_context(|| format!("{url} is not a PostgreSQL URL"))?;
         let client = connect(&given).await.with_context(|| format!("can't connect to {url}"))?;
-        let query = "SELECT sql, flight FROM seamline.nodes WHERE role = 'worker' AND partitions > 0 ORDER BY name";
+        let query = "SELECT sql_address, flight_address FROM seamline.nodes WHERE role = 'worker' AND partitions > 0 ORDER BY name";
         let mut workers = Vec::new();
         for row in rows(&client, query).await? {
             let (host, port) = text(&row, 0)?.rsplit_once(':').context("an address without a port")?;

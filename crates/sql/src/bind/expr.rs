@@ -209,7 +209,9 @@ impl Binder<'_> {
             match (found.next(), found.next()) {
                 (Some(only), None) => return Ok(only.value.clone()),
                 (Some(_), Some(_)) => {
-                    return Err(self.at(at, AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous"))));
+                    return Err(
+                        self.at(at, AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous")))
+                    );
                 }
                 _ if has_table => break,
                 _ => {}
