@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use seamline_control::message::Progress;
 use seamline_core::{Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Frame, Peers};
 use tokio::sync::{Mutex, mpsc};
@@ -35,11 +34,8 @@ pub(super) struct Mesh(Vec<Option<Arc<Mutex<Link>>>>);
 impl Mesh {
     /// Dials the members after this one, and waits for those before it. If one of those fails, the leader will know.
     pub(super) async fn connect(seat: &Seat, environment: &Environment, mut arriving: Arriving) -> Result<Self> {
-        let dials = seat.terms.workers[seat.me + 1..].iter().map(|(name, address)| async {
-            let dialed = environment.dial(address, Purpose::Exchange(seat.terms.generation, seat.me)).await;
-            dialed.inspect_err(|_| seat.leader.report(Progress::Unreachable(name.clone())))
-        });
-        let dialed = try_join_all(dials).await?;
+        let dial = |member| seat.dial(environment, member, Purpose::Exchange(seat.terms.generation, seat.me));
+        let dialed = try_join_all((seat.me + 1..seat.terms.workers.len()).map(dial)).await?;
         let mut links: Vec<_> = (0..=seat.me).map(|_| None).chain(dialed.into_iter().map(Some)).collect();
         for _ in 0..seat.me {
             let (from, link) = arriving.recv().await.ok_or_else(recovering)?;

@@ -56,7 +56,7 @@ impl Shared {
             return Ok(Box::new(self.open_at_home(seat, key).await?));
         }
         let purpose = Purpose::Produce(seat.terms.generation, key.0, key.1);
-        let mut link = self.environment.dial(&seat.terms.workers[home].1, purpose).await?;
+        let mut link = seat.dial(&self.environment, home, purpose).await?;
         let FromHome::Admitted(opened) = link.receiver.recv().await? else { return Err(recovering()) };
         opened?;
         let (batches, to_forward) = mpsc::channel(1);

@@ -20,7 +20,7 @@ use super::inbox::Inbox;
 use super::producers::Producers;
 use super::{Calls, Shared};
 use crate::Environment;
-use crate::network::Sender;
+use crate::network::{Link, Purpose, Sender};
 
 /// Sends the leader news of one generation.
 #[derive(Clone)]
@@ -35,7 +35,7 @@ impl Reporter {
 pub(super) struct Seat {
     pub(super) terms: Start,
     pub(super) me: WorkerIndex,
-    pub(super) leader: Reporter,
+    leader: Reporter,
     pub(super) inbox: Inbox,
     pub(super) producers: Producers,
     pub(super) arrivals: Arrivals,
@@ -96,6 +96,13 @@ impl Seat {
         let mut committed = self.committed.subscribe();
         let _ = self.ended.run_until_cancelled(committed.wait_for(|&committed| committed >= epoch)).await;
         *committed.borrow() >= epoch
+    }
+
+    /// Opens a link to another member. The generation can't do without one, so the leader is told if this fails.
+    pub(super) async fn dial(&self, environment: &Environment, member: WorkerIndex, purpose: Purpose) -> Result<Link> {
+        let (name, address) = &self.terms.workers[member];
+        let dialed = environment.dial(address, purpose).await;
+        dialed.inspect_err(|_| self.leader.report(Progress::Unreachable(name.clone())))
     }
 
     /// Does `work` until the seat ends. If it fails, so does the generation.

@@ -86,6 +86,16 @@ async fn producers_resume_from_their_committed_offsets_when_a_worker_falls_silen
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_worker_that_has_heartbeats_but_cannot_be_dialed_is_left_out() {
+    let (rig, _a, b) = Rig::start().await;
+    rig.close_port("a");
+    for name in PRODUCERS {
+        b.produce(TABLE, name).await.unwrap().send(1, row(1)).await.unwrap().await.unwrap();
+    }
+    assert_eq!(rows(&b).await, [1; 6]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_takes_over_from_a_silent_leader_but_not_from_one_that_holds_commits() {
     let (rig, a, _b) = Rig::start().await;
     let standby = rig.coordinator("standby");

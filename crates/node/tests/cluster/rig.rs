@@ -121,6 +121,11 @@ impl Rig {
         self.switch.cut_off.send_replace(name);
     }
 
+    /// Refuses new connections to a node, which can still make its own.
+    pub fn close_port(&self, name: &str) {
+        self.switch.listeners.lock().insert(name.into(), mpsc::unbounded_channel().0);
+    }
+
     fn environment(&self, name: &'static str) -> Environment {
         let (listener, incoming) = mpsc::unbounded_channel();
         self.switch.listeners.lock().insert(name.into(), listener);
