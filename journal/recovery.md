@@ -1,0 +1,50 @@
+# Recovery
+
+**Problem.** Any node may die, pause or be cut off. Commits must resume within 10 s, a busy machine must not look dead,
+and no answer may depend on a clock.
+
+**Chosen: nothing is repaired.** Any failure ends the generation. The leader raises the next one in the
+[commit log](commit-log.md), and all workers open the last commit again, keeping their caches. A worker's seat never
+outlives its link to the leader, so the two agree that a generation is over without having to talk.
+
+**Leadership rests on the log alone.** A standby claims the log after 3 s in which the entry hasn't moved and the leader
+hasn't spoken. Leases in etcd would be a second mechanism, which the folder lacks, and the commit would still need its
+compare-and-swap. A leader that can't write to the log, or has no workers, keeps quiet on purpose.
+
+**One failure detector.** The first plan had heartbeats in the leader's state machine. But exchanges, calls and streams
+each needed a timeout too, and no fixed timeout suits a call that may scan for a minute. So every link has heartbeats,
+and breaks after eight silent waits of 0.5 s. Counting waits, not time, keeps a node that was stalled from blaming others.
+
+**Heartbeats aren't enough.** A worker that can dial out but can't be dialed looks healthy to the leader. So a member
+that fails to dial another says so, and the leader leaves the other out for 15 s. At first only the exchange reported
+this. That missed the first member, which dials all the others and is dialed only by streams: its producers could never
+connect. Now every dial within a generation reports.
+
+**What a client is told.** A write gets its receipt before its worker starts to upload. Without a receipt it can't be in
+any commit, so it is tried again for 6 s, and then fails with `57P03`. With one, but no word of the commit, the log is
+asked; only if that doesn't show it is the answer `40003`.
+
+## Measured
+
+Seconds from the fault until a `FLUSH` sent 0.15 s later returned. Three workers and two coordinators on one machine,
+a development build, three streams, a counter being updated and a throttled backfill. One trial each. Readers checked
+offsets against views and acknowledgements throughout, and found no violation; the backfilled view came out exact.
+
+| fault | folder | etcd and SeaweedFS |
+| --- | --- | --- |
+| worker killed | 0.56 | 0.61 |
+| worker stopped | 4.51 | 4.52 |
+| worker drained, or joining | 0.16 to 0.18 | 0.16 to 0.17 |
+| leader killed | 3.27 | 3.22 |
+| leader stopped | 3.60 | 3.58 |
+| leader killed, and started again | 0.26 | 0.27 |
+| leader and a worker stopped together | 6.56 | 6.61 |
+| all killed, and started again | 0.47 | 0.57 |
+| etcd, or the store, stopped for 12 s (from its return) | | 0.18, 0.24 |
+
+For false alarms, four workers of four threads and two coordinators were pinned to two cores, to load 3 million rows and
+build 38 views. They stayed in their first generation.
+
+**Left out.** A generation that always fails, on a damaged object say, is started again every 2 s, with the reason in the
+leader's log; the view that causes it is not set aside. A worker that has lost the leader for 20 s no longer holds
+garbage back, so its long reads can then fail.
