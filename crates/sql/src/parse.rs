@@ -24,6 +24,10 @@ const VERBS: &str = "alter analyze call checkpoint close cluster comment create 
     fetch grant import listen load lock merge move notify prepare reassign refresh reindex release revoke savepoint \
     security table truncate unlisten vacuum";
 
+/// Words that `sqlparser` lets pass as names, where PostgreSQL's parser would have stopped.
+const RESERVED: &str = "all and as asc case create default desc distinct else end from group having in into limit not \
+    offset on or order select table then union when where";
+
 pub enum Syntax {
     Control(Control),
     Command(Command),
@@ -65,6 +69,10 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
 pub fn fold(ident: &Ident) -> String {
     let name = &ident.value[..ident.value.floor_char_boundary(MAX_NAME_BYTES)];
     if ident.quote_style.is_some() { name.to_owned() } else { name.to_ascii_lowercase() }
+}
+
+pub fn is_reserved(ident: &Ident) -> bool {
+    ident.quote_style.is_none() && RESERVED.split_whitespace().any(|word| ident.value.eq_ignore_ascii_case(word))
 }
 
 /// Bounds the depth of the syntax tree. Items of a list are siblings, but set operations chain across lists.

@@ -14,13 +14,9 @@ use super::{Binder, Parameter, bounded_value};
 use crate::error::{
     AMBIGUOUS_COLUMN, SYNTAX_ERROR, UNDEFINED_COLUMN, UNDEFINED_PARAMETER, unmaintainable, unsupported,
 };
-use crate::parse::fold;
+use crate::parse::{fold, is_reserved};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::{Numeric, Type};
-
-/// Words that the parser lets pass as names, where PostgreSQL's would have stopped.
-const RESERVED: &str = "all and as asc by case create default desc distinct else end from group having in into limit not \
-    offset on or order select table then union when where";
 
 pub fn sql_type(written: &DataType) -> Result<Type> {
     Type::named(&written.to_string().to_ascii_lowercase())
@@ -226,9 +222,7 @@ impl Binder<'_> {
             (None, None) if matches!(name.as_str(), "current_schema" | "current_role") => {
                 return self.plain_function(&name, Vec::new());
             }
-            (None, None) if RESERVED.split_whitespace().any(|word| word == name) => {
-                SYNTAX_ERROR.error(format!("syntax error at or near \"{column}\""))
-            }
+            _ if is_reserved(column) => SYNTAX_ERROR.error(format!("syntax error at or near \"{column}\"")),
             (None, _) if is_table => unsupported("a whole row as a value"),
             (None, _) => UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
         };

@@ -27,7 +27,7 @@ use self::coerce::Value;
 use self::query::Table;
 use self::subquery::Subquery;
 use crate::error::{SYNTAX_ERROR, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
-use crate::parse::{Syntax, fold};
+use crate::parse::{Syntax, fold, is_reserved};
 use crate::read::Query;
 use crate::rel::{Aggregate, Rel, Window};
 use crate::scalar::{Id, Ids, Scalar, Var};

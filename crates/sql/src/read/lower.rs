@@ -50,6 +50,11 @@ fn project(input: LogicalPlan, columns: impl IntoIterator<Item = (Var, Expr)>) -
     logical::Projection::try_new(columns, Arc::new(input)).map(LogicalPlan::Projection)
 }
 
+/// With the columns of `rel`, in its order and of its types. DataFusion's ranks are unsigned, for one.
+fn conform(plan: LogicalPlan, rel: &Rel) -> Result<LogicalPlan> {
+    project(plan, rel.columns().into_iter().map(|var| (var, cast(column(var.id), var.ty.data_type()))))
+}
+
 pub fn lower<'a>(rel: &'a Rel, sources: &'a Sources) -> BoxFuture<'a, Result<LogicalPlan>> {
     async move {
         if let Some(streams) = sources.open(rel).await.map_err(external)? {
@@ -96,7 +101,7 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
         Rel::Aggregate { keys, aggregates, .. } => {
             let keys = keys.iter().map(|(var, key)| value(key).alias(name(var.id))).collect();
             let aggregates = aggregates.iter().map(|(var, call)| aggregate(call).alias(name(var.id))).collect();
-            logical::Aggregate::try_new(Arc::new(input), keys, aggregates).map(LogicalPlan::Aggregate)
+            conform(LogicalPlan::Aggregate(logical::Aggregate::try_new(Arc::new(input), keys, aggregates)?), rel)
         }
         Rel::Join { kind, keys, tests, .. } => {
             // DataFusion holds its left input in memory, which is the part that our right one plays.
@@ -109,12 +114,11 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
             let (held, test) = (Arc::new(inputs.remove(0)), Scalar::all(tests.clone()).as_ref().map(value));
             let nulls = NullEquality::NullEqualsNothing;
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
-            project(LogicalPlan::Join(join), rel.columns().into_iter().map(|var| (var, column(var.id))))
+            conform(LogicalPlan::Join(join), rel)
         }
-        Rel::Window(below, var, call) => {
+        Rel::Window(_, var, call) => {
             let windowed = logical::Window::try_new(vec![window(call).alias(name(var.id))], Arc::new(input))?;
-            let columns = below.columns().into_iter().map(|var| (var, column(var.id)));
-            project(LogicalPlan::Window(windowed), columns.chain([(*var, cast(column(var.id), var.ty.data_type()))]))
+            conform(LogicalPlan::Window(windowed), rel)
         }
         Rel::Sort { order, offset, limit, .. } => {
             let (offset, limit) = (*offset as usize, limit.map(|limit| limit as usize));

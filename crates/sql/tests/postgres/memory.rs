@@ -1,0 +1,305 @@
+//! A cluster in memory: tables are batches, and a view is recomputed, slowly and obviously, whenever it is read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, Decimal128Array, Int64Array, RecordBatch, UInt32Array, new_empty_array,
+};
+use arrow::compute::{SortOptions, cast, concat_batches, filter_record_batch, take};
+use arrow::datatypes::{DataType, Decimal128Type};
+use arrow::row::{RowConverter, SortField};
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream, StreamExt};
+use seamline_core::catalog::{Definition, Kind, Relation};
+use seamline_core::cluster::{Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status};
+use seamline_core::expr::{Compiler, Expr, Selection};
+use seamline_core::ipc::batch_of;
+use seamline_core::plan::{Aggregate, JoinKind, Plan, Ranking, SortKey};
+use seamline_core::write::{Action, Edit, Write};
+use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState, terms};
+use seamline_sql::SqlCompiler;
+
+#[derive(Clone, Default)]
+pub struct Memory {
+    pub catalog: Arc<Catalog>,
+    tables: BTreeMap<RelationId, RecordBatch>,
+}
+
+impl Memory {
+    pub fn create(&mut self, relation: Relation) {
+        let id = self.catalog.next_id();
+        self.tables.insert(
+            id,
+            batch_of(relation.columns.iter().map(|column| new_empty_array(&column.data_type)).collect(), 0),
+        );
+        Arc::make_mut(&mut self.catalog).apply(&Definition::Create(id, relation));
+    }
+
+    pub fn apply(&mut self, write: Write) -> Result<()> {
+        let (table, action) = match write {
+            Write::Put(put) => {
+                self.tables.insert(put.table, stack(&[self.tables[&put.table].clone(), put.rows]));
+                return Ok(());
+            }
+            Write::Edit(Edit { table, action }) => (table, action),
+        };
+        let old = &self.tables[&table];
+        let without = |rows: &[usize]| pick(old, (0..old.num_rows()).filter(|row| !rows.contains(row)).map(Some));
+        let new = match action {
+            Action::Delete(selection) => without(&selected(old, &selection)?),
+            Action::Update(selection, row) => {
+                let rows = selected(old, &selection)?;
+                stack(&[without(&rows), project(&pick(old, rows.into_iter().map(Some)), &row)?])
+            }
+            Action::Insert { rows, on_conflict } => {
+                let Kind::Table { key } = &self.catalog.get(table).unwrap().kind else { panic!("not a table") };
+                let (old_keys, new_keys) = (keys(old, key), keys(&rows, key));
+                let (mut parts, mut replaced) = (Vec::new(), Vec::new());
+                for (index, key) in new_keys.iter().enumerate() {
+                    match (old_keys.iter().position(|old| old == key), &on_conflict) {
+                        (None, _) => parts.push(rows.slice(index, 1)),
+                        (Some(row), Some(update)) => {
+                            let both = beside(&old.slice(row, 1), &rows.slice(index, 1));
+                            if !passing(&both, update.filter.as_ref())?.is_empty() {
+                                replaced.push(row);
+                                parts.push(project(&both, &update.row)?);
+                            }
+                        }
+                        (Some(_), None) => {}
+                    }
+                }
+                stack(&[vec![without(&replaced)], parts].concat())
+            }
+        };
+        self.tables.insert(table, new);
+        Ok(())
+    }
+
+    fn rows(&self, id: RelationId) -> Result<RecordBatch> {
+        match self.catalog.get(id).unwrap().view() {
+            Some(view) => self.compute(&view.plan),
+            None => Ok(self.tables[&id].clone()),
+        }
+    }
+
+    fn compute(&self, plan: &Plan) -> Result<RecordBatch> {
+        Ok(match plan {
+            Plan::Unit => batch_of(Vec::new(), 1),
+            Plan::Scan { relation, columns } => self.rows(*relation)?.project(columns)?,
+            Plan::Filter(input, test) => {
+                let rows = self.compute(input)?;
+                filter_record_batch(&rows, evaluate(&rows, test)?.as_boolean())?
+            }
+            Plan::Project(input, values) => project(&self.compute(input)?, values)?,
+            Plan::Union(inputs) => stack(&inputs.iter().map(|input| self.compute(input)).collect::<Result<Vec<_>>>()?),
+            Plan::Aggregate { input, keys, aggregates } => {
+                let rows = self.compute(input)?;
+                let groups = if keys.is_empty() { vec![(0..rows.num_rows()).collect()] } else { groups(&rows, keys) };
+                let keys = pick(&rows.project(keys)?, groups.iter().map(|group| group.first().copied()));
+                beside(
+                    &keys,
+                    &batch_of(aggregates.iter().map(|call| aggregate(&rows, &groups, *call)).collect(), groups.len()),
+                )
+            }
+            Plan::Join { left, right, kind, on, condition } => {
+                let (left, right) = (self.compute(left)?, self.compute(right)?);
+                let (left_on, right_on): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
+                assert!(on.iter().all(|&(a, b)| left.column(a).data_type() == right.column(b).data_type()));
+                let (right_keys, mut pairs) = (keys(&right, &right_on), Vec::new());
+                for (row, key) in keys(&left, &left_on).iter().enumerate() {
+                    let has_key = left_on.iter().all(|&column| left.column(column).is_valid(row));
+                    let equal: Vec<_> =
+                        (0..right.num_rows()).filter(|&other| has_key && right_keys[other] == *key).map(Some).collect();
+                    let joined =
+                        beside(&pick(&left, equal.iter().map(|_| Some(row))), &pick(&right, equal.iter().copied()));
+                    let matches = passing(&joined, condition.as_ref())?;
+                    pairs.extend((matches.is_empty() && *kind == JoinKind::Left).then_some((Some(row), None)));
+                    pairs.extend(matches.into_iter().map(|index| (Some(row), equal[index])));
+                }
+                beside(&pick(&left, pairs.iter().map(|pair| pair.0)), &pick(&right, pairs.iter().map(|pair| pair.1)))
+            }
+            Plan::TopN { input, keys, order, ranking, limit } => {
+                let rows = self.compute(input)?;
+                let (order, mut kept) = (sort_keys(&rows, order), Vec::new());
+                for group in groups(&rows, keys) {
+                    for &row in &group {
+                        let before = group.iter().filter(|&&other| order[other] < order[row]);
+                        let rank = 1 + match ranking {
+                            Ranking::RowNumber => {
+                                group.iter().filter(|&&other| (&order[other], other) < (&order[row], row)).count()
+                            }
+                            Ranking::Rank => before.count(),
+                            Ranking::DenseRank => before.map(|&other| &order[other]).collect::<BTreeSet<_>>().len(),
+                        };
+                        kept.extend((rank as u64 <= *limit).then_some((Some(row), rank as i64)));
+                    }
+                }
+                let ranks = Arc::new(Int64Array::from_iter_values(kept.iter().map(|kept| kept.1)));
+                beside(&pick(&rows, kept.iter().map(|kept| kept.0)), &batch_of(vec![ranks], kept.len()))
+            }
+        })
+    }
+}
+
+fn evaluate(rows: &RecordBatch, expr: &Expr) -> Result<ArrayRef> {
+    match expr {
+        Expr::Column(index) => Ok(rows.column(*index).clone()),
+        Expr::Call { code, arguments, returns } => {
+            let values = SqlCompiler.compile(code)?.call(&rows.project(arguments)?)?;
+            assert_eq!(values.data_type(), returns);
+            Ok(values)
+        }
+    }
+}
+
+fn project(rows: &RecordBatch, values: &[Expr]) -> Result<RecordBatch> {
+    Ok(batch_of(values.iter().map(|value| evaluate(rows, value)).collect::<Result<_>>()?, rows.num_rows()))
+}
+
+fn passing(rows: &RecordBatch, test: Option<&Expr>) -> Result<Vec<usize>> {
+    let passed = test.map(|test| evaluate(rows, test)).transpose()?;
+    let passes =
+        |&row: &usize| passed.as_ref().is_none_or(|passed| passed.is_valid(row) && passed.as_boolean().value(row));
+    Ok((0..rows.num_rows()).filter(passes).collect())
+}
+
+/// Honours pins on any column, so a wrong one loses rows.
+fn selected(rows: &RecordBatch, selection: &Selection) -> Result<Vec<usize>> {
+    let mut passed = passing(rows, selection.filter.as_ref())?;
+    for pin in &selection.pins {
+        assert_eq!(pin.values.column(0).data_type(), rows.column(pin.column).data_type());
+        let (own, pinned) = (keys(rows, &[pin.column]), keys(&pin.values, &[0]));
+        passed.retain(|&row| pinned.contains(&own[row]));
+    }
+    Ok(passed)
+}
+
+fn pick(rows: &RecordBatch, indices: impl Iterator<Item = Option<usize>>) -> RecordBatch {
+    let indices: UInt32Array = indices.map(|index| index.map(|index| index as u32)).collect();
+    batch_of(rows.columns().iter().map(|column| take(column, &indices, None).unwrap()).collect(), indices.len())
+}
+
+fn beside(left: &RecordBatch, right: &RecordBatch) -> RecordBatch {
+    batch_of([left.columns(), right.columns()].concat(), left.num_rows())
+}
+
+fn stack(batches: &[RecordBatch]) -> RecordBatch {
+    concat_batches(batches[0].schema_ref(), batches).unwrap()
+}
+
+fn sort_keys(rows: &RecordBatch, order: &[SortKey]) -> Vec<Vec<u8>> {
+    if order.is_empty() {
+        return vec![Vec::new(); rows.num_rows()];
+    }
+    let columns: Vec<_> = order.iter().map(|key| rows.column(key.column).clone()).collect();
+    let fields = order.iter().zip(&columns).map(|(key, column)| {
+        SortField::new_with_options(column.data_type().clone(), SortOptions::new(key.descending, key.nulls_first))
+    });
+    RowConverter::new(fields.collect())
+        .unwrap()
+        .convert_columns(&columns)
+        .unwrap()
+        .iter()
+        .map(|row| row.data().to_vec())
+        .collect()
+}
+
+fn keys(rows: &RecordBatch, columns: &[usize]) -> Vec<Vec<u8>> {
+    sort_keys(rows, &columns.iter().map(|&column| SortKey::ascending(column)).collect::<Vec<_>>())
+}
+
+fn groups(rows: &RecordBatch, columns: &[usize]) -> Vec<Vec<usize>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    keys(rows, columns).into_iter().zip(0..).for_each(|(key, row)| groups.entry(key).or_default().push(row));
+    groups.into_values().collect()
+}
+
+fn aggregate(rows: &RecordBatch, groups: &[Vec<usize>], call: Aggregate) -> ArrayRef {
+    let (index, distinct) = match call {
+        Aggregate::CountRows => {
+            return Arc::new(Int64Array::from_iter_values(groups.iter().map(|group| group.len() as i64)));
+        }
+        Aggregate::Count(operand) | Aggregate::Sum(operand) => (operand.column, operand.distinct),
+        Aggregate::Min(column) | Aggregate::Max(column) => (column, false),
+    };
+    let (column, keys) = (rows.column(index), keys(rows, &[index]));
+    let groups = groups.iter().map(|group| {
+        let mut group: Vec<_> = group.iter().copied().filter(|&row| column.is_valid(row)).collect();
+        group.sort_by_key(|&row| &keys[row]);
+        group.dedup_by(|a, b| distinct && keys[*a] == keys[*b]);
+        group
+    });
+    match (call, column.data_type()) {
+        (Aggregate::Min(_), _) => pick(rows, groups.map(|group| group.first().copied())).column(index).clone(),
+        (Aggregate::Max(_), _) => pick(rows, groups.map(|group| group.last().copied())).column(index).clone(),
+        (Aggregate::Sum(_), DataType::Binary) => Arc::new(BinaryArray::from_iter(groups.map(|group| {
+            let mut all: Vec<_> =
+                group.iter().flat_map(|&row| terms::decode(column.as_binary::<i32>().value(row))).collect();
+            let mut sum = Vec::new();
+            terms::encode(&mut all, &mut sum);
+            (!group.is_empty()).then_some(sum)
+        }))),
+        (Aggregate::Sum(_), given) => {
+            let wide = DataType::Decimal128(38, if let DataType::Decimal128(_, scale) = given { *scale } else { 0 });
+            let values = cast(column, &wide).unwrap();
+            let sums = groups.map(|group| {
+                group.iter().map(|&row| values.as_primitive::<Decimal128Type>().value(row)).reduce(|a, b| a + b)
+            });
+            Arc::new(Decimal128Array::from_iter(sums).with_data_type(wide))
+        }
+        _ => Arc::new(Int64Array::from_iter_values(groups.map(|group| group.len() as i64))),
+    }
+}
+
+#[async_trait]
+impl Snapshot for Memory {
+    fn epoch(&self) -> Epoch {
+        Epoch(7)
+    }
+
+    fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    /// In two streams, so that partial results have to be merged.
+    async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
+        let rows = self.rows(read.relation)?;
+        let (selected, rows) = (selected(&rows, &read.selection)?, rows.project(&read.columns)?);
+        let part = |skipped| pick(&rows, selected.iter().copied().skip(skipped).step_by(2).map(Some));
+        Ok([0, 1].map(|skipped| stream::iter([Ok(part(skipped))]).boxed()).into())
+    }
+}
+
+fn read_only<T>() -> Result<T> {
+    Err(SqlState::UNAVAILABLE.error("the SQL layer only reads"))
+}
+
+#[async_trait]
+impl Cluster for Memory {
+    async fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
+        Ok(Arc::new(self.clone()))
+    }
+
+    async fn write(&self, _: Write) -> Result<u64> {
+        read_only()
+    }
+
+    async fn produce(&self, _: RelationId, _: &str) -> Result<Box<dyn Producer>> {
+        read_only()
+    }
+
+    async fn command(&self, _: Command) -> Result<Outcome> {
+        read_only()
+    }
+
+    async fn commit_after(&self, _: Epoch) {}
+
+    async fn status(&self) -> Result<Status> {
+        Ok(Status::default())
+    }
+
+    async fn scans(&self) -> Result<Vec<PartitionScan>> {
+        Ok(Vec::new())
+    }
+}

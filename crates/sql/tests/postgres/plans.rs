@@ -1,0 +1,153 @@
+//! What answers don't show: the shape of plans, parameters' types, errors' positions, and the bounds on size.
+
+use seamline_core::expr::Expr;
+use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan};
+use seamline_core::write::{Action, Edit, Write};
+use seamline_core::{RelationId, SqlState};
+use seamline_sql::{Statement, Type, parse};
+use std::sync::Arc;
+
+use crate::{Memory, context, execute};
+
+async fn tables() -> Memory {
+    let mut memory = Memory::default();
+    let sql = "CREATE TABLE orders (id bigint PRIMARY KEY, customer int, price numeric(10, 2), weight float8, note varchar(9));
+               CREATE TABLE customers (id int PRIMARY KEY, name text, region text)";
+    execute(&mut memory, sql).await.unwrap();
+    memory
+}
+
+fn plan(memory: &Memory, sql: &str) -> Statement {
+    parse(sql).unwrap()[0].plan(&context(memory), &[]).unwrap()
+}
+
+#[tokio::test]
+async fn a_view_reads_only_what_it_needs_and_probes_the_side_with_the_key() {
+    let sql = "CREATE MATERIALIZED VIEW v AS
+               SELECT region, sum(price) FROM customers c, orders o WHERE c.id = o.customer GROUP BY 1";
+    let Statement::CreateView { relation, .. } = plan(&tables().await, sql) else { panic!() };
+    let scan = |id, columns: &[usize]| Box::new(Plan::Scan { relation: RelationId(id), columns: columns.into() });
+    let join = Plan::Join {
+        left: scan(2, &[1, 2]),
+        right: scan(3, &[0, 2]),
+        kind: JoinKind::Inner,
+        on: vec![(0, 0)],
+        condition: None,
+    };
+    let input = Box::new(Plan::Project(Box::new(join), vec![Expr::Column(1), Expr::Column(3)]));
+    let aggregates = vec![Aggregate::Sum(Operand { column: 0, distinct: false })];
+    assert_eq!(*relation.view().unwrap().plan, Plan::Aggregate { input, keys: vec![1], aggregates });
+}
+
+#[tokio::test]
+async fn tests_of_a_key_pin_it() {
+    let memory = Arc::new(tables().await);
+    let tests = [
+        ("id = 1", 1),
+        ("'2' = id AND price > 0", 1),
+        ("id IN (1, 2.0, 2)", 2),
+        ("id = 1 OR id = 5", 2),
+        ("id > 1", 0),
+        ("id = 1 OR price = 1", 0),
+    ];
+    for (test, values) in tests {
+        let Statement::Mutation(delete) = plan(&memory, &format!("DELETE FROM orders WHERE {test}")) else { panic!() };
+        let write = delete.into_write(memory.clone(), memory.clone()).await.unwrap();
+        let Write::Edit(Edit { action: Action::Delete(selection), .. }) = write else { panic!() };
+        let pinned = selection.pins.iter().find(|pin| pin.column == 0);
+        assert_eq!(pinned.map_or(0, |pin| pin.values.num_rows()), values, "{test}");
+    }
+}
+
+#[tokio::test]
+async fn parameters_take_their_types_from_where_they_stand() {
+    use Type::*;
+    let memory = tables().await;
+    for (sql, types) in [
+        ("SELECT $1", vec![Text]),
+        ("SELECT $2::date, $1 + 1", vec![Int, Date]),
+        (
+            "SELECT * FROM orders WHERE id = $1 AND price > $2 AND note LIKE $3 LIMIT $4",
+            vec![BigInt, Numeric, Text, BigInt],
+        ),
+        ("INSERT INTO orders VALUES ($1, $2, $3, $4, $5)", vec![BigInt, Int, Numeric, Double, Varchar(None)]),
+        ("INSERT INTO customers SELECT $1, $2", vec![Int, Text]),
+        ("UPDATE orders SET weight = weight * $1 WHERE customer IN ($2, $3)", vec![Double, Int, Int]),
+    ] {
+        assert_eq!(parse(sql).unwrap()[0].describe(&context(&memory), &[]).unwrap().parameters, types, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn errors_point_at_their_cause() {
+    let mut memory = tables().await;
+    for (sql, position) in [
+        ("SELECT 'é', nope FROM orders", 13),
+        ("SELECT 1;\nSELECT * FROM nope", 25),
+        ("SELECT nope(1)", 8),
+        ("SELECT id = 'x' FROM orders", 13),
+        ("SELEC 1", 1),
+        ("SELECT (1", 10),
+        ("SELECT 1 2", 10),
+    ] {
+        assert_eq!(execute(&mut memory, sql).await.unwrap_err().position, Some(position), "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn what_cannot_be_maintained_is_refused_by_name() {
+    let mut memory = tables().await;
+    for (query, construct) in [
+        ("SELECT now()", "now()"),
+        ("SELECT id FROM orders WHERE random() < 0.5", "random()"),
+        ("SELECT current_epoch()", "current_epoch()"),
+        ("SELECT name FROM seamline.views", "seamline.views"),
+        ("SELECT name FROM orders, customers", "CROSS JOIN"),
+        ("SELECT name FROM orders FULL JOIN customers USING (id)", "FULL JOIN"),
+        ("SELECT rank() OVER (ORDER BY id) FROM orders", "window function"),
+        ("SELECT lag(id) OVER (ORDER BY id) FROM orders", "lag()"),
+        ("SELECT id FROM orders WHERE EXISTS (SELECT 1)", "EXISTS"),
+        ("SELECT id FROM orders LIMIT 1", "LIMIT"),
+        ("SELECT id FROM orders GROUP BY ROLLUP (id)", "ROLLUP"),
+        ("SELECT string_agg(name, ',') FROM customers", "string_agg"),
+        ("WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r", "RECURSIVE"),
+    ] {
+        let error = execute(&mut memory, &format!("CREATE MATERIALIZED VIEW v AS {query}")).await.unwrap_err();
+        assert!(error.state == SqlState::NOT_SUPPORTED && error.message.contains(construct), "{query}: {error}");
+    }
+}
+
+/// On a test's thread, whose stack is no larger than a worker's.
+#[tokio::test]
+async fn huge_statements_are_answered_or_refused() {
+    type Shape = fn(usize) -> String;
+    let shapes: [Shape; 14] = [
+        |n| format!("SELECT id{} FROM orders", " + id".repeat(n)),
+        |n| format!("SELECT {}1{}", "(".repeat(n), ")".repeat(n)),
+        |n| format!("SELECT {}id = 1 FROM orders", "NOT ".repeat(n)),
+        |n| format!("SELECT id{} FROM orders", "::text::int".repeat(n)),
+        |n| format!("SELECT 1 FROM orders WHERE id > 0{}", " OR id < 0".repeat(n)),
+        |n| format!("SELECT 1, 2{}", " UNION ALL SELECT 1, 2".repeat(n)),
+        |n| format!("SELECT 1, 2{}", " EXCEPT SELECT 3, 4".repeat(n)),
+        |n| format!("{}SELECT 1{}", "SELECT (".repeat(n), ")".repeat(n)),
+        |n| format!("{}orders{}", "SELECT DISTINCT id FROM (".repeat(n), ") o".repeat(n)).replace("(orders)", "orders"),
+        |n| format!("SELECT {}id{} FROM orders", "nullif(".repeat(n), ", 1)".repeat(n)),
+        |n| format!("SELECT {}1{}", "CASE WHEN true THEN ".repeat(n), " END".repeat(n)),
+        |n| format!("SELECT 1::int{}", "[]".repeat(n)),
+        |n| (0..n).fold("SELECT 1 FROM orders".into(), |sql, i| sql + &format!(" JOIN orders o{i} USING (id)")),
+        |n| {
+            (0..n).fold("WITH c0 AS (SELECT 1)".into(), |sql: String, i| {
+                sql + &format!(", c{} AS (SELECT * FROM c{i} UNION ALL SELECT * FROM c{i})", i + 1)
+            }) + " SELECT 1"
+        },
+    ];
+    let mut memory = tables().await;
+    execute(&mut memory, "INSERT INTO orders VALUES (1)").await.unwrap();
+    for (index, shape) in shapes.iter().enumerate() {
+        for n in [5, 30, 60, 95, 190, 1000, 2900, 5900, 50_000] {
+            if let Err(error) = execute(&mut memory, &shape(n)).await {
+                assert!(["54001", "0A000"].contains(&error.state.as_str()), "shape {index} of size {n}: {error}");
+            }
+        }
+    }
+}
