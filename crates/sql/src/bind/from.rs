@@ -184,8 +184,11 @@ impl Binder<'_> {
 
     fn relation(&mut self, written: &ObjectName) -> Result<Table> {
         let (schema, name, at) = self.qualified(written)?;
-        if let Some((_, cte)) = self.ctes.iter().rev().find(|cte| written.0.len() == 1 && cte.0 == name) {
-            let Table { rel, columns } = cte.clone();
+        if let Some(cte) = self.ctes.iter_mut().rev().find(|cte| written.0.len() == 1 && cte.name == name) {
+            // Each reference computes it anew.
+            let is_reread = std::mem::replace(&mut cte.is_read, true);
+            refuse([(is_reread && cte.table.rel.is_volatile(), "random() in a WITH query that is read twice")])?;
+            let Table { rel, columns } = cte.table.clone();
             return self.table(
                 rel,
                 columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into())).collect(),

@@ -56,8 +56,15 @@ pub struct Binder<'a> {
     ids: Ids,
     /// The innermost is last, in both.
     scopes: Vec<Scope>,
-    ctes: Vec<(String, Table)>,
+    ctes: Vec<Cte>,
     depth: usize,
+}
+
+/// A query named by `WITH`.
+struct Cte {
+    name: String,
+    table: Table,
+    is_read: bool,
 }
 
 #[derive(Default)]
@@ -178,11 +185,9 @@ impl<'a> Binder<'a> {
     fn qualified(&self, name: &ObjectName) -> Result<(Option<String>, String, Location)> {
         let parts: Vec<&Ident> = name.0.iter().filter_map(|part| part.as_ident()).collect();
         let at = parts.first().map_or(Location::empty(), |part| part.span.start);
+        let is_name = |part: &&Ident| !part.value.is_empty() && part.quote_style.is_none_or(|quote| quote == '"');
         match parts[..] {
-            _ if parts
-                .iter()
-                .any(|part| part.value.is_empty() || part.quote_style.is_some_and(|quote| quote != '"')) =>
-            {
+            _ if !parts.iter().all(is_name) || parts.first().is_some_and(|first| is_reserved(first)) => {
                 Err(self.at(at, SYNTAX_ERROR.error(format!("syntax error at or near \"{name}\""))))
             }
             [name] => Ok((None, fold(name), at)),

@@ -9,7 +9,7 @@ use seamline_core::Result;
 use seamline_core::plan::Ranking;
 
 use super::coerce::{Value, common_type};
-use super::{Binder, Clause, MAX_COLUMNS, Name, bounded};
+use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, bounded};
 use crate::error::{
     DUPLICATE_ALIAS, INVALID_COLUMN_REFERENCE, INVALID_LIMIT, INVALID_OFFSET, SYNTAX_ERROR, TOO_MANY_COLUMNS, refuse,
     unmaintainable, unsupported,
@@ -85,11 +85,11 @@ impl Binder<'_> {
         let outer = self.ctes.len();
         for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
             let name = fold(&cte.alias.name);
-            if self.ctes[outer..].iter().any(|other| other.0 == name) {
+            if self.ctes[outer..].iter().any(|other| other.name == name) {
                 return Err(DUPLICATE_ALIAS.error(format!("WITH query name \"{name}\" specified more than once")));
             }
             let table = self.query(&cte.query)?.renamed(cte.alias.columns.iter().map(|column| &column.name))?;
-            self.ctes.push((name, table));
+            self.ctes.push(Cte { name, table, is_read: false });
         }
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
             None => &[],
