@@ -1,0 +1,42 @@
+"""Fixtures: clusters that leave nothing behind, and a PostgreSQL database for each test to compare with."""
+
+import contextlib
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster, Oracle, Postgres  # noqa: E402
+
+
+@pytest.fixture(scope="session")
+def postgres():
+    with Postgres() as server:
+        yield server
+
+
+@pytest.fixture
+def launch():
+    """Starts a cluster with the given flags of `seamline up`. The test fails if a node dies that it didn't kill."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **flags: stack.enter_context(Cluster(**flags))
+
+
+@pytest.fixture
+def cluster(launch):
+    """Three workers. A module that wants other flags overrides this fixture."""
+    return launch()
+
+
+@pytest.fixture
+def oracle(cluster, postgres):
+    with Oracle(cluster, postgres) as oracle:
+        yield oracle
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    report = yield
+    if report.failed:
+        report.sections += [section for cluster in Cluster.running for section in cluster.log_tails()]
+    return report

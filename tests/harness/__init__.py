@@ -1,0 +1,25 @@
+"""What the tests stand on. It reaches Seamline only as a user can: by its command line and stock clients."""
+
+from .cluster import LAGGING_COMMITS, Clock, Cluster, refused
+from .oracle import Oracle, outcome
+from .postgres import Postgres
+from .producer import Delete, Stream, churn
+from .tables import Table
+from .waiting import PATIENCE_S, in_background, until
+
+__all__ = [
+    "LAGGING_COMMITS",
+    "PATIENCE_S",
+    "Clock",
+    "Cluster",
+    "Delete",
+    "Oracle",
+    "Postgres",
+    "Stream",
+    "Table",
+    "churn",
+    "in_background",
+    "outcome",
+    "refused",
+    "until",
+]

@@ -1,0 +1,194 @@
+"""A cluster of real processes, started by `seamline up` and found through its `cluster.json`."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import tempfile
+import threading
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import psycopg
+import pytest
+from psycopg.rows import namedtuple_row
+
+from .processes import is_running, spawn
+from .waiting import PATIENCE_S, in_background, until
+
+BINARY = Path(os.environ.get("SEAMLINE", Path(__file__).parents[2] / "target/debug/seamline")).resolve()
+
+DEFAULT_FLAGS = {"workers": 3, "threads": 2, "memory": "512MiB", "partitions": 12, "barrier_interval": "50ms"}
+
+#: Nothing brings a commit forward, so nine epochs in ten end uncommitted.
+LAGGING_COMMITS = {"early_commit": "off", "commit_every": 10}
+
+
+@contextlib.contextmanager
+def refused(sqlstate, saying=""):
+    """Expects an error with this SQLSTATE, whose message or context holds `saying`."""
+    with pytest.raises(psycopg.Error) as caught:
+        yield
+    assert caught.value.sqlstate == sqlstate, str(caught.value)
+    assert saying.lower() in str(caught.value).lower()
+
+
+class Cluster:
+    """Runs with `--no-restart`, so that a node that crashes can't go unnoticed."""
+
+    running = []
+
+    def __init__(self, environment=None, **flags):
+        self.flags = DEFAULT_FLAGS | flags
+        self.environment = os.environ | {"RUST_BACKTRACE": "1"} | (environment or {})
+        self.nodes = []
+        #: Closed once the nodes are gone, when closing can no longer wait for them.
+        self.clients = contextlib.ExitStack()
+
+    def __enter__(self):
+        self.folder = Path(tempfile.mkdtemp(prefix="seamline-test-")).resolve()
+        Cluster.running.append(self)
+        # A statement that hangs can't be interrupted, but it does fail once its server is gone.
+        self.watchdog = threading.Timer(3 * PATIENCE_S, self.kill)
+        self.watchdog.start()
+        try:
+            self.start()
+        except BaseException:
+            print(*(text for section in self.log_tails() for text in section), sep="\n")
+            self._remove()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        dead = [node.name for node in self.nodes if not is_running(node.pid, self.folder)]
+        panics = [line for log in self._logs() for line in log.read_text().splitlines() if "panicked at" in line]
+        self._remove()
+        assert not panics
+        assert not dead, "these nodes crashed, or were killed because the test hung"
+
+    def _remove(self):
+        self.watchdog.cancel()
+        self.kill()
+        self.clients.close()
+        Cluster.running.remove(self)
+        shutil.rmtree(self.folder)
+
+    def _logs(self):
+        return sorted(self.folder.rglob("*.log"))
+
+    def log_tails(self):
+        return [(str(log), "\n".join(log.read_text().splitlines()[-40:])) for log in self._logs()]
+
+    # Processes
+
+    def start(self):
+        """Starts the cluster, or resumes it."""
+        listing = self.folder / "cluster.json"
+        listing.unlink(missing_ok=True)
+        flags = [text for name, value in self.flags.items() for text in (f"--{name.replace('_', '-')}", str(value))]
+        argv = [BINARY, "up", "--dir", self.folder, "--port", "0", "--no-restart", *flags]
+        self.up = spawn(argv, self.folder / "up.log", env=self.environment, start_new_session=True)
+        until(lambda: listing.exists() or self.up.poll() is not None, "the cluster serves SQL")
+        assert listing.exists(), "`seamline up` has exited"
+        self.nodes = [SimpleNamespace(**node) for node in json.loads(listing.read_text())["nodes"]]
+        self.workers = [node for node in self.nodes if node.role == "worker"]
+
+    def kill(self):
+        """Kills every process with SIGKILL."""
+        if self.up.returncode is None:
+            os.killpg(self.up.pid, signal.SIGKILL)
+        for node in self.nodes:
+            if is_running(node.pid, self.folder):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(node.pid, signal.SIGKILL)
+        self.up.wait()
+        self.await_exit()
+
+    def await_exit(self):
+        until(lambda: not any(is_running(node.pid, self.folder) for node in self.nodes), "all nodes have exited")
+
+    def wipe_node_folders(self):
+        for node in self.nodes:
+            shutil.rmtree(node.dir)
+
+    def stall(self, worker):
+        """Freezes a worker for several barriers: long enough to delay its messages, too short to count as a failure."""
+        os.kill(self.workers[worker].pid, signal.SIGSTOP)
+        time.sleep(0.3)
+        os.kill(self.workers[worker].pid, signal.SIGCONT)
+
+    # SQL
+
+    def connect(self, worker=0):
+        url = self.workers[worker % len(self.workers)].sql
+        return psycopg.connect(url, autocommit=True)
+
+    def sql(self, *statements, worker=0):
+        """Runs statements on a connection of their own, and returns the last one's rows."""
+        with self.connect(worker) as connection, connection.cursor(row_factory=namedtuple_row) as cursor:
+            for statement in statements:
+                cursor.execute(statement)
+            return cursor.fetchall() if cursor.description else None
+
+    def value(self, query, worker=0):
+        [[value]] = self.sql(query, worker=worker)
+        return value
+
+    def pass_commits(self, count):
+        for _ in range(count):
+            self.sql("FLUSH")
+
+    @contextlib.contextmanager
+    def commits_held(self):
+        """Barriers and backfills go on inside the block, but nothing commits."""
+        self.sql("ALTER SYSTEM SET hold_commits = on")
+        yield
+        self.sql("ALTER SYSTEM SET hold_commits = off")
+
+    # Backfills
+
+    def create_view(self, name, query, rate="DEFAULT", placement="owner"):
+        """Returns once the definition is committed."""
+        settings = ["SET background_ddl = true", f"SET backfill_rate_limit = {rate}"]
+        if placement != "owner":
+            settings.append(f"SET backfill_placement = '{placement}'")
+        self.sql(*settings, f"CREATE MATERIALIZED VIEW {name} AS {query}")
+
+    def set_rate(self, rate, *views):
+        alter = "ALTER MATERIALIZED VIEW {} SET backfill_rate_limit = {}"
+        for change in [in_background(self.sql, alter.format(view, rate)) for view in views]:
+            change.result()
+
+    def view(self, name):
+        """The view's row in `seamline.views`, if it has one."""
+        return next(iter(self.sql(f"SELECT * FROM seamline.views WHERE name = '{name}'")), None)
+
+    def scans(self, view):
+        return self.sql(f"SELECT * FROM seamline.backfill_partitions WHERE view_name = '{view}' ORDER BY partition_id")
+
+    def positions(self, view):
+        """For each partition being scanned, the first column of the key at which its scan goes on: an integer."""
+        started = [scan for scan in self.scans(view) if scan.scan_position]
+        return {scan.partition_id: int(scan.scan_position[1:].split(")")[0].split(",")[0]) for scan in started}
+
+    def await_scanned(self, name, rows):
+        until(lambda: (view := self.view(name)) and view.rows_scanned >= rows, f"{name} has scanned {rows} rows")
+
+    def await_ready(self, *names):
+        for name in names:
+            view = until(lambda: (v := self.view(name)).state in ("ready", "failed") and v, f"{name} is ready")
+            assert view.state == "ready", view.error
+
+
+class Clock:
+    """While nothing commits, a scan's progress is the only sign that barriers pass. This one takes a row for each."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        cluster.sql("CREATE TABLE clock (tick int)", "INSERT INTO clock VALUES " + ", ".join(["(0)"] * 8000))
+        cluster.create_view("ticks", "SELECT * FROM clock", rate=20)
+
+    def pass_barriers(self, count):
+        self.cluster.await_scanned("ticks", self.cluster.view("ticks").rows_scanned + count)

@@ -1,0 +1,94 @@
+"""A store that is slow, or hangs, may cost time and nothing else."""
+
+import json
+import os
+import threading
+import time
+
+import pyarrow as pa
+import pytest
+
+from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, Stream, churn, in_background, until
+from harness.bucket import Bucket
+from shop import CUSTOMERS, ORDERS, PLANS, WITNESSES
+
+
+@pytest.fixture
+def bucket():
+    with Bucket() as bucket:
+        yield bucket
+
+
+@pytest.fixture
+def cluster(bucket):
+    with Cluster(**bucket.flags(), **LAGGING_COMMITS) as cluster:
+        yield cluster
+
+
+def restart_with_cold_caches(cluster):
+    cluster.kill()
+    cluster.wipe_node_folders()
+    cluster.start()
+
+
+def test_backfills_end_although_each_read_takes_four_barriers(bucket, cluster, oracle):
+    feeds = oracle.load(ORDERS, CUSTOMERS)
+    restart_with_cold_caches(cluster)
+    delayed = []
+    bucket.delay = lambda method, _: (delayed.append(method), time.sleep(0.2))
+
+    oracle.create_views(PLANS, placement="other")
+    for feed in feeds:
+        feed.connect()
+    with churn(*feeds):
+        oracle.check_as_writes_flow(epochs=2)
+    assert "GET" in delayed
+
+
+def test_other_views_stay_fresh_while_a_scan_hangs_in_the_store(bucket, cluster, oracle):
+    old_objects, hung, released = set(), threading.Event(), threading.Event()
+    bucket.delay = lambda method, path: method == "PUT" and old_objects.add(path)
+    oracle.load(ORDERS)
+    restart_with_cold_caches(cluster)
+
+    def hang_reads_of_old_objects(method, path):
+        if method == "GET" and path in old_objects:
+            hung.set()
+            released.wait()
+
+    bucket.delay = lambda *_: None
+    [feed] = oracle.load(CUSTOMERS)
+    oracle.create_views({"standing": "SELECT region, count(*) FROM customers GROUP BY region"})
+    oracle.check_at_rest("standing")  # Also caches the source offsets, which share the old objects.
+    bucket.delay = hang_reads_of_old_objects
+    with churn(feed):
+        oracle.create_views({"stuck": WITNESSES["totals"]})
+        assert hung.wait(PATIENCE_S)
+        oracle.check_as_writes_flow("standing")
+        assert cluster.view("stuck").state == "backfilling"
+        released.set()
+        oracle.check_as_writes_flow(epochs=2)
+
+
+def test_a_cluster_whose_uploads_hang_pushes_back_and_loses_nothing(bucket):
+    """The producer offers eight times the worker's memory."""
+    with Cluster(**bucket.flags(), workers=1, memory="64MiB") as cluster:
+        cluster.sql("CREATE TABLE blobs (payload text)")
+        released = threading.Event()
+        bucket.delay = lambda method, _: method == "PUT" and released.wait()
+        mebibyte = pa.record_batch({"payload": [os.urandom(512).hex() for _ in range(1024)]})
+        stream = Stream(cluster, "blobs", mebibyte.schema)
+        sent_at = [time.monotonic()]
+
+        def produce():
+            for offset in range(1, 513):
+                stream.send_raw(mebibyte, json.dumps({"offset": offset}))
+                sent_at.append(time.monotonic())
+            stream.await_offset(512)
+
+        producer = in_background(produce)
+        until(lambda: time.monotonic() - sent_at[-1] > 2, "the producer has stood still for two seconds")
+        assert len(sent_at) < 256
+        released.set()
+        producer.result(2 * PATIENCE_S)
+        assert cluster.value("SELECT count(*) FROM blobs") == 512 * 1024
