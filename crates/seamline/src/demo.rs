@@ -98,10 +98,12 @@ async fn add_view(run: &Run) -> Result<()> {
     format!("{};", view.sql).lines().for_each(|line| println!("    {}", style(line).cyan()));
     println!();
 
-    let backfill = bar("Backfilling", 0);
+    let backfill = bar("Scanning", 1);
     let follow = async {
         loop {
-            if let Some((scanned, total)) = run.scanned(&view).await? {
+            if let Some((scanned, total @ 1..)) = run.scanned(&view).await? {
+                // The join and the groups are built from what was scanned.
+                backfill.set_prefix(if scanned < total { "Scanning" } else { "Building" });
                 backfill.set_length(total.max(scanned));
                 backfill.set_position(scanned);
             }
