@@ -115,7 +115,7 @@ impl Run {
             tasks.spawn(async move { run.load.send(&run.cluster, table).await });
         }
         tokio::select! {
-            Some(Ok(Err(error))) = tasks.join_next() => Err(error),
+            Some(ended) = tasks.join_next() => ended?.and_then(|()| bail!("the load stopped")),
             outcome = work(&run) => outcome,
         }
     }
