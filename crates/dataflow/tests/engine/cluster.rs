@@ -32,6 +32,8 @@ pub const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
 /// Each table's rows, by key.
 type Tables = BTreeMap<RelationId, BTreeMap<Row, Row>>;
 
+type Uploads = BoxFuture<'static, Result<Vec<Upload>>>;
+
 pub struct Cluster {
     pub rng: StdRng,
     pub tables: Tables,
@@ -48,7 +50,7 @@ pub struct Cluster {
     workers: Vec<Dataflow>,
     definitions: Vec<Definition>,
     writes: Vec<(usize, Write)>,
-    uploading: Option<(Epoch, Catalog, Tables, BoxFuture<'static, Result<Vec<Upload>>>)>,
+    uploading: Option<(Epoch, Catalog, Tables, Uploads)>,
     committed: Option<(Commit, Catalog, Tables)>,
 }
 
