@@ -12,7 +12,10 @@ from shop import ORDERS, WITNESSES, orders
 
 @pytest.fixture
 def cluster(launch):
-    return launch(workers=2, partitions=1, **LAGGING_COMMITS)
+    cluster = launch(workers=2, partitions=1, **LAGGING_COMMITS)
+    yield cluster
+    # A scan that fails on the other worker falls back to the owner, with a warning, and so would prove nothing.
+    assert not cluster.logged(" WARN ")
 
 
 @pytest.fixture(params=["owner", "other"])
@@ -113,8 +116,8 @@ def test_a_view_sees_epochs_that_were_uncommitted_when_it_was_created(cluster, o
     with cluster.commits_held():
         for first in range(3):
             feed.scramble(range(first, 3100, 4))
-            clock.pass_barriers(5)
-        created = in_background(lambda: oracle.create_views(view, rate=1000, placement=placement))
+            clock.pass_barriers(2)
+        created = in_background(lambda: oracle.create_views(view, placement=placement))
         until(lambda: is_scanned(cluster), "the scan has ended")
         assert cluster.value("SELECT last_offset FROM seamline.source_offsets") == 1
 

@@ -147,6 +147,16 @@ def test_one_view_of_each_shape_on_other_clusters(launch, postgres, flags):
         backfill_under_churn(oracle, dict(next(iter(views.items())) for views in SHAPES.values()), "other")
 
 
+def test_unthrottled_scans_of_many_blocks_with_little_memory(launch, postgres, placement):
+    """Groups and join keys are larger than a page, and state is flushed and compacted while it is being scanned."""
+    names = {"totals", "extremes", "distinct_mixed", "three_ways", "counted", "summed", "dearest", "of_groups"}
+    views = {name: query for views in SHAPES.values() for name, query in views.items() if name in names}
+    with Oracle(launch(workers=2, partitions=2, memory="128MiB", **LAGGING_COMMITS), postgres) as oracle:
+        with churn(*oracle.load(orders(300_000), CUSTOMERS)):
+            oracle.create_views(views, placement=placement)
+            oracle.check_as_writes_flow(*views, epochs=2)
+
+
 #: A view, and views on it whose scans meet its peculiar key.
 STACKS = {
     "a join over a top 1 whose winners change": (

@@ -63,7 +63,7 @@ class Cluster:
 
     def __exit__(self, *_):
         dead = [node.name for node in self.nodes if not is_running(node.pid, self.folder)]
-        panics = [line for log in self._logs() for line in log.read_text().splitlines() if "panicked at" in line]
+        panics = self.logged("panicked at")
         self._remove()
         assert not panics
         assert not dead, "these nodes crashed, or were killed because the test hung"
@@ -77,6 +77,9 @@ class Cluster:
 
     def _logs(self):
         return sorted(self.folder.rglob("*.log"))
+
+    def logged(self, text):
+        return [line for log in self._logs() for line in log.read_text().splitlines() if text in line]
 
     def log_tails(self):
         return [(str(log), "\n".join(log.read_text().splitlines()[-40:])) for log in self._logs()]

@@ -98,13 +98,13 @@ class Feed:
 
 @contextlib.contextmanager
 def churn(*feeds):
-    """Keeps changing random rows during the block: about a fifth of each table every second."""
+    """Keeps changing random rows during the block: a fifth of each table a second, up to 2,500 rows."""
     stop = threading.Event()
 
     def run():
         while not stop.wait(0.04):
             for feed in feeds:
-                feed.scramble_anywhere(1 + feed.table.size // 125)
+                feed.scramble_anywhere(min(1 + feed.table.size // 125, 100))
 
     running = in_background(run)
     try:
