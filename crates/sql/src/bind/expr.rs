@@ -1,8 +1,8 @@
 //! Expressions, by their syntax.
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Ident, TrimWhereField,
-    UnaryOperator,
+    self, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Ident,
+    TrimWhereField, UnaryOperator,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Result, SqlState};
@@ -16,7 +16,7 @@ use crate::error::{
 };
 use crate::parse::{fold, is_reserved};
 use crate::scalar::{Comparison, Function, Scalar};
-use crate::value::{Numeric, Type};
+use crate::value::{Numeric, Type, parse_array};
 
 pub fn sql_type(written: &DataType) -> Result<Type> {
     Type::named(&written.to_string().to_ascii_lowercase())
@@ -244,7 +244,11 @@ impl Binder<'_> {
         let tests: Vec<_> =
             operands.iter().rev().map(|operand| self.condition(operand, name)).collect::<Result<_>>()?;
         let decisive = Scalar::boolean(function == Function::Or);
-        Ok(if tests.contains(&decisive) { decisive } else { Scalar::test(function, tests) })
+        Ok(if tests.contains(&decisive) && tests.iter().any(Scalar::can_fail) {
+            decisive
+        } else {
+            Scalar::test(function, tests)
+        })
     }
 
     fn unary(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Scalar> {
@@ -318,9 +322,32 @@ impl Binder<'_> {
                 let choices = array.elem.iter().map(|item| self.compare_exprs(comparison, left, item));
                 Scalar::test(Function::Or, choices.collect::<Result<_>>()?)
             }
+            array if comparison == Comparison::Equal => self.in_array_text(left, array)?,
             _ => return Err(unsupported("ANY or ALL of an array value")),
         };
         Ok(negate_if(all, any))
+    }
+
+    /// `= ANY` of an array in its text form, which is how drivers pass a list.
+    fn in_array_text(&mut self, left: &Expr, array: &Expr) -> Result<Scalar> {
+        let (array, element) = match array {
+            Expr::Cast { expr, data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)), .. } => {
+                (&**expr, Some(sql_type(element)?))
+            }
+            _ => (array, None),
+        };
+        let (value, array) = (self.expr(left)?, self.scalar(array)?);
+        let text = array
+            .as_literal()
+            .filter(|_| array.ty.is_text())
+            .ok_or_else(|| unsupported("an array that is not a constant"))?;
+        let Some(text) = text else { return Ok(Scalar::null(Type::Boolean)) };
+        let items = parse_array(text)?.into_iter().map(|item| {
+            let item = item.map_or(Value::Null, |text| Value::Quoted(text, Location::empty()));
+            element.map_or(Ok(item.clone()), |ty| self.cast(item, ty).map(Value::from))
+        });
+        let items: Vec<_> = items.collect::<Result<_>>()?;
+        if items.is_empty() { Ok(Scalar::boolean(false)) } else { self.is_in(value, items) }
     }
 
     fn case(&mut self, operand: Option<&Expr>, branches: &[CaseWhen], otherwise: Option<&Expr>) -> Result<Scalar> {
@@ -339,8 +366,9 @@ impl Binder<'_> {
         }
         let mut results = self.unify(results, "CASE")?;
         let otherwise = results.remove(0);
-        let (ty, branches) = (otherwise.ty, tests.into_iter().zip(results).flat_map(<[Scalar; 2]>::from));
-        Ok(Scalar::call(Function::Case, branches.chain([otherwise]).collect(), ty))
+        let is_possible = |(test, _): &(Scalar, Scalar)| test.as_literal().is_none() || *test == Scalar::boolean(true);
+        let (ty, branches) = (otherwise.ty, tests.into_iter().zip(results).filter(is_possible));
+        Ok(Scalar::call(Function::Case, branches.flat_map(<[Scalar; 2]>::from).chain([otherwise]).collect(), ty))
     }
 
     fn interval(&mut self, interval: &ast::Interval) -> Result<Scalar> {

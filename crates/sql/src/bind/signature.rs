@@ -1,9 +1,9 @@
 //! The functions and operators that have fixed signatures, and PostgreSQL's way of choosing among those of one name.
 
-use seamline_core::{Error, Result};
+use seamline_core::{Error, Result, SqlState};
 
 use super::Binder;
-use super::coerce::{Value, is_implicit};
+use super::coerce::{Family, Value, is_implicit, rank};
 use crate::error::{AMBIGUOUS_FUNCTION, UNDEFINED_FUNCTION, unsupported};
 use crate::scalar::{Calendar, Function, Math, Scalar, Strings};
 use crate::value::{Rounding, Type};
@@ -183,8 +183,32 @@ impl Binder<'_> {
         {
             return Ok(Scalar::call(function, vec![number.clone()], Type::inferred(precision, scale)));
         }
+        if self.in_view {
+            self.try_out(function, &signature, &arguments)?;
+        }
         let converted = arguments.into_iter().zip(signature.takes).map(|(value, ty)| self.convert(value, ty));
         let converted = converted.chain(signature.implied.map(Ok)).collect::<Result<_>>()?;
         Ok(Scalar::call(function, converted, signature.gives))
+    }
+
+    /// Some functions lack some patterns, units or powers. A call with sample values in place of its columns finds that
+    /// out now, instead of when the view is read.
+    fn try_out(&mut self, function: Function, signature: &Signature, arguments: &[Value]) -> Result<()> {
+        let samples = arguments.iter().zip(&signature.takes).map(|(value, &ty)| match value {
+            Value::Typed(scalar) if scalar.as_literal().is_none() => Ok(Scalar::literal(
+                ty,
+                match rank(ty).0 {
+                    Family::Time => "epoch",
+                    Family::Number if scalar.ty.digits().is_none_or(|digits| digits.1 > 0) => "1.5",
+                    _ => "1",
+                },
+            )),
+            _ => self.convert(value.clone(), ty),
+        });
+        let samples = samples.chain(signature.implied.clone().map(Ok)).collect::<Result<_>>()?;
+        match Scalar::call(function, samples, signature.gives).constant() {
+            Err(error) if error.state == SqlState::NOT_SUPPORTED => Err(error),
+            _ => Ok(()),
+        }
     }
 }

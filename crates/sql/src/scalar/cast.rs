@@ -10,6 +10,17 @@ use crate::value::rows::{Input, Output, Rows};
 use crate::value::time::DAY;
 use crate::value::{Numeric, Type};
 
+/// Whether every value of one type is known to have one of the other.
+pub fn is_safe(from: Type, to: Type) -> bool {
+    match (from.digits(), to.digits()) {
+        (Some(_), _) if to.is_float() || to == Type::Numeric => true,
+        (Some(from_digits), Some(to_digits)) if from.is_integer() || !to.is_integer() => {
+            to_digits.1 >= from_digits.1 && to_digits.0 - to_digits.1 >= from_digits.0 - from_digits.1
+        }
+        _ => matches!((from, to), (Type::Real, Type::Double) | (Type::Date, Type::Timestamp | Type::TimestampTz)),
+    }
+}
+
 pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
     use Type::*;
     let Rows([array], to) = rows else { unreachable!("a cast has one argument") };

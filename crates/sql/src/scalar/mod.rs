@@ -82,6 +82,14 @@ pub enum Function {
     Sums(Sums),
 }
 
+impl Function {
+    /// Whether it is one of those that compute a value, and so give NULL for any NULL argument.
+    fn is_strict(self) -> bool {
+        matches!(self, Self::Arithmetic(_) | Self::Math(_) | Self::Calendar(_) | Self::Strings(_))
+            && self != Self::Strings(Strings::Join)
+    }
+}
+
 /// Of stored values: the arguments are keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Comparison {
@@ -163,6 +171,9 @@ impl Scalar {
 
     /// A call, or its value if that is known already. One that would fail is kept, as no row may ever reach it.
     pub fn call(function: Function, arguments: Vec<Self>, ty: Type) -> Self {
+        if function.is_strict() && arguments.iter().any(|argument| argument.as_literal() == Some(None)) {
+            return Self::null(ty);
+        }
         let constant = function != Function::Random && arguments.iter().all(|argument| argument.as_literal().is_some());
         let call = Self { ty, node: Node::Call(function, arguments) };
         match constant.then(|| call.constant()) {
@@ -307,7 +318,10 @@ impl Scalar {
         use Function::*;
         let safe = match &self.node {
             Node::Column(_) | Node::Literal(_) => true,
-            Node::Call(Cast, from) => from[0].ty.is_integer() && (self.ty == Type::BigInt || self.ty.is_float()),
+            Node::Call(Cast, from) => cast::is_safe(from[0].ty, self.ty),
+            Node::Call(Strings(function), _) => {
+                matches!(function, self::Strings::Like | self::Strings::Lower | self::Strings::Length)
+            }
             Node::Call(function, _) => {
                 matches!(function, And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key)
             }

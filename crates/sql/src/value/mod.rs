@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::interval::Interval;
 pub use self::numeric::{Numeric, Rounding, power_of_ten};
-pub use self::text::parse_boolean;
+pub use self::text::{parse_array, parse_boolean};
 use crate::error::{UNDEFINED_OBJECT, unsupported};
 
 /// The most digits that a [`Type::Decimal`] holds.

@@ -15,8 +15,8 @@ use seamline_core::Result;
 use super::{Interval, Numeric, Type};
 use crate::error::LIMIT_EXCEEDED;
 
-/// The most bytes of strings in one column of one batch. Arrow's offsets would overflow at twice that.
-pub const MAX_BYTES: usize = 1 << 30;
+/// The most bytes of strings in one column of one batch. It bounds what one `repeat` can take of a worker's memory.
+const MAX_BYTES: usize = 1 << 28;
 
 /// A Rust type that a column's values can be read as.
 pub trait Input<'a>: Sized {

@@ -3,12 +3,14 @@
 use std::fmt::{Display, LowerExp, Write};
 use std::num::{IntErrorKind, ParseIntError};
 use std::str::FromStr;
+use std::sync::LazyLock;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{
     Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type, TimestampMicrosecondType,
 };
 use num_traits::Float;
+use regex::Regex;
 use seamline_core::{Error, Result, SqlState};
 
 use super::rows::{Input, Output};
@@ -129,6 +131,31 @@ pub fn parse_boolean(text: &str) -> Result<bool> {
         "f" | "fa" | "fal" | "fals" | "false" | "n" | "no" | "of" | "off" | "0" => Ok(false),
         _ => Err(Type::Boolean.invalid(text)),
     }
+}
+
+/// The elements of an array of one dimension, such as `{1,NULL,"a b"}`.
+pub fn parse_array(text: &str) -> Result<Vec<Option<String>>> {
+    static ELEMENT: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^"\\{},\s][^"\\{},]*?))\s*(,|$)"#).expect("a valid pattern")
+    });
+    let malformed = || INVALID_TEXT.error(format!("malformed array literal: \"{text}\""));
+    let inner = text.trim_ascii().strip_prefix('{').and_then(|text| text.strip_suffix('}')).ok_or_else(malformed)?;
+    let (mut rest, mut elements, mut expects_more) = (inner, Vec::new(), !inner.trim_ascii().is_empty());
+    while expects_more {
+        let found = ELEMENT.captures(rest).ok_or_else(malformed)?;
+        elements.push(match found.get(1) {
+            Some(quoted) => {
+                let mut chars = quoted.as_str().chars();
+                Some(
+                    std::iter::from_fn(|| chars.next().and_then(|c| if c == '\\' { chars.next() } else { Some(c) }))
+                        .collect(),
+                )
+            }
+            None => Some(found[2].to_owned()).filter(|bare| !bare.eq_ignore_ascii_case("null")),
+        });
+        (rest, expects_more) = (&rest[found[0].len()..], !found[3].is_empty());
+    }
+    Ok(elements)
 }
 
 fn parse_numeric(text: &str) -> Result<Numeric> {

@@ -100,6 +100,7 @@ async fn what_cannot_be_maintained_is_refused_by_name() {
     for (query, construct) in [
         ("SELECT now()", "now()"),
         ("SELECT id FROM orders WHERE random() < 0.5", "random()"),
+        ("SELECT power(id, 0.5) FROM orders", "power"),
         ("SELECT current_epoch()", "current_epoch()"),
         ("SELECT name FROM seamline.views", "seamline.views"),
         ("SELECT name FROM orders, customers", "CROSS JOIN"),
