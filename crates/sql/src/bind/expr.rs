@@ -262,7 +262,7 @@ impl Binder<'_> {
                 let (base, exponent) = (self.deeper(|binder| binder.unary(operator, left))?, self.expr(right)?);
                 self.operator("^", base.into(), exponent)
             }
-            (UnaryOperator::Minus | UnaryOperator::PGAbs, _) => self.named(&operator.to_string(), [operand]),
+            (UnaryOperator::Minus, _) => self.named("-", [operand]),
             (UnaryOperator::Plus, _) => match self.expr(operand)? {
                 Value::Typed(number) if number.ty.is_number() => Ok(number),
                 other => Err(undefined("+", &[other])),

@@ -96,7 +96,7 @@ impl Binder<'_> {
             Some(OrderByKind::Expressions(items)) => items.as_slice(),
             Some(OrderByKind::All(_)) => return Err(unsupported("ORDER BY ALL")),
         };
-        let (table, order) = match &*query.body {
+        let (mut table, mut order) = match &*query.body {
             SetExpr::Select(select) => self.select(select, order)?,
             body => {
                 let table = self.body(body)?;
@@ -107,6 +107,8 @@ impl Binder<'_> {
         let (offset, limit) = self.scoped(Clause::Row("LIMIT"), |binder| binder.limits(query))?;
         if order.is_empty() && offset == 0 && limit.is_none() {
             return Ok(table);
+        } else if order.is_empty() {
+            order = table.rel.expose_order(&mut self.ids);
         }
         Ok(Table { rel: Rel::Sort { input: Box::new(table.rel), order, offset, limit }, ..table })
     }

@@ -17,7 +17,7 @@ use super::query::{Table, sorted_by};
 use super::{Binder, Clause, bounded};
 use crate::error::{AMBIGUOUS_COLUMN, GROUPING_ERROR, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, refuse, unsupported};
 use crate::parse::fold;
-use crate::rel::{JoinKind, Rel, Sort, Window, keep};
+use crate::rel::{Fold, JoinKind, Rel, Sort, Window, keep};
 use crate::scalar::{Id, Scalar, Var};
 
 type Outputs = Vec<(String, Value)>;
@@ -25,15 +25,7 @@ type Outputs = Vec<(String, Value)>;
 impl Binder<'_> {
     /// Also binds the query's `ORDER BY`, which sees what the list sees. The result has the columns that it needs.
     pub(super) fn select(&mut self, select: &Select, order: &[OrderByExpr]) -> Result<(Table, Vec<Sort>)> {
-        refuse([
-            (select.into.is_some(), "SELECT INTO"),
-            (select.top.is_some() || select.qualify.is_some() || select.prewhere.is_some(), "TOP, QUALIFY or PREWHERE"),
-            (!(select.lateral_views.is_empty() && select.connect_by.is_empty()), "LATERAL VIEW or CONNECT BY"),
-            (
-                !(select.cluster_by.is_empty() && select.distribute_by.is_empty() && select.sort_by.is_empty()),
-                "CLUSTER, DISTRIBUTE or SORT BY",
-            ),
-        ])?;
+        refuse([(select.into.is_some(), "SELECT INTO"), (!select.lateral_views.is_empty(), "LATERAL VIEW")])?;
         self.scoped(Clause::Select, |binder| binder.clauses(select, order))
     }
 
@@ -72,6 +64,9 @@ impl Binder<'_> {
             rel = self.filter(rel, test)?;
         }
         for (var, mut window) in mem::take(&mut self.scope().windows) {
+            if window.order.is_empty() && window.goes_row_by_row() {
+                window.order = rel.expose_order(&mut self.ids);
+            }
             rel = bounded(Rel::Window(
                 Box::new(self.attach(rel, window.operands().map(|operand| &*operand))?),
                 var,
@@ -245,8 +240,13 @@ impl Binder<'_> {
     }
 
     /// Groups `rel`, and puts the expressions `above` the groups in terms of their keys.
-    fn group(&mut self, rel: Rel, values: Vec<Scalar>, above: Vec<&mut Scalar>) -> Result<Rel> {
+    fn group(&mut self, mut rel: Rel, values: Vec<Scalar>, above: Vec<&mut Scalar>) -> Result<Rel> {
         let (input, mut aggregates) = (rel.ids(), mem::take(&mut self.scope().aggregates));
+        for (_, aggregate) in &mut aggregates {
+            if aggregate.function == Fold::Concatenate && aggregate.order.is_empty() {
+                aggregate.order = rel.expose_order(&mut self.ids);
+            }
+        }
         let operands = aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.operands()).map(|operand| &*operand);
         let rel = self.attach(rel, values.iter().chain(operands))?;
         // A plain column keeps its id, so whatever reads it, subqueries included, needs no change.

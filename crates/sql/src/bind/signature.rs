@@ -71,7 +71,7 @@ pub fn signatures(name: &str) -> Vec<Signature> {
         "^" | "power" | "pow" => vec![math(&[Double, Double], Math::Power), math(&[Numeric, Numeric], Math::Power)],
         "~" => vec![text(&[Text, Text], Boolean, Strings::Matches { any_case: false })],
         "~*" => vec![text(&[Text, Text], Boolean, Strings::Matches { any_case: true })],
-        "abs" | "@" => numbers(Math::Abs).into(),
+        "abs" => numbers(Math::Abs).into(),
         "sign" => vec![math(&[Double], Math::Sign), math(&[Numeric], Math::Sign)],
         "sqrt" => vec![math(&[Double], Math::Sqrt), math(&[Numeric], Math::Sqrt)],
         "round" => round(Rounding::Nearest, true),

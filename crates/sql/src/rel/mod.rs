@@ -167,6 +167,12 @@ impl Window {
         Self { function: WindowFunction::Rank(ranking), arguments: Vec::new(), partition, order, frame }
     }
 
+    /// Whether it tells rows apart by their place alone, so that any order is one that it might have met.
+    pub fn goes_row_by_row(&self) -> bool {
+        use WindowFunction::{CumeDist, PercentRank, Rank};
+        !matches!(self.function, Rank(Ranking::Rank | Ranking::DenseRank) | PercentRank | CumeDist)
+    }
+
     pub fn operands(&mut self) -> impl Iterator<Item = &mut Scalar> {
         self.arguments.iter_mut().chain(&mut self.partition).chain(self.order.iter_mut().map(|sort| &mut sort.key))
     }
@@ -245,6 +251,24 @@ impl Rel {
             .chain(limit.map(|limit| bound(AtMost, offset + limit)));
         let columns = keep(self.columns());
         Self::Window(Box::new(self), rank, window).filter(tests.collect()).project(columns)
+    }
+
+    /// The order that a subquery gave these rows, if any, with columns added for its keys. SQL doesn't promise that the
+    /// outer query keeps to it, but PostgreSQL does keep to it, and people rely on that.
+    pub fn expose_order(&mut self, ids: &mut Ids) -> Vec<Sort> {
+        match self {
+            Self::Sort { order, .. } => order.clone(),
+            Self::Filter(input, _) | Self::Window(input, ..) => input.expose_order(ids),
+            Self::Project(input, columns) => {
+                let mut order = input.expose_order(ids);
+                for sort in &mut order {
+                    columns.push(ids.define(sort.key.clone()));
+                    sort.key = columns[columns.len() - 1].0.into();
+                }
+                order
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// The same rows with just these columns, in a form that is ready to run: tests as early as they can be, joins

@@ -1,12 +1,14 @@
 //! Text to syntax. `sqlparser` reads queries, edits and column lists; the statements around them are read here, so that
 //! a clause that we don't honour can't slip by in a field that we didn't look at.
 
+mod tokens;
+
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Ident, ObjectName, TableConstraint};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use seamline_core::cluster::Command;
 use seamline_core::{Error, Result, SqlState};
 
@@ -14,8 +16,6 @@ use crate::error::{SYNTAX_ERROR, locate, too_complex, unsupported};
 use crate::statement::{Control, Parsed, TransactionMode};
 use crate::value::parse_boolean;
 
-/// The most tokens on any path into a statement. The parser builds `1 + 1 + ...` in a loop, but dropping it recurses.
-const MAX_NESTED_TOKENS: usize = 12_000;
 const MAX_RECURSION: usize = 200;
 const MAX_NAME_BYTES: usize = 63;
 
@@ -45,11 +45,7 @@ pub enum Syntax {
 /// Splits a text into statements and parses them all.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let dialect = PostgreSqlDialect {};
-    let tokens = Tokenizer::new(&dialect, text).tokenize_with_location();
-    let tokens = tokens.map_err(|error| {
-        locate(SYNTAX_ERROR.error(format!("syntax error: {}", error.message)), text, error.location)
-    })?;
-    check_nesting(&tokens)?;
+    let tokens = tokens::tokenize(text)?;
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens);
     let (mut reader, shared, mut statements) = (Reader { parser, text }, Arc::<str>::from(text), Vec::new());
     loop {
@@ -73,43 +69,6 @@ pub fn fold(ident: &Ident) -> String {
 
 pub fn is_reserved(ident: &Ident) -> bool {
     ident.quote_style.is_none() && RESERVED.split_whitespace().any(|word| ident.value.eq_ignore_ascii_case(word))
-}
-
-/// Bounds the depth of the syntax tree. Items of a list are siblings, but set operations chain across lists.
-fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
-    #[derive(Default)]
-    struct Level {
-        run: usize,
-        inner: usize,
-        deepest: usize,
-        chained: usize,
-    }
-    let depth = |level: &Level| level.chained + level.deepest.max(level.run + level.inner);
-    let (mut level, mut outer) = (Level::default(), Vec::new());
-    for token in tokens {
-        match &token.token {
-            Token::Whitespace(_) => {}
-            Token::SemiColon if outer.is_empty() => level = Level::default(),
-            Token::Comma => {
-                level = Level { deepest: depth(&level) - level.chained, chained: level.chained, ..Level::default() }
-            }
-            Token::LParen | Token::LBracket => outer.push(std::mem::take(&mut level)),
-            Token::RParen | Token::RBracket if let Some(parent) = outer.pop() => {
-                level = Level { run: parent.run + 1, inner: parent.inner.max(depth(&level)), ..parent };
-            }
-            Token::Word(word)
-                if ["union", "except", "intersect", "minus"].iter().any(|op| word.value.eq_ignore_ascii_case(op)) =>
-            {
-                level.chained += 2;
-            }
-            Token::ExclamationMark => level.run += 2,
-            _ => level.run += 1,
-        }
-        if depth(&level) > MAX_NESTED_TOKENS || outer.len() > MAX_RECURSION {
-            return Err(too_complex());
-        }
-    }
-    if outer.iter().map(depth).sum::<usize>() + depth(&level) > MAX_NESTED_TOKENS { Err(too_complex()) } else { Ok(()) }
 }
 
 struct Reader<'a> {

@@ -1,0 +1,93 @@
+//! Text to tokens that are safe to parse: not too deep, and with the keywords that PostgreSQL has.
+
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use seamline_core::Result;
+
+use super::MAX_RECURSION;
+use crate::error::{SYNTAX_ERROR, locate, too_complex, unsupported};
+
+/// The most tokens on any path into a statement. The parser builds `1 + 1 + ...` in a loop, but dropping it recurses.
+const MAX_NESTED_TOKENS: usize = 12_000;
+
+pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(|error| {
+        locate(SYNTAX_ERROR.error(format!("syntax error: {}", error.message)), text, error.location)
+    })?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    check_nesting(&tokens)?;
+    for index in 0..tokens.len() {
+        let (own, after) = tokens[index..].split_first_mut().expect("an index in range");
+        match (&mut own.token, after.first().map_or(&Token::EOF, |next| &next.token)) {
+            // The parser would take the second of these, or the word, for an alias.
+            (Token::SingleQuotedString(_), Token::SingleQuotedString(_)) => {
+                return Err(locate(
+                    SYNTAX_ERROR.error("syntax error: two strings in a row"),
+                    text,
+                    after[0].span.start,
+                ));
+            }
+            (Token::Word(word), _) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull") => {
+                return Err(unsupported("ISNULL"));
+            }
+            (Token::Word(word), next) if is_name(word.keyword, next) => word.keyword = Keyword::NoKeyword,
+            _ => {}
+        }
+    }
+    Ok(tokens)
+}
+
+/// Whether a word that is a keyword to `sqlparser`, which serves many dialects, is a mere name before this token.
+fn is_name(keyword: Keyword, next: &Token) -> bool {
+    use Keyword::*;
+    match (keyword, next) {
+        (ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | DIV | FORMAT | GLOB | GLOBAL | MATCH | MEMBER | MINUS, _) => {
+            true
+        }
+        (
+            OPEN | OUTPUT | PIVOT | PREWHERE | QUALIFY | REGEXP | RLIKE | SEMI | SETTINGS | SORT | TOP | UNPIVOT | XOR,
+            _,
+        ) => true,
+        (CUBE | ROLLUP | TRIM | UNNEST, _) => *next != Token::LParen,
+        (INTERVAL, Token::Word(next)) => !matches!(next.keyword, YEAR | MONTH | DAY | HOUR | MINUTE | SECOND),
+        (INTERVAL, _) => !matches!(next, Token::SingleQuotedString(_) | Token::LParen),
+        _ => false,
+    }
+}
+
+/// Bounds the depth of the syntax tree. Items of a list are siblings, but set operations chain across lists.
+fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
+    #[derive(Default)]
+    struct Level {
+        run: usize,
+        inner: usize,
+        deepest: usize,
+        chained: usize,
+    }
+    let depth = |level: &Level| level.chained + level.deepest.max(level.run + level.inner);
+    let (mut level, mut outer) = (Level::default(), Vec::new());
+    for token in tokens {
+        match &token.token {
+            Token::SemiColon if outer.is_empty() => level = Level::default(),
+            Token::Comma => {
+                level = Level { deepest: depth(&level) - level.chained, chained: level.chained, ..Level::default() }
+            }
+            Token::LParen | Token::LBracket => outer.push(std::mem::take(&mut level)),
+            Token::RParen | Token::RBracket if let Some(parent) = outer.pop() => {
+                level = Level { run: parent.run + 1, inner: parent.inner.max(depth(&level)), ..parent };
+            }
+            Token::Word(word)
+                if ["union", "except", "intersect"].iter().any(|op| word.value.eq_ignore_ascii_case(op)) =>
+            {
+                level.chained += 2;
+            }
+            Token::ExclamationMark => level.run += 2,
+            _ => level.run += 1,
+        }
+        if depth(&level) > MAX_NESTED_TOKENS || outer.len() > MAX_RECURSION {
+            return Err(too_complex());
+        }
+    }
+    if outer.iter().map(depth).sum::<usize>() + depth(&level) > MAX_NESTED_TOKENS { Err(too_complex()) } else { Ok(()) }
+}
