@@ -46,3 +46,7 @@ An exact view says nothing about uncommitted writes if none were uncommitted. So
 unless the producers count enough changes as sent and unacknowledged all the while that each view scans a quarter of its
 rows; unless the commits that follow hold that many; and unless every scan ran on a worker other than the one that an
 ordinary, paused view shows for the same partition.
+
+To see that they can fail, replicas were made to leave out the runs that are still in memory. Both scenarios, at the size
+that `./test` runs them, then failed, though before the oracle had its turn: reading the new view met a row that had been
+retracted but never added.
