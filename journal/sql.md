@@ -30,5 +30,14 @@ optimizer never runs. So a view and a read of the same query share every line th
 **How it was checked.** The answers in `crates/sql/tests/postgres/cases` are recorded from PostgreSQL 15, and each query
 there is run both as a read and as a view.
 
-**Wrong guesses.** We took DataFusion's aggregates to return their argument's type; `string_agg` returns a wider string,
-and our evaluator panicked on it. Every operator's output is now cast to the types that we expect.
+Two throwaway fuzzers then compared a running cluster with PostgreSQL: about 7,500 random queries, 3,000 readings of
+views between random edits, and 18,000 calls on random constants. No value differed, but for the last digit of a few
+floats and the sign of a sum of negative zeros. The other differences were in which rows reach a failing expression or a
+malformed `LIKE` pattern, and in the length or precision reported for a column once PostgreSQL has folded its `CASE`.
+
+**Wrong guesses.** We took "the shortest digits that read back" to have one meaning. Rust and PostgreSQL break ties
+differently, and only Rust will print a number that lies just between two floats, so `1e23` came out unlike there. We
+took `sqlparser`'s PostgreSQL dialect to have PostgreSQL's keywords: trying each of its own as a name found 42 that
+failed somewhere, `top` among them. And we took DataFusion's aggregates to return their argument's type; `string_agg`
+returns a wider string, and our evaluator panicked on it. Every operator's output is now cast to the types that we
+expect.

@@ -140,13 +140,19 @@ impl Parsed {
 
     /// Checks it, and infers the types of the parameters for which the client gave none.
     pub fn describe(&self, context: &Context, parameters: &[Option<Type>]) -> Result<Description> {
-        let parameters = parameters.iter().map(|&ty| Parameter { ty, value: None }).collect();
-        let mut binder = Binder::new(context, &self.text, parameters, true);
+        let unset = parameters.iter().map(|&ty| Parameter { ty, value: None }).collect();
+        let mut binder = Binder::new(context, &self.text, unset, true);
         let fields = match binder.statement(&self.syntax)? {
             Statement::Query(query) => Some(query.fields),
             _ => None,
         };
-        Ok(Description { parameters: binder.parameter_types(), fields })
+        let types = binder.parameter_types();
+        let inferred: Vec<_> = types.iter().copied().map(Some).collect();
+        if fields.is_some() && inferred != parameters {
+            // A column may have used a parameter before its type was known, and `plan` will know it from the start.
+            return self.describe(context, &inferred);
+        }
+        Ok(Description { parameters: types, fields })
     }
 
     /// Plans it, given each parameter's type and its value as an array of one row.

@@ -8,6 +8,9 @@ use crate::error::{AMBIGUOUS_FUNCTION, UNDEFINED_FUNCTION, unsupported};
 use crate::scalar::{Calendar, Function, Math, Scalar, Strings};
 use crate::value::{Rounding, Type};
 
+/// Enough for any field of a time, the longest interval's microseconds included.
+const MAX_FIELD_DIGITS: u8 = 24;
+
 pub struct Signature {
     takes: Vec<Type>,
     gives: Type,
@@ -28,6 +31,24 @@ impl Signature {
 
     fn implying(self, ty: Type, value: &str) -> Self {
         Self { implied: Some(Scalar::literal(ty, value)), ..self }
+    }
+
+    /// The result of a call with sample values in place of its columns. Some functions lack some patterns, units or
+    /// powers, and this finds that out when a view is created instead of when it is read.
+    fn try_out(&self, function: Function, arguments: &[Value]) -> Result<Option<String>> {
+        let samples = arguments.iter().zip(&self.takes).map(|(value, &ty)| match value {
+            Value::Typed(scalar) if scalar.as_literal().flatten().is_none() => Scalar::literal(
+                ty,
+                match rank(ty).0 {
+                    Family::Time => "epoch",
+                    Family::Number if scalar.ty.digits().is_none_or(|digits| digits.1 > 0) => "1.5",
+                    _ => "1",
+                },
+            ),
+            other => other.clone().settle().cast(ty),
+        });
+        let call = Scalar::call(function, samples.chain(self.implied.clone()).collect(), self.gives);
+        Ok(self.gives.to_text(&call.constant()?, 0))
     }
 }
 
@@ -183,32 +204,20 @@ impl Binder<'_> {
         {
             return Ok(Scalar::call(function, vec![number.clone()], Type::inferred(precision, scale)));
         }
-        if self.in_view {
-            self.try_out(function, &signature, &arguments)?;
-        }
+        let is_needed = self.in_view || name == "extract";
+        let gives = match if is_needed { signature.try_out(function, &arguments) } else { Ok(None) } {
+            Err(error) if self.in_view && error.state == SqlState::NOT_SUPPORTED => return Err(error),
+            // One field always has one scale. A decimal is far quicker, and is its own key.
+            Ok(Some(sample))
+                if name == "extract"
+                    && matches!(&arguments[1], Value::Typed(field) if field.as_literal().is_some()) =>
+            {
+                Type::inferred(MAX_FIELD_DIGITS, sample.split_once('.').map_or(0, |(_, fraction)| fraction.len() as u8))
+            }
+            _ => signature.gives,
+        };
         let converted = arguments.into_iter().zip(signature.takes).map(|(value, ty)| self.convert(value, ty));
         let converted = converted.chain(signature.implied.map(Ok)).collect::<Result<_>>()?;
-        Ok(Scalar::call(function, converted, signature.gives))
-    }
-
-    /// Some functions lack some patterns, units or powers. A call with sample values in place of its columns finds that
-    /// out now, instead of when the view is read.
-    fn try_out(&mut self, function: Function, signature: &Signature, arguments: &[Value]) -> Result<()> {
-        let samples = arguments.iter().zip(&signature.takes).map(|(value, &ty)| match value {
-            Value::Typed(scalar) if scalar.as_literal().is_none() => Ok(Scalar::literal(
-                ty,
-                match rank(ty).0 {
-                    Family::Time => "epoch",
-                    Family::Number if scalar.ty.digits().is_none_or(|digits| digits.1 > 0) => "1.5",
-                    _ => "1",
-                },
-            )),
-            _ => self.convert(value.clone(), ty),
-        });
-        let samples = samples.chain(signature.implied.clone().map(Ok)).collect::<Result<_>>()?;
-        match Scalar::call(function, samples, signature.gives).constant() {
-            Err(error) if error.state == SqlState::NOT_SUPPORTED => Err(error),
-            _ => Ok(()),
-        }
+        Ok(Scalar::call(function, converted, gives))
     }
 }

@@ -6,7 +6,7 @@ use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{DATETIME_OVERFLOW, division_by_zero, unsupported};
-use crate::value::rows::{Rows, from_natives, natives};
+use crate::value::rows::{Input, Rows, from_natives, natives};
 use crate::value::time::{self, DAY, HOUR, MINUTE, SECOND, checked_date, checked_timestamp, date_of, midnight};
 use crate::value::{Interval, Numeric, Type};
 
@@ -55,9 +55,11 @@ impl Calendar {
             }),
             (Self::Truncate, _) => truncate_all(rows),
             (Self::Bin, _) => rows.map3(bin),
-            (Self::Extract, Type::Date) => rows.map2(|days: i32, field| extract(first, i64::from(days) * DAY, field)),
-            (Self::Extract, Type::Interval) => rows.map2(extract_from_interval),
-            (Self::Extract, _) => rows.map2(|at, field| extract(first, at, field)),
+            (Self::Extract, Type::Date) => {
+                extract_all(rows, |days: i32, field| extract(first, i64::from(days) * DAY, field))
+            }
+            (Self::Extract, Type::Interval) => extract_all(rows, extract_from_interval),
+            (Self::Extract, _) => extract_all(rows, |at, field| extract(first, at, field)),
             (Self::MakeDate, _) => rows.map3(|year: i32, month: i32, day: i32| {
                 let date =
                     NaiveDate::from_ymd_opt(year + i32::from(year < 0), month as u32, day as u32).filter(|_| year != 0);
@@ -136,16 +138,33 @@ fn bin(stride: Interval, at: i64, origin: i64) -> Result<i64> {
     }
 }
 
-/// A field of a time of day or of an interval's last part, named by its unit.
-fn clock_field(unit: i64, micros: i64) -> Numeric {
-    match unit {
-        HOUR => Numeric::new(micros / HOUR, 0),
-        MINUTE => Numeric::new(micros / MINUTE % 60, 0),
-        _ => Numeric::new(micros % MINUTE, unit.ilog10()),
+/// An integer, and how many of its digits follow the point.
+type Scaled = (i128, u32);
+
+fn scaled(value: impl Into<i128>, scale: u32) -> Scaled {
+    (value.into(), scale)
+}
+
+/// As decimals, if the binder knew the field and so its scale.
+fn extract_all<'a, A: Input<'a>>(rows: Rows<'a>, extract: impl Fn(A, &str) -> Result<Scaled>) -> Result<ArrayRef> {
+    match rows.1 {
+        Type::Numeric => {
+            rows.map2(|value, field| extract(value, field).map(|(value, scale)| Numeric::new(value, scale)))
+        }
+        _ => rows.map2(|value, field| Ok(extract(value, field)?.0)),
     }
 }
 
-fn extract(ty: Type, at: i64, field: &str) -> Result<Numeric> {
+/// A field of a time of day or of an interval's last part, named by its unit.
+fn clock_field(unit: i64, micros: i64) -> Scaled {
+    match unit {
+        HOUR => scaled(micros / HOUR, 0),
+        MINUTE => scaled(micros / MINUTE % 60, 0),
+        _ => scaled(micros % MINUTE, unit.ilog10()),
+    }
+}
+
+fn extract(ty: Type, at: i64, field: &str) -> Result<Scaled> {
     let (date, field) = (date_of(at), field.to_ascii_lowercase());
     // There is no year 0, nor a century 0.
     let counted = |year: i32, years: i32| if year > 0 { (year + years - 1) / years } else { -((years - year) / years) };
@@ -164,17 +183,17 @@ fn extract(ty: Type, at: i64, field: &str) -> Result<Numeric> {
         (_, "doy") => date.ordinal().into(),
         (_, "isoyear") => counted(date.iso_week().year(), 1).into(),
         (_, "epoch") if ty == Type::Date => at / SECOND,
-        (_, "epoch") => return Ok(Numeric::new(at, 6)),
+        (_, "epoch") => return Ok(scaled(at, 6)),
         (_, "timezone" | "timezone_hour" | "timezone_minute") if ty == Type::TimestampTz => 0,
         (_, "julian" | "timezone" | "timezone_hour" | "timezone_minute") => {
             return Err(unsupported(format!("unit \"{field}\" for type {ty}")));
         }
         _ => return Err(unknown_unit(&field, ty)),
     };
-    Ok(Numeric::new(whole, 0))
+    Ok(scaled(whole, 0))
 }
 
-fn extract_from_interval(interval: Interval, field: &str) -> Result<Numeric> {
+fn extract_from_interval(interval: Interval, field: &str) -> Result<Scaled> {
     let field = field.to_ascii_lowercase();
     let whole = match (unit(&field), field.as_str()) {
         (Some(Unit::Micros(DAY)), _) => interval.days,
@@ -187,11 +206,11 @@ fn extract_from_interval(interval: Interval, field: &str) -> Result<Numeric> {
         (Some(Unit::Months(months)), _) => interval.months / months,
         // A year counts as 365.25 days here, not as twelve months of 30.
         (_, "epoch") => {
-            return Ok(Numeric::new(interval.span() + i128::from(interval.months / 12) * i128::from(DAY * 21 / 4), 6));
+            return Ok(scaled(interval.span() + i128::from(interval.months / 12) * i128::from(DAY * 21 / 4), 6));
         }
         _ => return Err(unknown_unit(&field, Type::Interval)),
     };
-    Ok(Numeric::new(whole, 0))
+    Ok(scaled(whole, 0))
 }
 
 /// `to_char`, for the common patterns. Any other letter outside quotes is refused, as it may be a pattern.

@@ -9,6 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{
     Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type, TimestampMicrosecondType,
 };
+use num_bigint::BigInt;
 use num_traits::Float;
 use regex::Regex;
 use seamline_core::{Error, Result, SqlState};
@@ -186,11 +187,36 @@ fn parse_bytes(text: &str) -> Result<Vec<u8>> {
 }
 
 /// The shortest digits that read back, with an exponent if it is below -4 or at least `plain_digits`.
-fn print_float<T: Float + Display + LowerExp>(value: T, plain_digits: i32, out: &mut String) {
-    let scientific = format!("{value:e}");
-    let _ = match scientific.split_once('e').map(|(digits, exponent)| (digits, exponent.parse().unwrap_or(0))) {
-        Some((_, exponent)) if (-4..plain_digits).contains(&exponent) => write!(out, "{value}"),
-        Some((digits, exponent)) => write!(out, "{digits}e{exponent:+03}"),
-        None => write!(out, "{}", Numeric::Special(value.to_f64().unwrap_or(f64::NAN))),
+fn print_float<T: Float + FromStr + LowerExp>(value: T, plain_digits: i32, out: &mut String) {
+    let scientific = shortest(value.abs());
+    let Some((digits, exponent)) = scientific.split_once('e') else {
+        return out.push_str(&Numeric::Special(value.to_f64().unwrap_or(f64::NAN)).to_string());
     };
+    out.push_str(if value.is_sign_negative() { "-" } else { "" });
+    let (first, rest) = digits.split_once('.').unwrap_or((digits, ""));
+    let _ = match exponent.parse::<i32>().unwrap_or(0) {
+        exponent if !(-4..plain_digits).contains(&exponent) => write!(out, "{digits}e{exponent:+03}"),
+        exponent @ ..0 => write!(out, "0.{first:0>width$}{rest}", width = -exponent as usize),
+        exponent => match rest.split_at_checked(exponent as usize) {
+            None | Some((_, "")) => write!(out, "{first}{rest:0<width$}", width = exponent as usize),
+            Some((whole, fraction)) => write!(out, "{first}{whole}.{fraction}"),
+        },
+    };
+}
+
+/// Rust's shortest digits are PostgreSQL's, but for two cases that need a float with a short fraction. PostgreSQL
+/// breaks a tie in the last digit to even, and won't print a number that lies just halfway to the next float.
+fn shortest<T: Float + FromStr + LowerExp>(value: T) -> String {
+    let (plain, (mantissa, exponent, _)) = (format!("{value:e}"), value.integer_decode());
+    if !value.is_normal() || i32::from(exponent) + (mantissa.trailing_zeros() as i32) < -30 {
+        return plain;
+    }
+    let is_halfway = |text: &str| {
+        let halfway = |side: i64| Numeric::new(BigInt::from(2 * mantissa as i64 + side) << (exponent - 1), 0);
+        exponent > 0
+            && matches!(Numeric::parse(text), Some(Ok(number)) if number == halfway(1) || number == halfway(-1))
+    };
+    let (places, rounded) = (plain.find('e').unwrap_or(0).saturating_sub(2), |places| format!("{value:.places$e}"));
+    let mut candidates = [rounded(places), plain.clone()].into_iter().chain((places + 1..17).map(rounded));
+    candidates.find(|text| text.parse().ok() == Some(value) && !is_halfway(text)).unwrap_or(plain)
 }

@@ -79,6 +79,17 @@ async fn parameters_take_their_types_from_where_they_stand() {
 }
 
 #[tokio::test]
+async fn a_description_holds_whatever_the_values() {
+    let memory = tables().await;
+    let parsed = &parse("SELECT $1, $1 + 1, price * $2, extract(second FROM $3::timestamp) FROM orders").unwrap()[0];
+    let described = parsed.describe(&context(&memory), &[]).unwrap();
+    let values = described.parameters.iter().zip(["1", "2.50", "epoch"]);
+    let values: Vec<_> = values.map(|(&ty, text)| (ty, ty.parse([Some(text)]).unwrap())).collect();
+    let Statement::Query(query) = parsed.plan(&context(&memory), &values).unwrap() else { panic!() };
+    assert_eq!(query.fields(), described.fields.unwrap());
+}
+
+#[tokio::test]
 async fn errors_point_at_their_cause() {
     let mut memory = tables().await;
     for (sql, position) in [
