@@ -19,6 +19,7 @@ use seamline_core::cluster::Cluster;
 use seamline_core::write::{Put, Write};
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_sql::{CopyIn, Parsed};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -59,11 +60,17 @@ struct Gathered {
 }
 
 impl<'a> Connection<'a> {
-    pub fn new(wire: &'a mut Wire, cluster: Arc<dyn Cluster>, settings: Settings, registration: Registration) -> Self {
+    pub fn new(
+        wire: &'a mut Wire,
+        cluster: Arc<dyn Cluster>,
+        queries: Handle,
+        settings: Settings,
+        registration: Registration,
+    ) -> Self {
         let (sender, notices) = mpsc::unbounded_channel();
         Self {
             wire,
-            session: Session::new(cluster, settings, sender),
+            session: Session::new(cluster, queries, settings, sender),
             prepared: Prepared::default(),
             notices,
             registration,

@@ -17,6 +17,7 @@ use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMess
 use seamline_core::cluster::Cluster;
 use seamline_core::{Result, SqlState};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -29,12 +30,17 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Serves SQL clients until dropped, which closes their connections.
-pub async fn serve_sql(listener: TcpListener, cluster: Arc<dyn Cluster>) -> io::Result<()> {
+///
+/// Joins, groups and sorts run in `queries`. If that is a runtime of its own, no query can keep this one from taking
+/// writes, or from hearing that the query is cancelled.
+pub async fn serve_sql(listener: TcpListener, cluster: Arc<dyn Cluster>, queries: Handle) -> io::Result<()> {
     let registry = Arc::new(Registry::default());
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
-            Ok((socket, _)) => drop(connections.spawn(serve(socket, cluster.clone(), registry.clone()))),
+            Ok((socket, _)) => {
+                drop(connections.spawn(serve(socket, cluster.clone(), queries.clone(), registry.clone())))
+            }
             // Most likely out of file descriptors, which passes.
             Err(error) => {
                 tracing::warn!(%error, "could not accept a SQL connection");
@@ -45,7 +51,7 @@ pub async fn serve_sql(listener: TcpListener, cluster: Arc<dyn Cluster>) -> io::
     }
 }
 
-async fn serve(socket: TcpStream, cluster: Arc<dyn Cluster>, registry: Arc<Registry>) {
+async fn serve(socket: TcpStream, cluster: Arc<dyn Cluster>, queries: Handle, registry: Arc<Registry>) {
     let mut wire = Wire::new(socket);
     let served = async {
         let greeted = timeout(STARTUP_TIMEOUT, greet(&mut wire, &registry)).await.map_err(|_| Failure::Disconnected)?;
@@ -53,7 +59,7 @@ async fn serve(socket: TcpStream, cluster: Arc<dyn Cluster>, registry: Arc<Regis
         let registration = registry.register()?;
         wire.send(Authentication::Ok);
         wire.send(registration.key_data());
-        Connection::new(&mut wire, cluster, settings, registration).serve().await
+        Connection::new(&mut wire, cluster, queries, settings, registration).serve().await
     };
     if let Err(Failure::Fatal(error) | Failure::Statement(error, _)) = served.await {
         wire.close(error).await;

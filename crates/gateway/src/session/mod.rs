@@ -17,7 +17,9 @@ use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result, SqlState};
 use seamline_sql::{Context, Control, CopyIn, Description, Parsed, Statement, Type};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::interrupt::Interrupt;
 pub use self::rows::Rows;
@@ -50,6 +52,7 @@ pub struct Notice {
 
 pub struct Session {
     cluster: Arc<dyn Cluster>,
+    queries: Handle,
     notices: mpsc::UnboundedSender<Notice>,
     settings: Arc<Settings>,
     /// Begun by the first statement that needs one.
@@ -59,8 +62,13 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(cluster: Arc<dyn Cluster>, settings: Settings, notices: mpsc::UnboundedSender<Notice>) -> Self {
-        Self { cluster, notices, settings: Arc::new(settings), transaction: None, recent: None }
+    pub fn new(
+        cluster: Arc<dyn Cluster>,
+        queries: Handle,
+        settings: Settings,
+        notices: mpsc::UnboundedSender<Notice>,
+    ) -> Self {
+        Self { cluster, queries, notices, settings: Arc::new(settings), transaction: None, recent: None }
     }
 
     pub fn settings(&self) -> &Settings {
@@ -103,12 +111,12 @@ impl Session {
         match statement {
             Statement::Query(query) => {
                 let fields = query.fields().to_vec();
-                let batches = interrupt.guard(query.run(self.cluster.clone(), snapshot)).await?;
+                let batches = interrupt.guard(self.evaluate(query.run(self.cluster.clone(), snapshot))).await?;
                 let expires = self.transaction().pin.as_ref().map(|pin| pin.expires);
                 return Ok(Response::Rows(Rows::new(fields, batches, expires)));
             }
             Statement::Mutation(mutation) => {
-                let write = interrupt.guard(mutation.into_write(self.cluster.clone(), snapshot)).await?;
+                let write = interrupt.guard(self.evaluate(mutation.into_write(self.cluster.clone(), snapshot))).await?;
                 let rows = self.write(write, 1, interrupt).await?;
                 return Ok(Response::Done(counted(tag, rows)));
             }
@@ -222,6 +230,11 @@ impl Session {
         let (settings, now) = (self.settings.clone(), self.transaction().started_at);
         let setting = move |name: &str| settings.get(name).ok().map(String::from);
         compute(move || work(&Context { catalog: &catalog, epoch, now, setting: &setting })).await
+    }
+
+    /// Starts a query where it, and the tasks that it spawns, can't hold up any socket.
+    async fn evaluate<T: Send + 'static>(&self, query: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+        joined(AbortOnDropHandle::new(self.queries.spawn(query)).await)
     }
 
     /// Has a command carried out, and returns the relations that it created or dropped.

@@ -51,7 +51,7 @@ impl Fake {
         let fake = Self::default();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(seamline_gateway::serve_sql(listener, Arc::new(fake.clone())));
+        tokio::spawn(seamline_gateway::serve_sql(listener, Arc::new(fake.clone()), one_thread()));
         let client = Client::connect(address).await;
         client.run(setup).await.unwrap();
         (fake, client)
@@ -259,6 +259,12 @@ impl Client {
         self.sql.cancel_token().cancel_query_raw(&mut socket, NoTls).await.unwrap();
         tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.unwrap();
     }
+}
+
+/// A runtime for queries, which any one of them can take up entirely.
+fn one_thread() -> tokio::runtime::Handle {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    Box::leak(Box::new(runtime)).handle().clone()
 }
 
 pub fn state_of(error: &tokio_postgres::Error) -> String {

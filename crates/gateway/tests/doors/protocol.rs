@@ -130,6 +130,17 @@ async fn pipelined_inserts_are_one_write_and_are_not_confirmed_unless_it_commits
 }
 
 #[tokio::test]
+async fn an_endless_join_can_be_stopped() {
+    let (_, client) = Fake::start("SET statement_timeout = '1s'").await;
+    let pairs = "SELECT count(*) FROM generate_series(1, 1000000000) a(x), generate_series(1, 3000000) b(y)";
+    for test in ["x <> y", "x + y < 0"] {
+        assert_eq!(patiently(client.error(&format!("{pairs} WHERE {test}"))).await, "57014");
+        let next = "SET LOCAL statement_timeout = 0; SELECT count(*) FROM generate_series(1, 3)";
+        assert_eq!(patiently(client.rows(next)).await, ["3"]);
+    }
+}
+
+#[tokio::test]
 async fn bad_input_costs_at_most_its_own_connection() {
     let (fake, client) = Fake::start(TABLE).await;
     assert_eq!(converse(&client, &frame(b'Q', b" ;\0")).await, "IZ");

@@ -1,7 +1,7 @@
 //! A node's threads, and what a panic on each of them means.
 //!
 //! A panic is a broken invariant, and ends the process: the cluster then recovers from its last commit. The exception
-//! is the pool that serves clients, where it costs one client its connection. Otherwise any statement that found a bug
+//! is the pools that serve clients, where it costs one client its statement. Otherwise any statement that found a bug
 //! could take down one worker after another.
 
 use std::io::IsTerminal;
@@ -21,8 +21,10 @@ const LOWEST_PRIORITY: libc::c_int = 19;
 pub enum Pool {
     /// Heartbeats, barriers and bytes between nodes, which nothing else may hold up.
     Peers,
-    /// Sessions, streams and one-off queries.
+    /// Sessions and streams.
     Clients,
+    /// The joins, groups and sorts of one-off queries.
+    Queries,
     /// The work that a barrier waits for.
     Foreground,
     /// Scans and compaction, which get only the time that the others leave.
@@ -47,6 +49,7 @@ impl Pool {
         match self {
             Self::Peers => "peers",
             Self::Clients => "clients",
+            Self::Queries => "queries",
             Self::Foreground => "foreground",
             Self::Background => "background",
         }
@@ -62,7 +65,7 @@ pub fn prepare() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if std::thread::current().name() != Some(Pool::Clients.name()) {
+        if ![Some(Pool::Clients.name()), Some(Pool::Queries.name())].contains(&std::thread::current().name()) {
             // SAFETY: it only ends the process, and runs nothing that the broken invariant could reach.
             unsafe { libc::_exit(101) };
         }

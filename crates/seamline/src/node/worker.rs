@@ -26,10 +26,14 @@ pub struct Options {
     resources: Resources,
 }
 
+/// As many as one query can keep busy, so that a runaway join leaves threads for other reads.
+const SPARE_QUERY_THREADS: usize = 4;
+
 pub fn run(Options { identity, resources }: Options) -> Result<()> {
     process::prepare();
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
+    let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
     let Footing { ports, listeners: [sql, flight, http], peer_address, bucket, environment } =
         identity.settle(ports::DEFAULT, peers.handle())?;
     let cache = identity.dir.join("cache");
@@ -58,7 +62,7 @@ pub fn run(Options { identity, resources }: Options) -> Result<()> {
         // Only their loops of accepting run on this thread; each connection is a task of the pool's.
         let failure = tokio::select! {
             () = leave => return Ok(()),
-            ended = serve_sql(TcpListener::from_std(sql)?, cluster.clone()) => ended,
+            ended = serve_sql(TcpListener::from_std(sql)?, cluster.clone(), queries.handle().clone()) => ended,
             ended = serve_flight(TcpListener::from_std(flight)?, cluster.clone()) => ended,
             ended = serve_http(TcpListener::from_std(http)?, Some(cluster.clone())) => ended,
         };

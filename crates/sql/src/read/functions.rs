@@ -10,13 +10,15 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-    create_udaf,
+    create_udaf, create_udf,
 };
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use futures::StreamExt;
 use parking_lot::Mutex;
+use seamline_core::SqlState;
 use seamline_core::terms::{self, Term};
+use tokio_util::sync::CancellationToken;
 
 use super::{Batches, external};
 use crate::scalar::Scalar;
@@ -80,6 +82,16 @@ impl ScalarUDFImpl for Opaque {
             call.args.into_iter().map(|column| column.into_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
         self.0.evaluate(&columns, call.number_rows).map(ColumnarValue::Array).map_err(external)
     }
+}
+
+/// Passes a join's test through, but fails once the query is `abandoned`. A join that finds no match never gives way,
+/// so dropping its stream would not stop it.
+pub fn unless_abandoned(abandoned: CancellationToken) -> ScalarUDF {
+    let pass = move |test: &[ColumnarValue]| match abandoned.is_cancelled() {
+        true => Err(external(SqlState::CANCELLED.error("the query was abandoned"))),
+        false => Ok(test[0].clone()),
+    };
+    create_udf("unless_abandoned", vec![DataType::Boolean], DataType::Boolean, Volatility::Volatile, Arc::new(pass))
 }
 
 /// The sum of a column of terms.

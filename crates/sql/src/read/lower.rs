@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::plan::Ranking;
 
-use super::functions::{Opened, opaque, sum_of_terms};
+use super::functions::{Opened, opaque, sum_of_terms, unless_abandoned};
 use super::{Batches, Sources, external};
 use crate::rel::{Aggregate, Fold, Frame, JoinKind, Rel, Sort, Window, WindowFunction};
 use crate::scalar::{Id, Scalar, Var};
@@ -64,7 +64,7 @@ pub fn lower<'a>(rel: &'a Rel, sources: &'a Sources) -> BoxFuture<'a, Result<Log
         for input in rel.inputs() {
             inputs.push(lower(input, sources).await?);
         }
-        operator(rel, inputs)
+        operator(rel, inputs, sources)
     }
     .boxed()
 }
@@ -82,7 +82,7 @@ fn leaf(columns: &[Var], mut streams: Vec<Batches>) -> Result<LogicalPlan> {
     LogicalPlanBuilder::scan("leaf", provider_as_source(Arc::new(table)), None)?.build()
 }
 
-fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Result<LogicalPlan> {
     let input = inputs.remove(0);
     match rel {
         Rel::Values(..) | Rel::Scan(..) => unreachable!("a leaf has no input"),
@@ -112,6 +112,7 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
             };
             let on = keys.iter().map(|(left, right)| (value(right), value(left))).collect();
             let (held, test) = (Arc::new(inputs.remove(0)), Scalar::all(tests.clone()).as_ref().map(value));
+            let test = test.map(|test| unless_abandoned(sources.abandoned.clone()).call(vec![test]));
             let nulls = NullEquality::NullEqualsNothing;
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
             conform(LogicalPlan::Join(join), rel)

@@ -11,17 +11,21 @@ mod scan;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::DataFusionError;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::physical_plan::execute_stream;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::stream::RecordBatchReceiverStream;
+use datafusion::physical_plan::{ExecutionPlan, SendableRecordBatchStream, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::{Error, Result, SqlState};
+use tokio_util::sync::CancellationToken;
 
 use self::scan::Sources;
 use crate::error::OUT_OF_MEMORY;
@@ -63,14 +67,38 @@ impl Query {
 
     /// Starts it. Dropping the stream cancels it.
     pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
-        let sources = Sources { cluster, snapshot };
+        let sources = Sources { cluster, snapshot, abandoned: CancellationToken::new() };
         if let Some(streams) = sources.open(&self.rel).await? {
             return Ok(stream::select_all(streams).boxed());
         }
         let plan = lower::lower(&self.rel, &sources).await.map_err(translate)?;
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &*SESSION).await.map_err(translate)?;
-        Ok(execute_stream(plan, SESSION.task_ctx()).map_err(translate)?.map_err(translate).boxed())
+        let batches = start(plan).map_err(translate)?;
+        let abandon_on_drop = sources.abandoned.drop_guard();
+        Ok(batches.map_err(translate).inspect(move |_| _ = &abandon_on_drop).boxed())
     }
+}
+
+/// Runs a plan in tasks of the current runtime, so that whoever takes its rows is always free to drop them.
+fn start(plan: Arc<dyn ExecutionPlan>) -> datafusion::error::Result<SendableRecordBatchStream> {
+    // DataFusion gives way only as it reads a leaf, but a join can make rows for hours out of one batch.
+    let plan = plan.transform_up(|node| match node.children().len() {
+        2 => Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)),
+        _ => Ok(Transformed::no(node)),
+    })?;
+    let mut batches = execute_stream(plan.data, SESSION.task_ctx())?;
+    let mut received = RecordBatchReceiverStream::builder(batches.schema(), 1);
+    let sender = received.tx();
+    received.spawn(async move {
+        while let Some(batch) = batches.next().await {
+            let failed = batch.is_err();
+            if sender.send(batch).await.is_err() || failed {
+                break;
+            }
+        }
+        Ok(())
+    });
+    Ok(received.build())
 }
 
 /// One of our errors, to pass through DataFusion.

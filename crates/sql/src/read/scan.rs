@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 use seamline_core::Result;
 use seamline_core::cluster::{Cluster, Read, Snapshot};
 use seamline_core::ipc::batch_of;
+use tokio_util::sync::CancellationToken;
 
 use super::Batches;
 use crate::rel::{Rel, Source, keep};
@@ -18,6 +19,8 @@ const SERIES_BATCH_ROWS: i128 = 8192;
 pub struct Sources {
     pub cluster: Arc<dyn Cluster>,
     pub snapshot: Arc<dyn Snapshot>,
+    /// Raised once nobody wants the rows any more.
+    pub abandoned: CancellationToken,
 }
 
 fn once(batch: RecordBatch) -> Vec<Batches> {
