@@ -36,6 +36,8 @@ use crate::statement::Field;
 const MEMORY_BYTES: usize = 2 << 30;
 /// How many ways one read's joins and groups are split.
 const PARALLELISM: usize = 4;
+/// Each takes one of a task's 128 turns on the way down a plan, so too many would never let it reach a leaf.
+const MAX_YIELDING_JOINS: usize = 32;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -82,9 +84,13 @@ impl Query {
 /// Runs a plan in tasks of the current runtime, so that whoever takes its rows is always free to drop them.
 fn start(plan: Arc<dyn ExecutionPlan>) -> datafusion::error::Result<SendableRecordBatchStream> {
     // DataFusion gives way only as it reads a leaf, but a join can make rows for hours out of one batch.
-    let plan = plan.transform_up(|node| match node.children().len() {
-        2 => Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)),
-        _ => Ok(Transformed::no(node)),
+    let mut joins = 0;
+    let plan = plan.transform_up(|node| {
+        if node.children().len() != 2 || joins == MAX_YIELDING_JOINS {
+            return Ok(Transformed::no(node));
+        }
+        joins += 1;
+        Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _))
     })?;
     let mut batches = execute_stream(plan.data, SESSION.task_ctx())?;
     let mut received = RecordBatchReceiverStream::builder(batches.schema(), 1);
