@@ -232,7 +232,9 @@ impl Binder<'_> {
         let (name, list) = (self.qualified(name)?.1, arguments(list)?);
         let values = self.scoped(Clause::Row("functions in FROM"), |binder| {
             binder.scope().names = earlier.to_vec();
-            binder.exprs(list)
+            let values = binder.exprs(list)?;
+            refuse([(!binder.scope().subqueries.is_empty(), "a subquery as the argument of a function in FROM")])?;
+            Ok(values)
         })?;
         let column = alias.as_ref().map_or(name.clone(), |alias| fold(&alias.name));
         let (rel, value) = match name.as_str() {

@@ -252,6 +252,7 @@ impl Binder<'_> {
         } else if self.in_view && all && *operator != SetOperator::Union {
             return Err(unmaintainable(format!("{name} ALL")));
         }
+        refuse([(left.columns.is_empty(), "a set operation without columns")])?;
         let mut columns = Vec::new();
         for (left, right) in left.columns.iter().zip(&right.columns) {
             let var = self.ids.var(common_type(&[left.value(), right.value()], &name)?);

@@ -52,7 +52,12 @@ impl Binder<'_> {
         let mut distinct_on: Vec<_> = distinct_on.collect::<Result<_>>()?;
 
         let keys = self.group_keys(&select.group_by, &outputs)?;
-        if !keys.is_empty() || having.is_some() || !self.scope().aggregates.is_empty() {
+        let is_grouped = !keys.is_empty() || having.is_some() || !self.scope().aggregates.is_empty();
+        refuse([
+            (series.is_some() && !keys.is_empty(), "generate_series in the list of a query with GROUP BY"),
+            (outputs.is_empty() && select.distinct.is_some(), "DISTINCT without columns"),
+        ])?;
+        if is_grouped {
             let typed = outputs
                 .iter_mut()
                 .filter_map(|(_, value)| if let Value::Typed(scalar) = value { Some(scalar) } else { None });
