@@ -20,6 +20,7 @@ use seamline_dataflow::offsets;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
+use super::snapshots::{Pinned, Snapshots};
 use super::{Seat, Shared, recovering};
 use crate::network::{Encoded, Link, Purpose};
 
@@ -66,11 +67,7 @@ impl Shared {
 
     async fn open_at_home(&self, seat: Arc<Seat>, key: Key) -> Result<AtHome> {
         let stream = seat.producers.streams_opened.fetch_add(1, Ordering::Relaxed);
-        let snapshot = self.snapshots.latest().await?;
-        // A home that has been replaced unawares would take the producer's next batch for a gap.
-        if snapshot.generation != seat.terms.generation {
-            return Err(recovering());
-        }
+        let snapshot = confirm_home(&self.snapshots, &seat).await?;
         // This matters only for the generation's first stream, before which no commit can have moved the offset.
         let found: Vec<_> =
             stream::iter(snapshot.read(offsets::read(key.0, &key.1)).await?).flatten().try_collect().await?;
@@ -79,7 +76,7 @@ impl Shared {
         (seat.producers.positions.lock().entry(key.clone()))
             .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
             .or_insert(Position { newest_stream: stream, offset });
-        Ok(AtHome { seat, key, stream })
+        Ok(AtHome { seat, snapshots: self.snapshots.clone(), key, stream })
     }
 
     /// Is the home of a stream that came in at another worker.
@@ -113,8 +110,16 @@ impl Shared {
     }
 }
 
+/// The latest commit, unless the seat has been replaced unawares. Then producers may have gone on at another home, and
+/// this one can neither fence their streams nor tell a gap.
+async fn confirm_home(snapshots: &Snapshots, seat: &Seat) -> Result<Arc<Pinned>> {
+    let snapshot = snapshots.latest().await?;
+    if snapshot.generation == seat.terms.generation { Ok(snapshot) } else { Err(recovering()) }
+}
+
 struct AtHome {
     seat: Arc<Seat>,
+    snapshots: Arc<Snapshots>,
     key: Key,
     stream: u64,
 }
@@ -122,6 +127,16 @@ struct AtHome {
 #[async_trait]
 impl Producer for AtHome {
     async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
+        let admitted = self.admit(offset, batch).await;
+        if admitted.as_ref().is_err_and(|error| error.state == SqlState::INVALID_ARGUMENT) {
+            confirm_home(&self.snapshots, &self.seat).await?;
+        }
+        admitted
+    }
+}
+
+impl AtHome {
+    async fn admit(&self, offset: u64, batch: Put) -> Result<Acknowledgement> {
         let seat = self.seat.clone();
         let nothing = Put { table: batch.table, rows: batch.rows.slice(0, 0), deletes: Vec::new() };
         let batch = Write::Put(batch);

@@ -36,6 +36,16 @@ async fn a_stream_skips_repeats_refuses_gaps_and_is_fenced_by_a_newer_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_home_that_has_been_replaced_unawares_does_not_blame_its_producer_for_a_gap() {
+    let (rig, a, _b) = Rig::start().await;
+    let mut stream = a.produce(TABLE, "p").await.unwrap();
+    let mut entry = rig.log.latest().await.unwrap().unwrap();
+    (entry.number, entry.generation.0) = (entry.number + 1, entry.generation.0 + 1);
+    assert!(rig.log.append(&entry).await);
+    assert_eq!(stream.send(2, row(2)).await.err().unwrap().state, SqlState::UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_acknowledged_or_read_before_its_commit() {
     let (_rig, a, b) = Rig::start().await;
     a.command(Command::HoldCommits(true)).await.unwrap();
