@@ -188,23 +188,20 @@ impl Leader {
             ToLeader::Command(ticket, command) => self.commands.push((now, (link, ticket), command)),
             ToLeader::Status(ticket) => self.inquiries.push((now, (link, ticket))),
             ToLeader::Progress(generation, progress) => {
+                // The reporter has reached us, so the fault is more likely the other's. This counts even once the
+                // generation is over, as a bystander's report of the same failure may have come first.
+                if let Progress::Unreachable(name) = &progress {
+                    self.roster.exclude(name, generation, now);
+                }
                 let Phase::Running(run) = &mut self.phase else { return };
-                let worker = run.terms.workers.binary_search_by_key(&&node.introduction.name, |(name, _)| name);
-                let Some(worker) = worker.ok().filter(|_| generation == run.terms.generation) else { return };
+                let worker = run.links.iter().position(|member| *member == link);
+                let Some(worker) = worker.filter(|_| generation == run.terms.generation) else { return };
                 match progress {
                     Progress::Ran(epoch, report) => run.ran(now, epoch, report, &mut self.builds),
                     Progress::Uploaded(upload) => out.extend(run.uploaded(now, worker, upload)),
                     Progress::Hurry(after) => run.hurry(after),
                     Progress::Awaited(epoch) => run.await_commit(epoch),
-                    Progress::Unreachable(name) => {
-                        // The reporter has reached us, so the fault is more likely the other's. If that one's link is
-                        // newer than the generation, though, it has merely restarted.
-                        if self.roster.find(&name).is_some_and(|(link, _)| run.links.contains(&link)) {
-                            self.roster.exclude(&name, now);
-                        }
-                        run.abandon();
-                    }
-                    Progress::Failed(_) => run.abandon(),
+                    Progress::Unreachable(_) | Progress::Failed(_) => run.abandon(),
                 }
             }
         }
@@ -229,6 +226,7 @@ impl Leader {
         let terms = Start { generation: self.generation, workers, ownership, commit: self.commit.clone() };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         self.attempts += 1;
+        self.roster.enlist(&links, self.generation);
         self.phase = Phase::Running(Box::new(Run::new(terms, links, self.catalog.clone(), self.settings.clone(), now)));
     }
 

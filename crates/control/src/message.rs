@@ -32,7 +32,7 @@ pub type Ticket = u64;
 pub enum ToLeader {
     /// It is not reading, and will never read, a commit before this epoch.
     Floor(Epoch),
-    /// News of its part in a generation. That of any other than the present one is ignored.
+    /// News of its part in a generation. That of any other than the present one is ignored, but for `Unreachable`.
     Progress(Generation, Progress),
     /// A client's command.
     Command(Ticket, Command),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::Epoch;
+use seamline_core::{Epoch, Generation};
 
 use crate::LinkId;
 use crate::message::{Introduction, Role};
@@ -19,6 +19,7 @@ pub(crate) struct Node {
     pub(crate) floor: Epoch,
     pub(crate) draining: bool,
     pub(crate) excluded_until: Duration,
+    first_generation: Option<Generation>,
 }
 
 pub(crate) struct Roster {
@@ -35,8 +36,8 @@ impl Roster {
 
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction) {
         self.absent.remove(&introduction.name);
-        self.nodes
-            .insert(link, Node { introduction, floor: Epoch(0), draining: false, excluded_until: Duration::ZERO });
+        let (floor, draining, excluded_until, first_generation) = Default::default();
+        self.nodes.insert(link, Node { introduction, floor, draining, excluded_until, first_generation });
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
@@ -50,8 +51,17 @@ impl Roster {
         self.nodes.iter().find(|(_, node)| node.introduction.name == name).map(|(link, node)| (*link, node))
     }
 
-    pub(crate) fn exclude(&mut self, name: &str, now: Duration) {
-        if let Some(node) = self.nodes.values_mut().find(|node| node.introduction.name == name) {
+    pub(crate) fn enlist(&mut self, members: &[LinkId], generation: Generation) {
+        for member in members {
+            self.nodes.get_mut(member).expect("a candidate").first_generation.get_or_insert(generation);
+        }
+    }
+
+    /// Leaves out a worker that couldn't be reached in `generation`, unless its link is newer: then it had restarted.
+    pub(crate) fn exclude(&mut self, name: &str, generation: Generation, now: Duration) {
+        if let Some(node) = self.nodes.values_mut().find(|node| node.introduction.name == name)
+            && node.first_generation.is_some_and(|first| first <= generation)
+        {
             node.excluded_until = now + EXCLUSION;
         }
     }

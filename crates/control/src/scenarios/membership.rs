@@ -72,6 +72,15 @@ fn a_worker_that_its_peers_cannot_reach_is_left_out_for_a_while() {
 }
 
 #[test]
+fn it_is_left_out_although_another_report_has_already_ended_the_generation() {
+    let mut story = Story::running(true);
+    let ended = story.generation;
+    story.stall(|event| matches!(event, Event::Raised)).report("b", Progress::Failed("a link broke".into()));
+    story.say("a", ToLeader::Progress(ended, Progress::Unreachable("b".into())));
+    story.resume().expect("stop; start aaaaaa from 1; 2!; committed 2");
+}
+
+#[test]
 fn a_leader_that_cannot_write_to_the_log_lets_a_standby_take_over() {
     let mut story = Story::running(true);
     story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(10_000);
