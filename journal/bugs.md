@@ -18,3 +18,24 @@
   stale. Each lost race cost another generation and another 3 s.
 - **Fix.** A report of an unreachable worker counts even after its generation, unless that worker has reconnected since.
   Test: `it_is_left_out_although_another_report_has_already_ended_the_generation`.
+
+## `seamline.views` lists definitions that are not committed
+
+- **Symptom.** A ready view was missing for 6 s because of a `DROP` that then failed with `57P03`, "nothing happened".
+  Likewise a view was listed for 12 s whose `CREATE` never committed.
+- **Found by** `seamline chaos`, in seeds 1, 3 and 6, when a cut kept a commit from completing.
+- **Cause.** The leader answered from the catalog of its next barrier.
+- **Fix.** The worker lists the views of the commit in the log, and takes only their progress from the leader. Having the
+  leader use its committed catalog would have left two gaps: a commit that the log has taken unknown to the leader, and a
+  leader that has been replaced. While commits are held for a drill, uncommitted views are listed too.
+  Test: `test_a_definition_shows_only_once_it_is_committed`.
+
+## A new leader says that a backfill has scanned nothing
+
+- **Symptom.** `rows_scanned` went from 4,189 to 0 and then to 4,444, although no work was repeated.
+- **Found by** `seamline chaos`, in seed 2, with the leader and a worker paused together.
+- **Cause.** Progress came only from the workers' reports. A new leader kept its answer back for 2 s in the hope of one,
+  but waits 3 s for a missing worker before it runs an epoch.
+- **Fix.** The commit record has each backfill's rows scanned, and nothing lower is shown; the wait is gone.
+  `backfill_partitions` is answered only if the log still names the generation that its rows came from.
+  Test: `test_a_new_leader_shows_the_committed_progress_before_any_worker_has_reported`.

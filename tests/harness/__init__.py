@@ -1,6 +1,6 @@
 """What the tests stand on. It reaches Seamline only as a user can: by its command line and stock clients."""
 
-from .cluster import LAGGING_COMMITS, Clock, Cluster, refused
+from .cluster import LAGGING_COMMITS, Clock, Cluster, patiently, refused
 from .oracle import Oracle, outcome
 from .postgres import Postgres
 from .producer import Delete, Stream, churn
@@ -20,6 +20,7 @@ __all__ = [
     "churn",
     "in_background",
     "outcome",
+    "patiently",
     "refused",
     "until",
 ]

@@ -35,6 +35,16 @@ def refused(sqlstate, saying=""):
     assert saying.lower() in str(caught.value).lower()
 
 
+def patiently(function, *arguments):
+    """Calls `function` again for as long as the cluster says that it is recovering, and that nothing happened."""
+
+    def attempt():
+        with contextlib.suppress(psycopg.errors.CannotConnectNow):
+            return [function(*arguments)]
+
+    return until(attempt, "the cluster has recovered")[0]
+
+
 class Cluster:
     """Runs with `--no-restart`, so that a node that crashes can't go unnoticed."""
 
@@ -121,6 +131,20 @@ class Cluster:
         os.kill(self.workers[worker].pid, signal.SIGSTOP)
         time.sleep(0.3)
         os.kill(self.workers[worker].pid, signal.SIGCONT)
+
+    def node(self, name):
+        return next(node for node in self.nodes if node.name == name)
+
+    def leader(self, worker=0):
+        return self.node(self.value("SELECT name FROM seamline.nodes WHERE is_leader", worker=worker))
+
+    @contextlib.contextmanager
+    def paused(self, *nodes):
+        for node in nodes:
+            os.kill(node.pid, signal.SIGSTOP)
+        yield
+        for node in nodes:
+            os.kill(node.pid, signal.SIGCONT)
 
     # SQL
 

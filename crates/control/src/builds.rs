@@ -75,12 +75,6 @@ impl Builds {
         self.0.retain(|id, _| catalog.get(*id).is_some());
     }
 
-    /// Whether every view that is backfilling has been reported on.
-    pub(crate) fn cover(&self, catalog: &Catalog) -> bool {
-        views(catalog)
-            .all(|(id, view)| !matches!(view.state, ViewState::Backfilling { .. }) || self.0.contains_key(&id))
-    }
-
     /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
     pub(crate) fn status(&self, present: &Catalog, committed: &Catalog) -> Vec<ViewStatus> {
         let status = |id, name: &String, view: &View| {

@@ -29,8 +29,6 @@ const WAIT_AT_TAKEOVER: Duration = Duration::from_secs(3);
 const WAIT_AFTER_LOSS: Duration = Duration::from_millis(500);
 /// How long a command waits for a generation to run in.
 const COMMAND_PATIENCE: Duration = Duration::from_secs(8);
-/// How long a request for the status waits for better figures.
-const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 /// After waiting this long for the log, the leader lets a standby try.
 const LOG_PATIENCE: Duration = Duration::from_secs(2);
 const RECENT_COMMITS: usize = 256;
@@ -62,9 +60,8 @@ pub struct Leader {
     phase: Phase,
     roster: Roster,
     builds: Builds,
-    /// Requests that can't be dealt with yet, and when they came.
+    /// Commands that can't be dealt with yet, and when they came.
     commands: Vec<(Duration, Asker, Command)>,
-    inquiries: Vec<(Duration, Asker)>,
     next_tick: Duration,
 }
 
@@ -89,7 +86,6 @@ impl Leader {
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
             builds: Builds::default(),
             commands: Vec::new(),
-            inquiries: Vec::new(),
             next_tick: Duration::ZERO,
         }
     }
@@ -117,7 +113,6 @@ impl Leader {
             Event::Published(commit) => self.published(now, commit, &mut out),
         }
         self.advance(now, &mut out);
-        self.answer_inquiries(now.elapsed, &mut out);
         out
     }
 
@@ -151,7 +146,7 @@ impl Leader {
         let writing_since = match &self.phase {
             Phase::Gathering { .. } => None,
             Phase::Raising { since } => Some(*since),
-            Phase::Running(run) => run.proposed().map(|(since, _)| since),
+            Phase::Running(run) => run.proposed_at(),
         };
         if writing_since.is_none_or(|since| now < since + LOG_PATIENCE) && !candidates.is_empty() {
             out.push(Action::Send(self.roster.links(Role::Standby), FromLeader::Leading));
@@ -186,7 +181,9 @@ impl Leader {
             ToLeader::Floor(floor) => node.floor = floor,
             ToLeader::Drain => node.draining = true,
             ToLeader::Command(ticket, command) => self.commands.push((now, (link, ticket), command)),
-            ToLeader::Status(ticket) => self.inquiries.push((now, (link, ticket))),
+            ToLeader::Status(ticket) => {
+                out.push(Action::Send(vec![link], FromLeader::Status(ticket, self.status(now))))
+            }
             ToLeader::Progress(generation, progress) => {
                 // The reporter has reached us, so the fault is more likely the other's. This counts even once the
                 // generation is over, as a bystander's report of the same failure may have come first.
@@ -274,21 +271,6 @@ impl Leader {
         }
     }
 
-    /// Waits out the moments when the status would be behind what a client has seen: when reads may already show a
-    /// new catalog, and when a new leader has yet to hear how far the backfills are.
-    fn answer_inquiries(&mut self, now: Duration, out: &mut Vec<Action>) {
-        if self.inquiries.is_empty() {
-            return;
-        }
-        let is_behind = self.run().and_then(Run::proposed).is_some_and(|(_, new_catalog)| new_catalog)
-            || !self.builds.cover(&self.catalog);
-        let due: Vec<_> =
-            self.inquiries.extract_if(.., |(since, _)| !is_behind || now >= *since + STATUS_PATIENCE).collect();
-        for (_, (link, ticket)) in due {
-            out.push(Action::Send(vec![link], FromLeader::Status(ticket, self.status(now))));
-        }
-    }
-
     fn status(&self, now: Duration) -> Status {
         let row = |node: &Introduction, role: &str, state: &str, partitions| NodeStatus {
             name: node.name.clone(),
@@ -318,6 +300,7 @@ impl Leader {
             views: self.builds.status(self.run().map_or(&self.catalog, |run| &run.catalog), &self.catalog),
             nodes,
             commits: self.recent_commits.iter().cloned().collect(),
+            commits_are_held: self.run().is_some_and(Run::holds_commits),
         }
     }
 }

@@ -17,9 +17,10 @@ mod run;
 #[cfg(test)]
 mod scenarios;
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership};
+use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership, RelationId, RowsScanned};
 
 pub use garbage::{Garbage, Holdings};
 pub use leader::Leader;
@@ -102,13 +103,14 @@ pub struct Proposal {
     ownership: Ownership,
     members: Vec<Member>,
     barrier_at: SystemTime,
+    scanned: BTreeMap<RelationId, RowsScanned>,
     holdings: Holdings,
 }
 
 impl Proposal {
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
     pub fn complete(self, catalog: Extent) -> (Commit, Holdings) {
-        let Self { generation, epoch, ownership, members, barrier_at, holdings, .. } = self;
-        (Commit { generation, epoch, catalog, ownership, members, barrier_at }, holdings)
+        let Self { generation, epoch, ownership, members, barrier_at, scanned, holdings, .. } = self;
+        (Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned }, holdings)
     }
 }

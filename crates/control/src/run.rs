@@ -9,7 +9,9 @@ use std::time::{Duration, SystemTime};
 
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
-use seamline_core::{Barrier, Catalog, Epoch, EpochReport, Member, Result, SqlState, Upload, WorkerIndex};
+use seamline_core::{
+    Barrier, Catalog, Epoch, EpochReport, Member, RelationId, Result, RowsScanned, SqlState, Upload, WorkerIndex,
+};
 
 use crate::builds::{self, Builds};
 use crate::message::{FromLeader, Start, Ticket};
@@ -37,6 +39,7 @@ struct Committing {
     barrier_at: SystemTime,
     catalog: Catalog,
     contents: Uncommitted,
+    scanned: BTreeMap<RelationId, RowsScanned>,
     uploads: BTreeMap<WorkerIndex, Upload>,
     /// When it was handed to the log. From then on it can't be called off.
     proposed_at: Option<Duration>,
@@ -93,10 +96,13 @@ impl Run {
         self.pace.deadline().filter(|_| self.goes_on())
     }
 
-    /// Since when the log has had a commit to decide, and whether that changes the catalog.
-    pub(crate) fn proposed(&self) -> Option<(Duration, bool)> {
-        let committing = self.committing.as_ref()?;
-        Some((committing.proposed_at?, committing.contents.catalog_changed))
+    /// Since when the log has had a commit to decide.
+    pub(crate) fn proposed_at(&self) -> Option<Duration> {
+        self.committing.as_ref()?.proposed_at
+    }
+
+    pub(crate) fn holds_commits(&self) -> bool {
+        self.pace.held
     }
 
     /// Ends the generation with a commit, so that nothing is lost.
@@ -159,6 +165,13 @@ impl Run {
     pub(crate) fn ran(&mut self, now: Duration, epoch: Epoch, report: EpochReport, builds: &mut Builds) {
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents).row_count += report.row_count;
+        if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
+            for part in &report.builds {
+                let scanned = committing.scanned.entry(part.view).or_default();
+                scanned.so_far += part.rows_scanned;
+                scanned.total += part.rows_total;
+            }
+        }
 
         let reports = self.reports.entry(epoch).or_default();
         reports.push(report);
@@ -191,6 +204,7 @@ impl Run {
             ownership: self.terms.ownership.clone(),
             members: self.terms.workers.iter().cloned().zip(uploads).map(member).collect(),
             barrier_at: committing.barrier_at,
+            scanned: take(&mut committing.scanned),
             holdings,
         }))
     }
@@ -214,6 +228,7 @@ impl Run {
                 barrier_at: now.wall,
                 catalog: self.catalog.clone(),
                 contents: take(&mut self.uncommitted),
+                scanned: BTreeMap::new(),
                 uploads: BTreeMap::new(),
                 proposed_at: None,
             });

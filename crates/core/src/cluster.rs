@@ -35,10 +35,10 @@ pub trait Cluster: Send + Sync {
     /// Waits until this worker has heard of a commit after `epoch`.
     async fn commit_after(&self, epoch: Epoch);
 
-    /// The present state of things, committed or not.
+    /// The present state of things. Which views there are, and whether they are ready or have failed, is as committed.
     async fn status(&self) -> Result<Status>;
 
-    /// The present state of every scan of a table or a view, asked of all workers.
+    /// The present state of the scans of the views in the [`Status`], asked of all workers.
     async fn scans(&self) -> Result<Vec<PartitionScan>>;
 }
 
@@ -121,7 +121,7 @@ pub struct Outcome {
     pub notices: Vec<String>,
 }
 
-/// The coordinator's view of the present.
+/// The state of the cluster, for people to read.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     /// All views. One is `Ready` only once that is committed.
@@ -130,6 +130,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// The recent commits, oldest first.
     pub commits: Vec<CommitStatus>,
+    /// See [`Command::HoldCommits`]. Views are then listed before they are committed, so that a drill can follow them.
+    pub commits_are_held: bool,
 }
 
 /// A row of `seamline.views`.

@@ -3,6 +3,7 @@
 //! Rows, source offsets and scan positions hang from the members' manifests, and readiness from the catalog. As a
 //! single record names them all, no crash can make them disagree.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::time::SystemTime;
@@ -93,6 +94,15 @@ pub struct Member {
     pub failing: Vec<RelationId>,
 }
 
+/// How far a backfill has come through its upstream rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowsScanned {
+    /// Those that it has passed.
+    pub so_far: u64,
+    /// An estimate of all that there are.
+    pub total: u64,
+}
+
 /// One committed epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
@@ -108,4 +118,6 @@ pub struct Commit {
     pub members: Vec<Member>,
     /// When the epoch's barrier was sent.
     pub barrier_at: SystemTime,
+    /// For each view that is backfilling, what the scan positions in the manifests add up to. It is only for show.
+    pub scanned: BTreeMap<RelationId, RowsScanned>,
 }

@@ -187,6 +187,7 @@ impl Cluster {
             ownership: self.ownership.clone(),
             members: uploads.await.unwrap().into_iter().enumerate().map(member).collect(),
             barrier_at: SystemTime::UNIX_EPOCH,
+            scanned: BTreeMap::new(),
         };
         self.committed = Some((commit, catalog.clone(), tables.clone()));
         for (id, relation) in catalog.iter() {

@@ -103,7 +103,7 @@ impl Shared {
         let others = seat.terms.workers.iter().filter(|(name, _)| *name != self.me.name);
         let theirs: Vec<Vec<_>> = try_join_all(others.map(|(_, address)| self.calls.ask(address, Call::Scans))).await?;
         let scans = self.own_scans()?.into_iter().chain(theirs.into_iter().flatten()).collect();
-        // Across a change of owners, partitions could be missing or listed twice.
-        if self.seat()?.terms.generation == seat.terms.generation { Ok(scans) } else { Err(recovering()) }
+        // Across a change of owners, partitions could be missing, listed twice, or behind what is committed.
+        if self.snapshots.latest().await?.generation == seat.terms.generation { Ok(scans) } else { Err(recovering()) }
     }
 }

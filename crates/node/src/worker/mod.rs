@@ -11,6 +11,7 @@ mod inbox;
 mod producers;
 mod seat;
 mod snapshots;
+mod status;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -181,13 +182,6 @@ impl Shared {
             _ => Err(SqlState::OUTCOME_UNKNOWN.error("the coordinator was lost before it answered")),
         }
     }
-
-    async fn status(&self) -> Result<Status> {
-        match self.leader()?.ask(ToLeader::Status).await? {
-            Some(FromLeader::Status(_, status)) => Ok(status),
-            _ => Err(recovering()),
-        }
-    }
 }
 
 #[async_trait]
@@ -217,7 +211,7 @@ impl Cluster for Worker {
     }
 
     async fn scans(&self) -> Result<Vec<PartitionScan>> {
-        self.0.patiently(|| self.0.scans()).await
+        self.0.patiently(|| self.0.listed_scans()).await
     }
 }
 

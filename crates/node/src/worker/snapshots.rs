@@ -119,7 +119,7 @@ pub(super) struct Pinned {
     pub(super) commit: Commit,
     /// The latest generation when it was learnt, which need not have committed yet.
     pub(super) generation: Generation,
-    catalog: Arc<Catalog>,
+    pub(super) catalog: Arc<Catalog>,
     pin: Arc<Pin>,
 }
 
