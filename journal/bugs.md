@@ -39,3 +39,14 @@
 - **Fix.** The commit record has each backfill's rows scanned, and nothing lower is shown; the wait is gone.
   `backfill_partitions` is answered only if the log still names the generation that its rows came from.
   Test: `test_a_new_leader_shows_the_committed_progress_before_any_worker_has_reported`.
+
+## One open transaction keeps all garbage
+
+- **Symptom.** After `BEGIN READ ONLY`, nothing was collected until it ended, up to ten minutes later. Under a backfill or a
+  bulk load that can fill a disk.
+- **Found by** the test of the store's size, which at first was [weakened instead](testing-the-seam.md).
+- **Cause.** Each worker reported only the oldest epoch that it reads, and all that was condemned after it had to wait.
+- **Fix.** A worker reports each pinned commit with the sequence numbers of its manifests. An object with a higher number was
+  written later, so that commit can't name it. A new leader needs no history for this, and deletes nothing until it has
+  heard from the last commit's members. It does spare the garbage that was already waiting when the transaction began.
+  Test: `test_an_open_transaction_keeps_its_own_epoch_and_no_garbage_made_since`.

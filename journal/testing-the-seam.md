@@ -24,6 +24,7 @@ The second shows that paused scans are not enough: pausing leaves no read-ahead 
 **Wrong guesses.**
 - That held commits keep writes in memory. After some epochs they are flushed to the store, still uncommitted, and a slow scan
   then finds them without the replica's copy. The test of epochs uncommitted at creation now scans without a rate limit.
-- That garbage collection spares only the epoch being read. It goes by the oldest epoch that anyone reads, so one open
-  transaction keeps all garbage made since it began, for up to its ten minutes. The test of the store's size asked for more than
-  that, and failed. It now measures with no reader open, and again with two readers that end one after the other.
+- That a test was wrong because the system failed it. The test of the store's size asked that garbage be collected while a
+  transaction stays open. Collection then went by the oldest epoch being read, so the test failed, and it was replaced by one that
+  measures with no reader open, and with two that end one after the other. On review the first demand was right and its
+  replacement less strict. The collector was [fixed](bugs.md), and the demand is back as a test of its own.

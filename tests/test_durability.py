@@ -6,7 +6,7 @@ import signal
 import pytest
 from pyarrow import flight
 
-from harness import LAGGING_COMMITS, PATIENCE_S, Oracle, Stream, Table, churn, in_background, refused, until
+from harness import LAGGING_COMMITS, PATIENCE_S, Oracle, Stream, Table, churn, in_background, patiently, refused, until
 from shop import CUSTOMERS, ORDERS, PLANS, WITNESSES, orders
 
 
@@ -187,3 +187,32 @@ def test_the_store_follows_the_live_data_but_spares_the_epochs_being_read(launch
         until(lambda: stored_bytes(cluster) < 12 * live_bytes, "what only the early reader needed is gone")
         end(late_reader, late_rows)
         until(lambda: stored_bytes(cluster) < live_bytes / 4, "the dropped rows are gone")
+
+
+@pytest.mark.parametrize("change_of_leader", [False, True], ids=["under one leader", "across a takeover"])
+def test_an_open_transaction_keeps_its_own_epoch_and_no_garbage_made_since(launch, postgres, change_of_leader):
+    cluster = launch(coordinators=2)
+    with Oracle(cluster, postgres) as oracle, cluster.connect(1) as reader:
+        [feed] = oracle.load(Table("blobs", {"id": "int", "payload": "text"}, ["id"], 2000, blob))
+        oracle.create_views({"copied": "SELECT * FROM blobs"})
+        oracle.check_at_rest()
+        live_bytes, rows = stored_bytes(cluster), feed.sent[-1]
+        reader.execute("BEGIN READ ONLY; SELECT current_epoch()")
+
+        if change_of_leader:
+            leader = cluster.leader()
+            with cluster.paused(leader):
+                until(lambda: patiently(cluster.leader) != leader, "the standby has taken over")
+                patiently(cluster.sql, "FLUSH")
+            feed.connect()
+        for _ in range(30):
+            feed.write(put=range(0, 4000, 2))
+            feed.settle()
+        until(lambda: stored_bytes(cluster) < 8 * live_bytes, "the versions that nobody reads are gone")
+        oracle.check()
+
+        cluster.sql("DROP TABLE blobs CASCADE")
+        until(lambda: stored_bytes(cluster) < 2 * live_bytes, "only the reader's epoch is left")
+        for name in ("blobs", "copied"):
+            assert reader.execute(f"SELECT * FROM {name} ORDER BY id").fetchall() == rows
+        assert stored_bytes(cluster) > live_bytes / 2, "the rows are in the store, and not merely in a cache"

@@ -1,13 +1,15 @@
 //! Which objects can be deleted, and when.
 //!
-//! An object is *condemned* at a commit if neither that commit nor any later one can name it. Only reads of earlier
-//! commits may still want it, so it goes once every worker's floor has reached that commit. As this works from a
-//! listing of the bucket, it needs no durable state, and finds what failed generations left behind.
+//! An object is *condemned* at a commit if neither that commit nor any later one can name it. Only a read of an earlier
+//! commit may still want it, and only if the object was written before that commit. So an open transaction keeps what
+//! existed when it began, and nothing that came and went since. As this works from a listing of the bucket, it needs no
+//! durable state, and finds what failed generations left behind.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::{Commit, Epoch, ObjectName, Upload};
+use seamline_core::{Commit, Epoch, Generation, ObjectName, Upload};
+use serde::{Deserialize, Serialize};
 
 /// The objects that the workers of a commit still want.
 #[derive(Debug)]
@@ -26,6 +28,48 @@ impl Holdings {
                 .collect(),
             next_sequences: uploads.iter().map(|upload| upload.next_sequence).collect(),
         }
+    }
+}
+
+/// The newest objects that a commit can name. It follows from the commit's record, so any leader can judge by it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Horizon {
+    epoch: Epoch,
+    generation: Generation,
+    /// For each worker, the sequence number of its manifest, which was named after all that it lists.
+    manifests: Vec<u64>,
+}
+
+impl Horizon {
+    /// That of `commit`.
+    pub fn of(commit: &Commit) -> Self {
+        let manifests = commit.members.iter().map(|member| member.manifest.object.sequence).collect();
+        Self { epoch: commit.epoch, generation: commit.generation, manifests }
+    }
+
+    fn includes(&self, object: ObjectName) -> bool {
+        let newest = self.manifests.get(object.writer as usize).copied().unwrap_or(self.epoch.0);
+        (object.generation, object.sequence) <= (self.generation, newest)
+    }
+}
+
+/// The commits that some workers are reading, or may yet read. By default, that is all of them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reads {
+    /// Any from this epoch on.
+    pub floor: Epoch,
+    /// And these.
+    pub pinned: BTreeSet<Horizon>,
+}
+
+impl Reads {
+    pub(crate) fn and(mut self, others: Self) -> Self {
+        self.pinned.extend(others.pinned);
+        Self { floor: self.floor.min(others.floor), ..self }
+    }
+
+    fn may_need(&self, object: ObjectName, condemned: Epoch) -> bool {
+        self.floor < condemned || self.pinned.iter().any(|pinned| pinned.epoch < condemned && pinned.includes(object))
     }
 }
 
@@ -52,9 +96,10 @@ impl Garbage {
         }
     }
 
-    /// Gives up the objects that no read at `floor` or later needs.
-    pub fn take(&mut self, floor: Epoch) -> Vec<ObjectName> {
-        self.0.extract_if(.., |_, condemned| *condemned <= floor).map(|(object, _)| object).collect()
+    /// Gives up the objects that none of the `reads` needs.
+    pub fn take(&mut self, reads: &Reads) -> Vec<ObjectName> {
+        let unneeded = self.0.extract_if(.., |object, condemned| !reads.may_need(*object, *condemned));
+        unneeded.map(|(object, _)| object).collect()
     }
 }
 
@@ -62,12 +107,31 @@ impl Garbage {
 mod tests {
     use std::time::SystemTime;
 
-    use seamline_core::{Extent, Generation, Ownership};
+    use seamline_core::{Extent, Ownership};
 
     use super::*;
 
     fn names(list: &str) -> Vec<ObjectName> {
         list.replace('c', &ObjectName::COORDINATOR.to_string()).split(' ').map(|name| name.parse().unwrap()).collect()
+    }
+
+    fn from(floor: u64) -> Reads {
+        Reads { floor: Epoch(floor), pinned: BTreeSet::new() }
+    }
+
+    #[test]
+    fn a_pinned_commit_keeps_only_what_was_written_before_it_and_condemned_after() {
+        let (kept, born_later) = (names("1-0-99 2-0-4 2-1-7 2-c-30"), names("2-0-5 2-1-8 2-c-31 3-0-0"));
+        let mut garbage = Garbage(kept.iter().chain(&born_later).map(|&object| (object, Epoch(50))).collect());
+        garbage.0.insert(names("3-1-0")[0], Epoch(61));
+        garbage.0.insert(names("1-1-0")[0], Epoch(30));
+
+        let pinned = [Horizon { epoch: Epoch(30), generation: Generation(2), manifests: vec![4, 7] }].into();
+        assert_eq!(
+            garbage.take(&from(60).and(Reads { floor: Epoch(70), pinned })),
+            [names("1-1-0"), born_later].concat()
+        );
+        assert_eq!(garbage.take(&from(60)), kept);
     }
 
     #[test]
@@ -89,8 +153,8 @@ mod tests {
 
         let mut garbage = Garbage::default();
         garbage.condemn(&commit, &Holdings::of(&[upload]), [wanted, too_new, useless.clone()].concat());
-        assert_eq!(garbage.take(Epoch(29)), []);
-        assert_eq!(garbage.take(Epoch(30)), useless);
-        assert_eq!(garbage.take(Epoch(99)), []);
+        assert_eq!(garbage.take(&from(29)), []);
+        assert_eq!(garbage.take(&from(30)), useless);
+        assert_eq!(garbage.take(&from(99)), []);
     }
 }

@@ -12,14 +12,14 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
-use seamline_core::{Catalog, Commit, Epoch, Generation, SqlState};
+use seamline_core::{Catalog, Commit, Generation, SqlState};
 
 use crate::balance::balance;
 use crate::builds::Builds;
 use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
 use crate::roster::Roster;
 use crate::run::{Asker, Run, answer};
-use crate::{Action, Event, LinkId, Now, Settings};
+use crate::{Action, Event, LinkId, Now, Reads, Settings};
 
 /// How often the roster is looked over.
 const TICK: Duration = Duration::from_millis(100);
@@ -95,9 +95,9 @@ impl Leader {
         self.run().and_then(Run::deadline).map_or(self.next_tick, |barrier| barrier.min(self.next_tick))
     }
 
-    /// No worker reads a commit before this epoch.
-    pub fn floor(&self, now: Now) -> Epoch {
-        self.roster.floor(now.elapsed)
+    /// The commits that any worker may read.
+    pub fn reads(&self, now: Now) -> Reads {
+        self.roster.reads(now.elapsed)
     }
 
     /// What to do about an event, in order.
@@ -178,7 +178,7 @@ impl Leader {
     fn heard(&mut self, now: Duration, link: LinkId, message: ToLeader, out: &mut Vec<Action>) {
         let Some(node) = self.roster.nodes.get_mut(&link) else { return };
         match message {
-            ToLeader::Floor(floor) => node.floor = floor,
+            ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Drain => node.draining = true,
             ToLeader::Command(ticket, command) => self.commands.push((now, (link, ticket), command)),
             ToLeader::Status(ticket) => {

@@ -22,7 +22,7 @@ use std::time::{Duration, SystemTime};
 
 use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership, RelationId, RowsScanned};
 
-pub use garbage::{Garbage, Holdings};
+pub use garbage::{Garbage, Holdings, Horizon, Reads};
 pub use leader::Leader;
 use message::{FromLeader, Introduction, ToLeader};
 

@@ -4,6 +4,8 @@ use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{Addresses, Barrier, Commit, Epoch, EpochReport, Generation, Ownership, Result, Upload};
 use serde::{Deserialize, Serialize};
 
+use crate::Reads;
+
 /// What a node says of itself as it connects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Introduction {
@@ -30,8 +32,8 @@ pub type Ticket = u64;
 /// From a worker.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToLeader {
-    /// It is not reading, and will never read, a commit before this epoch.
-    Floor(Epoch),
+    /// It is not reading, and will never read, any commits but these.
+    Reads(Reads),
     /// News of its part in a generation. That of any other than the present one is ignored, but for `Unreachable`.
     Progress(Generation, Progress),
     /// A client's command.

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::{Epoch, Generation};
+use seamline_core::Generation;
 
-use crate::LinkId;
 use crate::message::{Introduction, Role};
+use crate::{LinkId, Reads};
 
 /// How long the reads of a worker that has lost its link are still protected from garbage collection.
 const ABSENCE: Duration = Duration::from_secs(20);
@@ -16,7 +16,7 @@ const EXCLUSION: Duration = Duration::from_secs(15);
 
 pub(crate) struct Node {
     pub(crate) introduction: Introduction,
-    pub(crate) floor: Epoch,
+    pub(crate) reads: Reads,
     pub(crate) draining: bool,
     pub(crate) excluded_until: Duration,
     first_generation: Option<Generation>,
@@ -24,26 +24,29 @@ pub(crate) struct Node {
 
 pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
-    /// The last floor of each worker that has gone lately, and when that was.
-    absent: BTreeMap<String, (Epoch, Duration)>,
+    /// The last reads of each worker that has gone lately, and when that was.
+    absent: BTreeMap<String, (Reads, Duration)>,
 }
 
 impl Roster {
     /// `expected` are workers that may be reading any commit, for all that a new leader knows.
     pub(crate) fn new(expected: impl Iterator<Item = String>) -> Self {
-        Self { nodes: BTreeMap::new(), absent: expected.map(|name| (name, (Epoch(0), Duration::ZERO))).collect() }
+        Self {
+            nodes: BTreeMap::new(),
+            absent: expected.map(|name| (name, (Reads::default(), Duration::ZERO))).collect(),
+        }
     }
 
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction) {
         self.absent.remove(&introduction.name);
-        let (floor, draining, excluded_until, first_generation) = Default::default();
-        self.nodes.insert(link, Node { introduction, floor, draining, excluded_until, first_generation });
+        let (reads, draining, excluded_until, first_generation) = Default::default();
+        self.nodes.insert(link, Node { introduction, reads, draining, excluded_until, first_generation });
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
         self.absent.retain(|_, (_, since)| now < *since + ABSENCE);
         if let Some(node) = self.nodes.remove(&link).filter(|node| node.introduction.role == Role::Worker) {
-            self.absent.insert(node.introduction.name, (node.floor, now));
+            self.absent.insert(node.introduction.name, (node.reads, now));
         }
     }
 
@@ -79,10 +82,10 @@ impl Roster {
         if reachable.is_empty() { willing } else { reachable }
     }
 
-    /// No worker reads a commit before this epoch.
-    pub(crate) fn floor(&self, now: Duration) -> Epoch {
-        let present = self.links(Role::Worker).into_iter().map(|link| self.nodes[&link].floor);
-        let absent = self.absent.values().filter(|(_, since)| now < *since + ABSENCE).map(|(floor, _)| *floor);
-        present.chain(absent).min().unwrap_or_default()
+    /// The commits that any worker may read.
+    pub(crate) fn reads(&self, now: Duration) -> Reads {
+        let present = self.links(Role::Worker).into_iter().map(|link| &self.nodes[&link].reads);
+        let absent = self.absent.values().filter(|(_, since)| now < *since + ABSENCE).map(|(reads, _)| reads);
+        present.chain(absent).cloned().reduce(Reads::and).unwrap_or_default()
     }
 }

@@ -91,8 +91,9 @@ fn a_leader_that_cannot_write_to_the_log_lets_a_standby_take_over() {
 #[test]
 fn a_lost_workers_reads_hold_garbage_back_for_a_while() {
     let mut story = Story::running(true);
-    story.say("a", ToLeader::Floor(Epoch(9))).say("b", ToLeader::Floor(Epoch(1))).lose("b").wait(10_000);
-    assert_eq!(story.leader.floor(story.clock()), Epoch(1));
+    let from = |floor| ToLeader::Reads(Reads { floor: Epoch(floor), ..Reads::default() });
+    story.say("a", from(9)).say("b", from(1)).lose("b").wait(10_000);
+    assert_eq!(story.leader.reads(story.clock()).floor, Epoch(1));
     story.wait(10_000);
-    assert_eq!(story.leader.floor(story.clock()), Epoch(9));
+    assert_eq!(story.leader.reads(story.clock()).floor, Epoch(9));
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_control::{Garbage, Holdings};
-use seamline_core::{Commit, Epoch, Result};
+use seamline_control::{Garbage, Holdings, Reads};
+use seamline_core::{Commit, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +22,7 @@ impl Coordinator {
     pub(super) async fn collect(
         &self,
         mut published: watch::Receiver<Option<Arc<Published>>>,
-        floor: watch::Receiver<Epoch>,
+        reads: watch::Receiver<Reads>,
     ) -> Infallible {
         let (mut garbage, mut next_listing) = (Garbage::default(), Instant::now());
         loop {
@@ -35,8 +35,8 @@ impl Coordinator {
                     // However large the bucket, listing it takes a fraction of the time.
                     next_listing = started + started.elapsed().min(10 * PAUSE) * 5;
                 }
-                let floor = *floor.borrow();
-                self.delete(&mut garbage, floor).await
+                let reads = reads.borrow().clone();
+                self.delete(&mut garbage, &reads).await
             };
             if let Err(error) = round.await {
                 tracing::warn!("garbage will be collected later: {error}");
@@ -45,9 +45,9 @@ impl Coordinator {
     }
 
     /// Whatever this fails to delete is condemned again after the next listing.
-    async fn delete(&self, garbage: &mut Garbage, floor: Epoch) -> Result<()> {
-        let objects = garbage.take(floor);
-        // A leader that has been replaced no longer hears of every worker's reads, so its floor means nothing.
+    async fn delete(&self, garbage: &mut Garbage, reads: &Reads) -> Result<()> {
+        let objects = garbage.take(reads);
+        // A leader that has been replaced no longer hears of every worker's reads.
         if objects.is_empty() || self.environment.log.latest().await?.is_none_or(|entry| entry.leader != self.me) {
             return Ok(());
         }

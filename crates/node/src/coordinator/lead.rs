@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_control::message::{FromLeader, Progress, ToLeader};
-use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Settings};
-use seamline_core::{Catalog, Epoch, Extent, Generation, ObjectName};
+use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
+use seamline_core::{Catalog, Extent, Generation, ObjectName};
 use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -35,14 +35,14 @@ impl Coordinator {
         let leader = Leader::new(self.introduction(), settings, entry.generation, entry.commit.clone(), catalog);
         let (events, inputs) = mpsc::channel(QUEUED_EVENTS);
         let (to_record, records) = mpsc::channel(1);
-        let (floor, published) = (watch::Sender::new(Epoch(0)), watch::Sender::new(None));
+        let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
         tokio::select! {
             biased;
             () = self.record(entry, records, &events, &published) => {}
             () = self.environment.succession(&self.me) => {}
-            never = self.decide(leader, inputs, to_record, &floor) => match never {},
+            never = self.decide(leader, inputs, to_record, &reads) => match never {},
             never = self.welcome(&events) => match never {},
-            never = self.collect(published.subscribe(), floor.subscribe()) => match never {},
+            never = self.collect(published.subscribe(), reads.subscribe()) => match never {},
         }
     }
 
@@ -51,7 +51,7 @@ impl Coordinator {
         mut leader: Leader,
         mut inputs: mpsc::Receiver<Input>,
         to_record: mpsc::Sender<Record>,
-        floor: &watch::Sender<Epoch>,
+        reads: &watch::Sender<Reads>,
     ) -> Infallible {
         let start = Instant::now();
         let mut links: BTreeMap<LinkId, Sender> = BTreeMap::new();
@@ -63,7 +63,7 @@ impl Coordinator {
             match &event {
                 Event::Arrived(link, _) => links.extend(sender.map(|sender| (*link, sender))),
                 Event::Lost(link) => drop(links.remove(link)),
-                Event::Tick => _ = floor.send_replace(leader.floor(now)),
+                Event::Tick => _ = reads.send_replace(leader.reads(now)),
                 _ => {}
             }
             for action in leader.step(now, event) {

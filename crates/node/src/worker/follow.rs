@@ -85,7 +85,7 @@ impl Shared {
                     has_asked_to_drain = true;
                 }
                 _ = upkeep.tick() => {
-                    line.sender.post(&ToLeader::Floor(self.snapshots.floor()));
+                    line.sender.post(&ToLeader::Reads(self.snapshots.reads()));
                     self.calls.close_idle();
                 }
                 message = receiver.recv() => self.heard(&line, message?),

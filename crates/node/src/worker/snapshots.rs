@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use seamline_control::{Horizon, Reads};
 use seamline_core::cluster::{Read, Snapshot};
 use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Result};
 use seamline_dataflow::{Caller, Host};
@@ -32,8 +33,15 @@ pub(super) struct Snapshots {
     askers: mpsc::Sender<Asker>,
     /// The latest commit that this worker has heard of.
     heard: watch::Sender<Epoch>,
-    /// How many pins each epoch has.
-    pins: Mutex<BTreeMap<Epoch, usize>>,
+    /// How many pins there are on each.
+    pins: Mutex<BTreeMap<Wanted, usize>>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Wanted {
+    /// Whichever commit the log is about to give, which is no older than this.
+    From(Epoch),
+    Commit(Horizon),
 }
 
 impl Snapshots {
@@ -59,18 +67,25 @@ impl Snapshots {
         let _ = self.heard.subscribe().wait_for(|&heard| heard > epoch).await;
     }
 
-    /// This worker is not reading, and will never read, a commit before this epoch.
-    pub(super) fn floor(&self) -> Epoch {
+    /// This worker is not reading, and will never read, any commits but these.
+    pub(super) fn reads(&self) -> Reads {
         let pins = self.pins.lock();
-        pins.keys().next().copied().unwrap_or_else(|| *self.heard.borrow())
+        let mut reads = Reads { floor: *self.heard.borrow(), ..Reads::default() };
+        for wanted in pins.keys() {
+            match wanted {
+                Wanted::From(epoch) => reads.floor = reads.floor.min(*epoch),
+                Wanted::Commit(horizon) => drop(reads.pinned.insert(horizon.clone())),
+            }
+        }
+        reads
     }
 
-    /// Pins the latest commit heard of, or else `epoch`, which must be covered by a pin already.
-    fn pin(self: &Arc<Self>, epoch: Option<Epoch>) -> Pin {
+    /// Pins all commits from the latest heard of, or else just `commit`, which must be covered by a pin already.
+    fn pin(self: &Arc<Self>, commit: Option<&Commit>) -> Pin {
         let mut pins = self.pins.lock();
-        let epoch = epoch.unwrap_or_else(|| *self.heard.borrow());
-        *pins.entry(epoch).or_default() += 1;
-        Pin { snapshots: self.clone(), epoch }
+        let wanted = commit.map_or_else(|| Wanted::From(*self.heard.borrow()), |it| Wanted::Commit(Horizon::of(it)));
+        *pins.entry(wanted.clone()).or_default() += 1;
+        Pin { snapshots: self.clone(), wanted }
     }
 
     async fn answer(self: Arc<Self>, mut asking: mpsc::Receiver<Asker>) {
@@ -94,23 +109,23 @@ impl Snapshots {
             _ => Arc::new(self.host.store.bucket().get_document(commit.catalog).await?),
         };
         *cached = Some((commit.catalog, catalog.clone()));
-        Ok(Arc::new(Pinned { pin: Arc::new(self.pin(Some(commit.epoch))), commit, catalog, generation }))
+        Ok(Arc::new(Pinned { pin: Arc::new(self.pin(Some(&commit))), commit, catalog, generation }))
     }
 }
 
-/// Holds this worker's floor at or below an epoch.
+/// Keeps what it wants among this worker's [`Reads`].
 struct Pin {
     snapshots: Arc<Snapshots>,
-    epoch: Epoch,
+    wanted: Wanted,
 }
 
 impl Drop for Pin {
     fn drop(&mut self) {
         let mut pins = self.snapshots.pins.lock();
-        let count = pins.get_mut(&self.epoch).expect("a pin is counted");
+        let count = pins.get_mut(&self.wanted).expect("a pin is counted");
         *count -= 1;
         if *count == 0 {
-            pins.remove(&self.epoch);
+            pins.remove(&self.wanted);
         }
     }
 }
