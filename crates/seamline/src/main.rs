@@ -1,7 +1,7 @@
 //! The command line: where the crates are wired to real ports, folders, threads and signals.
 //!
-//! `coordinator` and `worker` are one [`node`] each, and [`up`] runs a cluster of them. `status`, `demo` and `bench`
-//! are clients, and use only what any client can.
+//! `coordinator` and `worker` are one [`node`] each, and [`up`] runs a cluster of them. `status`, `demo`, `bench` and
+//! `chaos` are clients, and use only what any client can.
 
 mod demo;
 mod flags;
@@ -35,6 +35,8 @@ enum Command {
     Demo(demo::Options),
     /// Time new views under load, and check that they are exact
     Bench(seamline_bench::Options),
+    /// Break a cluster under load, and check each promise against what its clients saw
+    Chaos(seamline_chaos::Options),
 }
 
 fn main() -> ExitCode {
@@ -52,6 +54,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(options) => status::run(options)?,
         Command::Demo(options) => demo::run(options)?,
         Command::Bench(options) => return seamline_bench::bench(options),
+        Command::Chaos(options) => return seamline_chaos::chaos(options),
     }
     Ok(ExitCode::SUCCESS)
 }

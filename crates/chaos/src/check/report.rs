@@ -1,0 +1,103 @@
+//! The promises, numbered as in `docs/promises.md`, and how each fared.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// Evidence is kept for so many violations of each promise: later ones mostly repeat the first.
+const EVIDENCE: usize = 5;
+
+macro_rules! promises {
+    ($($name:ident: $text:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Promise { $($name,)* }
+
+        const PROMISES: &[(Promise, &str)] = &[$((Promise::$name, $text),)*];
+    };
+}
+
+promises! {
+    ViewsExact: "a view equals its recomputation at the same epoch",
+    UnreadableUntilReady: "a view is unreadable until ready, and readable after",
+    OneEpoch: "a transaction reads one epoch",
+    SameContents: "an epoch always has the same contents",
+    EpochsAdvance: "epochs never go back, on any worker",
+    ReadsSeeWrites: "a read sees every write acknowledged before it",
+    DataSurvives: "committed data survives",
+    DdlSurvives: "acknowledged DDL survives",
+    AcknowledgedAfterCommit: "an acknowledgement follows the commit that covers it",
+    ExactlyOnce: "a table is a prefix of whole batches, each applied once",
+    Fencing: "a fenced stream or a gap changes nothing",
+    Atomic: "a statement is all or nothing, also after 40003",
+    IncrementsCount: "no increment is lost or repeated",
+    RefusedIsUndone: "a refused or failed statement changes nothing",
+    DocumentedErrors: "only documented errors",
+    BackfillsFinish: "backfills finish",
+    LittleRescanned: "a backfill repeats at most 10 s of work",
+    RateLimit: "a backfill keeps to its rate limit",
+    Recovers: "the cluster recovers by itself, and no node crashes",
+    ResumesPromptly: "commits resume within 10 s of a kill",
+    Fresh: "views stay within 5 s while no node is failing",
+}
+
+#[derive(Default)]
+struct Tally {
+    observations: usize,
+    violations: usize,
+    evidence: Vec<String>,
+}
+
+/// The verdict on a history.
+#[derive(Default)]
+pub struct Report {
+    pub faults: usize,
+    /// Figures that are worth seeing, whatever the verdict.
+    pub remarks: Vec<String>,
+    /// Promises that this kind of run can't test.
+    pub excused: Vec<Promise>,
+    tallies: BTreeMap<Promise, Tally>,
+}
+
+impl Report {
+    /// Counts an observation that could have broken a promise.
+    pub fn observe(&mut self, promise: Promise, kept: bool, evidence: impl FnOnce() -> String) {
+        let tally = self.tallies.entry(promise).or_default();
+        tally.observations += 1;
+        tally.violations += usize::from(!kept);
+        if !kept && tally.evidence.len() < EVIDENCE {
+            tally.evidence.push(evidence());
+        }
+    }
+
+    pub fn broken(&self) -> Vec<Promise> {
+        self.tallies.iter().filter(|(_, tally)| tally.violations > 0).map(|(promise, _)| *promise).collect()
+    }
+
+    pub fn untested(&self) -> Vec<Promise> {
+        let all = PROMISES.iter().map(|(promise, _)| *promise);
+        all.filter(|promise| !self.tallies.contains_key(promise) && !self.excused.contains(promise)).collect()
+    }
+
+    pub fn passed(&self) -> bool {
+        self.broken().is_empty() && self.untested().is_empty()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.remarks.iter().try_for_each(|remark| writeln!(f, "{remark}"))?;
+        writeln!(f, "\n    {:<56} {:>12} {:>10}", "promise", "observations", "violations")?;
+        for (number, (promise, text)) in (1..).zip(PROMISES) {
+            write!(f, "{number:>2}  {text:<56} ")?;
+            match self.tallies.get(promise) {
+                Some(tally) => {
+                    writeln!(f, "{:>12} {:>10}", tally.observations, tally.violations)?;
+                    tally.evidence.iter().try_for_each(|evidence| writeln!(f, "      ! {evidence}"))?;
+                }
+                None if self.excused.contains(promise) => writeln!(f, "not judged: the faults came from outside")?,
+                None => writeln!(f, "{:>12}", "UNTESTED")?,
+            }
+        }
+        let violations: usize = self.tallies.values().map(|tally| tally.violations).sum();
+        write!(f, "\nuntested={} faults={} violations={violations}", self.untested().len(), self.faults)
+    }
+}

@@ -1,0 +1,300 @@
+//! The checker must be able to fail: each test plants a violation in a small, sound history.
+
+use super::Promise::{self, *};
+use super::judge;
+use crate::history::{Call, Event, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, Time};
+use crate::model::{Relation, Shape, ViewId, note_rows};
+
+const VIEW: ViewId = ViewId(1);
+const REFUSED_VIEW: ViewId = ViewId(2);
+
+fn second(n: u64) -> Time {
+    Time(n * 1_000_000)
+}
+
+fn error(code: &str) -> Outcome {
+    Outcome::Error { code: code.into(), message: String::new() }
+}
+
+/// A call that takes half of the given second.
+fn call(at: u64, outcome: Outcome) -> Call {
+    Call { worker: "w".into(), began: second(at), ended: Time(second(at).0 + 500_000), outcome }
+}
+
+fn rows<const N: usize>(rows: &[[i64; N]]) -> Rows {
+    rows.iter().map(|row| row.map(Some).to_vec()).collect()
+}
+
+fn sheet(n: i64) -> Rows {
+    rows(&[[0, 0, n], [0, 1, n], [0, 2, n], [0, 3, n]])
+}
+
+fn wrote(at: u64, statement: Statement, outcome: Outcome) -> Event {
+    Event::Wrote { statement, call: call(at, outcome) }
+}
+
+fn create(at: u64, view: ViewId, outcome: Outcome) -> Event {
+    let (shape, rate_limit) = (Shape::GrandTotal, Some(10));
+    wrote(at, Statement::Create { view, shape, rate_limit, background: true, elsewhere: false }, outcome)
+}
+
+fn listing(at: u64, view: ViewId, state: &str, rows_scanned: i64) -> Event {
+    let views = vec![Listed { view, state: state.into(), rows_scanned: Some(rows_scanned), error: None }];
+    Event::Listing { views, call: call(at, Outcome::Ok) }
+}
+
+fn failed_read(at: u64, code: &str) -> Event {
+    let call = call(at, error(code));
+    Event::Read(Read { pinned: call.ended, call, parts: vec![], failed_on: Some(Relation::View(VIEW)) })
+}
+
+fn batch(at: u64, offset: i64, rows: Rows) -> Event {
+    Event::Batch { producer: 0, offset, due: second(at), at: second(at), rows }
+}
+
+fn acknowledged(at: u64, offset: i64, epoch: i64) -> Event {
+    Event::Acknowledged { stream: 0, producer: 0, offset, epoch, at: second(at) }
+}
+
+/// What a read at a second gives once both batches, increments 0 and 1, and note 0 have taken effect.
+fn read(at: u64, epoch: i64) -> Read {
+    let parts = vec![
+        (Relation::Epoch, rows(&[[epoch]])),
+        (Relation::Offsets, rows(&[[0, 2]])),
+        (Relation::Events, rows(&[[3, 0, 2, 1, 1, 30], [6, 0, 2, 1, 1, 40]])),
+        (Relation::Ledger, sheet(1 + 4)),
+        (Relation::Notes, note_rows(0).into_iter().collect()),
+        (Relation::View(VIEW), rows(&[[2, 6, 70]])),
+        (Relation::Epoch, rows(&[[epoch]])),
+    ];
+    let call = call(at, Outcome::Ok);
+    Read { pinned: call.ended, call, parts, failed_on: None }
+}
+
+/// Such a read, with some parts replaced.
+fn read_but(at: u64, epoch: i64, changes: &[(Relation, Rows)]) -> Event {
+    let mut read = read(at, epoch);
+    for (relation, rows) in changes {
+        read.parts.iter_mut().rfind(|(part, _)| part == relation).unwrap().1 = rows.clone();
+    }
+    Event::Read(read)
+}
+
+fn after_first_batch() -> [(Relation, Rows); 3] {
+    let events = rows(&[[3, 0, 1, 1, 1, 10]]);
+    [(Relation::Offsets, rows(&[[0, 1]])), (Relation::Events, events), (Relation::View(VIEW), rows(&[[1, 3, 10]]))]
+}
+
+fn sound() -> Vec<Event> {
+    let increment = |number| Statement::Increment { number, doomed: false };
+    vec![
+        Event::Start { seed: 0, own_faults: true },
+        create(1, VIEW, Outcome::Ok),
+        create(1, REFUSED_VIEW, error("57P03")),
+        Event::Opened { stream: 0, producer: 0, worker: "w".into(), from: 1, at: second(2) },
+        batch(2, 1, rows(&[[3, 0, 1, 1, 1, 10]])),
+        acknowledged(3, 1, 5),
+        failed_read(4, "55000"),
+        Event::Fault { what: "kill".into(), harm: Harm::LoneKill, at: second(5) },
+        wrote(6, increment(0), Outcome::Ok),
+        wrote(7, increment(1), error("40003")),
+        wrote(8, increment(2), error("57P03")),
+        wrote(9, increment(3), Outcome::TimedOut),
+        wrote(10, Statement::Insert { note: 0, copy: false }, Outcome::Ok),
+        Event::Stray { stream: 0, why: Stray::Fenced, offset: 2, at: second(11) },
+        Event::Closed { stream: 0, outcome: error("Aborted"), at: second(12) },
+        Event::Awaited { goal: Goal::Service, what: "service".into(), from: second(12), to: second(13), reached: true },
+        listing(14, VIEW, "backfilling", 130),
+        listing(15, VIEW, "backfilling", 110),
+        Event::Calm { from: second(16), to: second(40) },
+        batch(18, 2, rows(&[[3, 0, 2, 1, 1, 30], [6, 0, 2, 1, 1, 40]])),
+        acknowledged(19, 2, 10),
+        Event::Read(read(20, 10)),
+        Event::Read(read(21, 10)),
+        Event::Read(read(22, 20)),
+    ]
+}
+
+/// Adds events to the sound history. They must break these promises, and no others.
+#[track_caller]
+fn assert_breaks(planted: impl IntoIterator<Item = Event>, promises: &[Promise]) {
+    let report = judge(&sound().into_iter().chain(planted).collect::<Vec<_>>());
+    assert_eq!(report.broken(), promises, "{report}");
+    assert_eq!(report.passed(), promises.is_empty());
+}
+
+#[test]
+fn a_sound_history_tests_and_keeps_every_promise() {
+    assert_breaks([], &[]);
+}
+
+#[test]
+fn an_untested_promise_fails_the_run() {
+    let mut history = sound();
+    history.retain(|event| !matches!(event, Event::Calm { .. }));
+    let report = judge(&history);
+    assert_eq!((report.untested(), report.passed()), (vec![Fresh], false));
+}
+
+#[test]
+fn a_wrong_view() {
+    assert_breaks([read_but(30, 30, &[(Relation::View(VIEW), rows(&[[2, 6, 71]]))])], &[ViewsExact]);
+    assert_breaks([read_but(30, 30, &[(Relation::View(VIEW), rows(&[[2, 6, 70], [2, 6, 70]]))])], &[ViewsExact]);
+}
+
+#[test]
+fn a_view_that_fails_though_its_query_does_not() {
+    let mut read = read(30, 30);
+    read.parts.truncate(5);
+    (read.call.outcome, read.failed_on) = (error("22012"), Some(Relation::View(VIEW)));
+    assert_breaks([Event::Read(read)], &[ViewsExact, DocumentedErrors]);
+}
+
+#[test]
+fn a_view_read_before_its_backfill_ends() {
+    assert_breaks([listing(30, VIEW, "backfilling", 140)], &[UnreadableUntilReady]);
+    assert_breaks([failed_read(30, "55000")], &[UnreadableUntilReady]);
+}
+
+#[test]
+fn a_transaction_that_moves_on() {
+    assert_breaks([read_but(30, 30, &[(Relation::Epoch, rows(&[[31]]))])], &[OneEpoch]);
+}
+
+#[test]
+fn an_epoch_with_two_contents() {
+    assert_breaks([read_but(30, 20, &[(Relation::Ledger, sheet(1 + 4 + 64))])], &[SameContents]);
+}
+
+#[test]
+fn an_epoch_that_goes_back() {
+    assert_breaks([Event::Read(read(30, 15))], &[EpochsAdvance]);
+    assert_breaks([Event::Read(read(22, 15))], &[]);
+}
+
+#[test]
+fn an_acknowledged_write_that_a_read_misses() {
+    assert_breaks(
+        [wrote(29, Statement::Delete { note: 0 }, Outcome::Ok), Event::Read(read(30, 30))],
+        &[ReadsSeeWrites],
+    );
+    let insert = wrote(29, Statement::Insert { note: 1, copy: true }, Outcome::Ok);
+    assert_breaks([insert, Event::Read(read(30, 30))], &[ReadsSeeWrites]);
+}
+
+#[test]
+fn committed_data_that_vanishes() {
+    assert_breaks([read_but(30, 30, &[(Relation::Ledger, sheet(1))])], &[DataSurvives]);
+    assert_breaks([read_but(30, 30, &after_first_batch())], &[ReadsSeeWrites, DataSurvives]);
+}
+
+#[test]
+fn ddl_that_is_undone() {
+    assert_breaks([failed_read(30, "42P01")], &[DdlSurvives]);
+    let drop = || wrote(29, Statement::Drop { view: VIEW }, Outcome::Ok);
+    assert_breaks([drop(), failed_read(30, "42P01")], &[]);
+    assert_breaks([drop(), listing(30, VIEW, "ready", 0)], &[DdlSurvives]);
+}
+
+#[test]
+fn a_listing_that_shows_uncommitted_ddl() {
+    let view = ViewId(3);
+    assert_breaks([create(0, view, error("40003"))], &[]);
+    assert_breaks([create(0, view, error("40003")), listing(0, view, "queued", 0)], &[DdlSurvives]);
+    let unlisted = Event::Listing { views: vec![], call: call(29, Outcome::Ok) };
+    assert_breaks([wrote(29, Statement::Drop { view: VIEW }, error("57P03")), unlisted], &[DdlSurvives]);
+}
+
+#[test]
+fn an_acknowledgement_before_its_commit() {
+    let again = Event::Opened { stream: 0, producer: 0, worker: "w".into(), from: 2, at: second(28) };
+    assert_breaks([again.clone(), acknowledged(29, 2, 30), Event::Read(read(30, 30))], &[]);
+    assert_breaks([again, acknowledged(29, 2, 40), Event::Read(read(30, 30))], &[AcknowledgedAfterCommit]);
+    assert_breaks([batch(50, 3, Rows::default()), acknowledged(51, 3, 20)], &[AcknowledgedAfterCommit]);
+}
+
+#[test]
+fn an_acknowledgement_out_of_turn() {
+    assert_breaks([acknowledged(29, 1, 20)], &[AcknowledgedAfterCommit]);
+}
+
+#[test]
+fn half_a_batch_or_a_batch_applied_again() {
+    for events in [rows(&[[3, 0, 2, 1, 1, 30]]), rows(&[[3, 0, 1, 1, 1, 10], [6, 0, 2, 1, 1, 40]])] {
+        assert_breaks([read_but(30, 30, &[(Relation::Events, events)])], &[ExactlyOnce]);
+    }
+    assert_breaks([read_but(30, 30, &[(Relation::Offsets, rows(&[[0, 3]]))])], &[ExactlyOnce]);
+}
+
+#[test]
+fn a_fenced_stream_that_is_heard() {
+    let events = rows(&[[3, 0, 2, 1, 1, 30], [6, 0, 2, 1, 1, 40], [-1, -1, 2, 0, 0, 0]]);
+    assert_breaks([read_but(30, 30, &[(Relation::Events, events)])], &[ExactlyOnce, Fencing]);
+    let stray = Event::Stray { stream: 1, why: Stray::Gap, offset: 9, at: second(30) };
+    assert_breaks([stray, Event::Closed { stream: 1, outcome: Outcome::Ok, at: second(31) }], &[Fencing]);
+}
+
+#[test]
+fn part_of_a_statement() {
+    let uneven = rows(&[[0, 0, 5], [0, 1, 5], [0, 2, 5], [0, 3, 5 + 64]]);
+    assert_breaks([read_but(30, 30, &[(Relation::Ledger, uneven)])], &[Atomic]);
+    let partial = note_rows(0).into_iter().skip(1).collect();
+    assert_breaks([read_but(30, 30, &[(Relation::Notes, partial)])], &[Atomic]);
+}
+
+#[test]
+fn an_increment_lost_or_repeated() {
+    let lost = wrote(29, Statement::Increment { number: 4, doomed: false }, Outcome::Ok);
+    assert_breaks([lost, Event::Read(read(30, 30))], &[ReadsSeeWrites, IncrementsCount]);
+    assert_breaks([read_but(30, 30, &[(Relation::Ledger, sheet(2 + 4))])], &[IncrementsCount]);
+}
+
+#[test]
+fn a_refused_statement_that_takes_effect() {
+    assert_breaks([read_but(30, 30, &[(Relation::Ledger, sheet(1 + 4 + 16))])], &[RefusedIsUndone]);
+    assert_breaks([listing(1, REFUSED_VIEW, "queued", 0)], &[RefusedIsUndone]);
+}
+
+#[test]
+fn a_statement_of_unknown_outcome_may_take_effect_late() {
+    assert_breaks([read_but(30, 30, &[(Relation::Ledger, sheet(1 + 4 + 64))])], &[]);
+}
+
+#[test]
+fn an_undocumented_error() {
+    assert_breaks([failed_read(30, "XX000")], &[DocumentedErrors]);
+    assert_breaks([failed_read(30, "40003")], &[DocumentedErrors]);
+    assert_breaks(
+        [Event::Closed { stream: 1, outcome: error("InvalidArgument"), at: second(30) }],
+        &[DocumentedErrors],
+    );
+}
+
+#[test]
+fn a_backfill_that_fails_starts_over_or_hurries() {
+    assert_breaks([listing(16, VIEW, "failed", 0)], &[BackfillsFinish]);
+    assert_breaks([listing(16, VIEW, "backfilling", 20)], &[LittleRescanned]);
+    assert_breaks([listing(16, VIEW, "backfilling", 200)], &[RateLimit]);
+}
+
+#[test]
+fn a_cluster_that_is_stuck_or_crashes() {
+    let vain = |goal| Event::Awaited { goal, what: String::new(), from: second(30), to: second(90), reached: false };
+    assert_breaks([vain(Goal::Service)], &[Recovers]);
+    assert_breaks([vain(Goal::Backfills)], &[BackfillsFinish]);
+    assert_breaks([Event::Crashed { node: "w".into(), status: "abort".into(), at: second(30) }], &[Recovers]);
+}
+
+#[test]
+fn commits_that_resume_late() {
+    let kill = || Event::Fault { what: "kill".into(), harm: Harm::LoneKill, at: second(50) };
+    assert_breaks([kill(), wrote(59, Statement::Flush, Outcome::Ok)], &[]);
+    assert_breaks([kill(), wrote(60, Statement::Flush, Outcome::Ok)], &[ResumesPromptly]);
+}
+
+#[test]
+fn a_stale_view() {
+    let late = |at| [batch(at, 3, Rows::default()), read_but(at + 5, 30, &[(Relation::Offsets, rows(&[[0, 3]]))])];
+    assert_breaks(late(30), &[Fresh]);
+    assert_breaks(late(50), &[]);
+}

@@ -1,0 +1,98 @@
+//! The promises about time: recovery, and freshness.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{HighWater, Index, Promise, Report};
+use crate::history::{Event, Goal, Harm, Outcome, Read, Time};
+use crate::model::{PRODUCERS, Relation};
+
+const RESUME: Duration = Duration::from_secs(10);
+const FRESH: Duration = Duration::from_secs(5);
+
+pub fn check(index: &Index, report: &mut Report) {
+    for event in index.events {
+        match event {
+            Event::Start { own_faults: false, .. } => report.excused = vec![Promise::ResumesPromptly, Promise::Fresh],
+            Event::Fault { .. } => report.faults += 1,
+            Event::Awaited { goal, what, from, to, reached } => {
+                let promise = if *goal == Goal::Backfills { Promise::BackfillsFinish } else { Promise::Recovers };
+                report.observe(promise, *reached, || format!("waited in vain from {from} to {to} for {what}"));
+            }
+            Event::Crashed { node, status, at } => {
+                report.observe(Promise::Recovers, false, || format!("{node} was found dead at {at}: {status}"));
+            }
+            _ => {}
+        }
+    }
+    check_resumption(index, report);
+    check_freshness(index, report);
+}
+
+/// Commits have resumed once something sent after the kill is acknowledged.
+fn check_resumption(index: &Index, report: &mut Report) {
+    let (mut sent, mut commits, mut faults) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for event in index.events {
+        match event {
+            Event::Batch { producer, offset, at, .. } => drop(sent.insert((producer, offset), *at)),
+            Event::Acknowledged { producer, offset, at, .. } => {
+                commits.extend(sent.get(&(producer, offset)).map(|sent| (*at, sent.0 as i64)));
+            }
+            Event::Wrote { call, .. } if call.outcome == Outcome::Ok => commits.push((call.ended, call.began.0 as i64)),
+            Event::Fault { what, harm, at } => faults.push((what, *harm, *at)),
+            _ => {}
+        }
+    }
+    let commits = HighWater::from_iter(commits);
+    let mut judged = Vec::new();
+    for (number, (what, harm, at)) in faults.iter().enumerate() {
+        if !matches!(harm, Harm::LoneKill | Harm::Kill) {
+            continue;
+        }
+        let (resumed, deadline) = (commits.reached(at.0 as i64), at.plus(RESUME));
+        let next_fault = faults.get(number + 1).map_or(Time::NEVER, |(.., at)| *at);
+        let alone = *harm == Harm::LoneKill && resumed.min(deadline) < next_fault;
+        let took = if resumed == Time::NEVER { f64::INFINITY } else { resumed.seconds_since(*at) };
+        let remark = format!("{at} {took:5.1} s to the next commit{}: {what}", if alone { "" } else { " (not alone)" });
+        if alone {
+            report.observe(Promise::ResumesPromptly, resumed <= deadline, || remark.clone());
+            judged.push(took);
+        }
+        report.remarks.push(remark);
+    }
+    judged.sort_by(f64::total_cmp);
+    if let Some(worst) = judged.last() {
+        let (kills, median) = (judged.len(), judged[judged.len() / 2]);
+        report
+            .remarks
+            .push(format!("from {kills} lone kills to the next commit: median {median:.1} s, worst {worst:.1} s"));
+    }
+    if let Some((gap, from)) = commits.0.windows(2).map(|pair| (pair[1].0.0 - pair[0].0.0, pair[0].0)).max() {
+        report.remarks.push(format!("the longest time without a commit: {:.1} s, from {from}", gap as f64 / 1e6));
+    }
+}
+
+/// A batch is shown once a read of a view has finished at an epoch that holds it: that the view's rows then are right is
+/// checked elsewhere.
+fn check_freshness(index: &Index, report: &mut Report) {
+    let calm = |event: &Event| if let Event::Calm { from, to } = *event { Some((from, to)) } else { None };
+    let calms: Vec<_> = index.events.iter().filter_map(calm).collect();
+    let shown = |producer| -> HighWater {
+        let has_view = |read: &Read| read.parts.iter().any(|(part, _)| matches!(part, Relation::View(_)));
+        let of_views = index.snapshots.iter().filter(|snapshot| has_view(snapshot.read));
+        of_views.map(|snapshot| (snapshot.read.call.ended, snapshot.offset(producer))).collect()
+    };
+    let shown: Vec<_> = (0..PRODUCERS).map(shown).collect();
+    let mut worst = None;
+    for event in index.events {
+        if let Event::Batch { producer, offset, due, .. } = *event
+            && calms.iter().any(|(from, to)| *from <= due && due.plus(FRESH) <= *to)
+        {
+            let at = shown[producer as usize].reached(offset);
+            let evidence = || format!("offset {offset} of producer {producer} was due at {due}, and shown at {at}");
+            report.observe(Promise::Fresh, at <= due.plus(FRESH), evidence);
+            worst = Some(at.seconds_since(due).max(worst.unwrap_or(0.0)));
+        }
+    }
+    report.remarks.extend(worst.map(|worst| format!("the worst staleness while no node was failing: {worst:.1} s")));
+}

@@ -1,0 +1,314 @@
+//! The record of a run: all that clients sent and got back, and all that was done to the cluster, one JSON line each.
+//!
+//! It is the only thing that the load and the checker share. Every time comes from one monotonic clock in one process;
+//! a call's `began` is taken before it is sent and its `ended` after the answer, so "ended before the other began"
+//! is true in real time, whatever the nodes' clocks say.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::model::{Relation, Row, Shape, ViewId};
+
+/// Microseconds since 1970, so that evidence can be found in the nodes' logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time(pub u64);
+
+impl Time {
+    pub const NEVER: Self = Self(u64::MAX);
+
+    pub fn seconds_since(self, earlier: Self) -> f64 {
+        self.0.saturating_sub(earlier.0) as f64 / 1e6
+    }
+
+    pub fn plus(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(span.as_micros() as u64))
+    }
+}
+
+impl fmt::Display for Time {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (seconds, millis) = (self.0 / 1_000_000, self.0 / 1000 % 1000);
+        write!(f, "{:02}:{:02}:{:02}.{millis:03}", seconds / 3600 % 24, seconds / 60 % 60, seconds % 60)
+    }
+}
+
+/// Rows of integers as text, `1,,3;4,5,6`, with NULL left empty. A long history holds tens of millions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Rows(String);
+
+impl Rows {
+    pub fn push<T: fmt::Display>(&mut self, row: impl IntoIterator<Item = Option<T>>) {
+        let cells: Vec<_> =
+            row.into_iter().map(|cell| cell.map(|value| value.to_string()).unwrap_or_default()).collect();
+        self.0 += &cells.join(",");
+        self.0.push(';');
+    }
+
+    /// A cell that is no integer becomes one that no recomputation gives.
+    pub fn parse(&self) -> Vec<Row> {
+        let cell = |text: &str| (!text.is_empty()).then(|| text.parse().unwrap_or(i64::MIN));
+        self.0.split_terminator(';').map(|row| row.split(',').map(cell).collect()).collect()
+    }
+}
+
+impl FromIterator<Row> for Rows {
+    fn from_iter<I: IntoIterator<Item = Row>>(rows: I) -> Self {
+        let mut text = Self::default();
+        rows.into_iter().for_each(|row| text.push(row));
+        text
+    }
+}
+
+/// How a call or a stream ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Ok,
+    /// The server's own error: a SQLSTATE, or the name of a gRPC status.
+    Error {
+        code: String,
+        message: String,
+    },
+    /// The connection broke.
+    Lost(String),
+    /// The client stopped waiting.
+    TimedOut,
+}
+
+impl Outcome {
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Error { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+
+    /// Whether the server said that nothing happened. Only `40003` leaves an error's outcome open.
+    pub fn is_refusal(&self) -> bool {
+        self.code().is_some_and(|code| code != "40003")
+    }
+}
+
+/// One exchange with a worker over SQL.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub worker: String,
+    pub began: Time,
+    pub ended: Time,
+    pub outcome: Outcome,
+}
+
+impl Call {
+    /// When the call was acknowledged.
+    pub fn acknowledged(&self) -> Time {
+        if self.outcome == Outcome::Ok { self.ended } else { Time::NEVER }
+    }
+}
+
+impl fmt::Display for Call {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "[{} from {} to {}: {:?}]", self.worker, self.began, self.ended, self.outcome)
+    }
+}
+
+/// A statement that changes something.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Statement {
+    /// Adds one to a digit that no other statement touches, in every row of a sheet of the ledger.
+    /// A `doomed` one divides by zero on one of those rows.
+    Increment {
+        number: i64,
+        doomed: bool,
+    },
+    /// Inserts the rows of a note, with `INSERT` or `COPY`.
+    Insert {
+        note: i64,
+        copy: bool,
+    },
+    /// Deletes a note whose insertion was acknowledged.
+    Delete {
+        note: i64,
+    },
+    Create {
+        view: ViewId,
+        shape: Shape,
+        rate_limit: Option<i64>,
+        background: bool,
+        elsewhere: bool,
+    },
+    /// Drops a view and those built on it.
+    Drop {
+        view: ViewId,
+    },
+    Flush,
+}
+
+/// Relations read together: in one statement, or in one `READ ONLY` transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub call: Call,
+    /// When the first answer came. The epoch was chosen by then.
+    pub pinned: Time,
+    pub parts: Vec<(Relation, Rows)>,
+    /// What was being read when the call failed.
+    pub failed_on: Option<Relation>,
+}
+
+/// A row of `seamline.views`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub view: ViewId,
+    pub state: String,
+    pub rows_scanned: Option<i64>,
+    pub error: Option<String>,
+}
+
+/// Why a batch must be refused.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stray {
+    /// It is sent on a stream that a newer one has replaced.
+    Fenced,
+    /// It skips offsets.
+    Gap,
+}
+
+/// What a fault means for the promises about time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Harm {
+    /// One node of a healthy cluster was killed.
+    LoneKill,
+    /// Any other kill.
+    Kill,
+    /// A pause, a cut or a restart.
+    Disruption,
+    /// A worker joins or drains, which is no failure.
+    Resize,
+}
+
+/// One line of a history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// `own_faults` is false if the faults come from outside, and so are missing from the history.
+    Start {
+        seed: u64,
+        own_faults: bool,
+    },
+    /// A producer's batch, about to be sent for the first time. A row of only a key is a deletion.
+    Batch {
+        producer: i64,
+        offset: i64,
+        due: Time,
+        at: Time,
+        rows: Rows,
+    },
+    /// A stream begins, and sends every batch from an offset on.
+    Opened {
+        stream: u64,
+        producer: i64,
+        worker: String,
+        from: i64,
+        at: Time,
+    },
+    Stray {
+        stream: u64,
+        why: Stray,
+        offset: i64,
+        at: Time,
+    },
+    Acknowledged {
+        stream: u64,
+        producer: i64,
+        offset: i64,
+        epoch: i64,
+        at: Time,
+    },
+    Closed {
+        stream: u64,
+        outcome: Outcome,
+        at: Time,
+    },
+    Wrote {
+        statement: Statement,
+        call: Call,
+    },
+    Read(Read),
+    Listing {
+        views: Vec<Listed>,
+        call: Call,
+    },
+    Fault {
+        what: String,
+        harm: Harm,
+        at: Time,
+    },
+    Healed {
+        what: String,
+        at: Time,
+    },
+    /// No node was failing, and every client had recovered from the last failure.
+    Calm {
+        from: Time,
+        to: Time,
+    },
+    /// With all faults healed, something had to happen: each worker commits, a drain ends, the backfills finish.
+    Awaited {
+        goal: Goal,
+        what: String,
+        from: Time,
+        to: Time,
+        reached: bool,
+    },
+    /// A node ended without being told to.
+    Crashed {
+        node: String,
+        status: String,
+        at: Time,
+    },
+}
+
+/// What the cluster must reach by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Goal {
+    Service,
+    Departure,
+    Backfills,
+}
+
+/// Appends events to a history file, and tells the time.
+pub struct Recorder {
+    file: Mutex<BufWriter<File>>,
+    origin: (Instant, Time),
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
+        let wall = Time(0).plus(SystemTime::UNIX_EPOCH.elapsed()?);
+        Ok(Self { file: Mutex::new(BufWriter::new(file)), origin: (Instant::now(), wall) })
+    }
+
+    pub fn now(&self) -> Time {
+        self.origin.1.plus(self.origin.0.elapsed())
+    }
+
+    /// Panics if the disk is full: a history with holes would prove nothing.
+    pub fn record(&self, event: Event) {
+        let line = serde_json::to_string(&event).expect("events are plain data");
+        let mut file = self.file.lock();
+        writeln!(file, "{line}").and_then(|()| file.flush()).expect("writing the history");
+    }
+}
+
+pub fn load(path: &Path) -> Result<Vec<Event>> {
+    let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+    let parse = |(index, line): (usize, std::io::Result<String>)| {
+        serde_json::from_str(&line?).with_context(|| format!("{}, line {}", path.display(), index + 1))
+    };
+    BufReader::new(file).lines().enumerate().map(parse).collect()
+}

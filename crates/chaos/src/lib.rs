@@ -1,0 +1,135 @@
+//! `seamline chaos`: breaks a cluster under load, records what its clients see, and judges the record.
+//!
+//! It was written from the documents, not from the code, and reaches the cluster only as any user can: SQL, Flight,
+//! `cluster.json` and signals. `docs/promises.md` lists what it checks.
+//!
+//! The `load` and the `nemesis` write a `history`. The `check` is a pure function of that history and of the `model`.
+
+mod check;
+mod history;
+mod load;
+mod model;
+mod nemesis;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::history::{Event, Recorder};
+use crate::load::{Load, Size, Worker};
+use crate::nemesis::{Cluster, ClusterOptions, Nemesis};
+
+const HISTORY: &str = "history.jsonl";
+/// How long the last backfills may take. The slowest is a chain of three, each limited to half a minute or so.
+const FINISH: Duration = Duration::from_secs(180);
+
+/// The flags of `seamline chaos`.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// How many faults to inject.
+    #[arg(long, default_value_t = 20)]
+    faults: usize,
+    /// Decides the faults and the data, though not their timing. Fresh unless given.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// A new folder for the cluster, its logs and the history. By default a temporary one.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Keep the folder even if nothing is wrong.
+    #[arg(long)]
+    keep: bool,
+    /// Run nothing: judge the history of an earlier run.
+    #[arg(long, value_name = "FILE", conflicts_with = "connect")]
+    check: Option<PathBuf>,
+    /// Inject no faults: use these workers of a running, empty cluster, whose Flight ports follow their SQL ports.
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    connect: Vec<String>,
+    /// With --connect, how long the load runs.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    duration: u64,
+    #[command(flatten)]
+    size: Size,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+/// Runs as the options say and prints the verdict. It succeeds only if every promise was tested and kept.
+pub fn chaos(options: Options) -> Result<ExitCode> {
+    let passed =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(run(options))?;
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn run(options: Options) -> Result<bool> {
+    if let Some(file) = &options.check {
+        let report = check::judge(&history::load(file)?);
+        println!("{report}");
+        return Ok(report.passed());
+    }
+    let dir = match &options.dir {
+        Some(dir) => std::path::absolute(dir)?,
+        None => tempfile::Builder::new().prefix("seamline-chaos-").tempdir()?.keep(),
+    };
+    std::fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
+    ensure!(dir.read_dir()?.next().is_none(), "{} is not empty", dir.display());
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    println!("seed {seed}, in {}", dir.display());
+
+    // Dropping the run kills the nodes.
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        recorded = record(&options, &dir, seed) => recorded?,
+        _ = interrupt.recv() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    }
+
+    let report = check::judge(&history::load(&dir.join(HISTORY))?);
+    if options.keep || !report.passed() {
+        println!("the history and the logs stay in {}", dir.display());
+    } else {
+        std::fs::remove_dir_all(&dir)?;
+    }
+    println!("{report}");
+    Ok(report.passed())
+}
+
+async fn record(options: &Options, dir: &Path, seed: u64) -> Result<()> {
+    let history = Arc::new(Recorder::create(&dir.join(HISTORY))?);
+    history.record(Event::Start { seed, own_faults: options.connect.is_empty() });
+    if options.connect.is_empty() {
+        let cluster = Cluster::start(&options.cluster, dir, history.clone()).await?;
+        let load = Load::start(history, options.size, seed, cluster.workers()).await?;
+        let mut nemesis = Nemesis::new(cluster, load.clone(), seed);
+        let serving = nemesis.run(options.faults).await?;
+        finish(&load, serving).await;
+    } else {
+        let workers = options.connect.iter().map(|url| remote_worker(url)).collect::<Result<_>>()?;
+        let load = Load::start(history, options.size, seed, workers).await?;
+        println!("the load is running: faults may begin, and go on for {} s", options.duration);
+        tokio::time::sleep(Duration::from_secs(options.duration)).await;
+        println!("waiting until every worker serves");
+        let serving = load.await_service(Duration::from_secs(600)).await && load.await_producers(FINISH).await;
+        finish(&load, serving).await;
+    }
+    Ok(())
+}
+
+async fn finish(load: &Load, serving: bool) {
+    load.stop().await;
+    if serving {
+        load.read_everything(FINISH).await;
+    }
+}
+
+fn remote_worker(url: &str) -> Result<Worker> {
+    let config: tokio_postgres::Config = url.parse().with_context(|| format!("reading the URL {url}"))?;
+    let ([tokio_postgres::config::Host::Tcp(host)], [port]) = (config.get_hosts(), config.get_ports()) else {
+        bail!("{url} must name one host and port, as in postgresql://seamline@host:4567/seamline");
+    };
+    let flight = format!("grpc://{host}:{}", u32::from(*port) + 1);
+    Ok(Worker { name: format!("{host}:{port}"), sql: url.into(), flight })
+}

@@ -1,0 +1,147 @@
+//! A SQL connection to one worker, which reconnects when it must and records each call.
+//!
+//! A failure to connect sends nothing, and so is not recorded.
+
+use std::time::Duration;
+
+use futures::SinkExt;
+use tokio::time::timeout;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
+use tokio_util::bytes::Bytes;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Load, Worker};
+use crate::history::{Call, Event, Listed, Outcome, Recorder, Statement, Time};
+use crate::model::{DIGITS, ViewId, note_rows};
+
+/// Longer than any pause, so that a waking worker's answer is heard.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Session<'a> {
+    pub history: &'a Recorder,
+    worker: Worker,
+    connection: Option<(Client, AbortOnDropHandle<Result<(), tokio_postgres::Error>>)>,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(load: &'a Load, worker: &Worker) -> Self {
+        Self { history: &load.history, worker: worker.clone(), connection: None }
+    }
+
+    /// Whether there is a connection now.
+    pub async fn connect(&mut self) -> bool {
+        if self.connection.as_ref().is_none_or(|(client, _)| client.is_closed()) {
+            let attempt = timeout(Duration::from_secs(2), tokio_postgres::connect(&self.worker.sql, NoTls)).await;
+            let connected = attempt.ok().and_then(Result::ok);
+            self.connection = connected.map(|(client, io)| (client, AbortOnDropHandle::new(tokio::spawn(io))));
+        }
+        self.connection.is_some()
+    }
+
+    pub fn disconnect(&mut self) {
+        self.connection = None;
+    }
+
+    /// Runs SQL on the present connection, never on a new one: that would leave a transaction unnoticed.
+    pub async fn query(&mut self, sql: &str) -> Result<Vec<SimpleQueryRow>, Outcome> {
+        let answer = timeout(PATIENCE, self.client()?.simple_query(sql)).await;
+        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
+        Ok(self.interpret(answer)?.into_iter().filter_map(row).collect())
+    }
+
+    pub fn call(&self, began: Time, outcome: Outcome) -> Call {
+        Call { worker: self.worker.name.clone(), began, ended: self.history.now(), outcome }
+    }
+
+    /// Sends a statement once, or returns `None` if the worker can't be reached.
+    pub async fn write(&mut self, statement: Statement) -> Option<Outcome> {
+        if !self.connect().await {
+            return None;
+        }
+        let began = self.history.now();
+        let outcome = self.send(&statement).await.err().unwrap_or(Outcome::Ok);
+        self.history.record(Event::Wrote { statement, call: self.call(began, outcome.clone()) });
+        Some(outcome)
+    }
+
+    /// Reads `seamline.views`.
+    pub async fn list(&mut self) -> Option<Vec<Listed>> {
+        if !self.connect().await {
+            return None;
+        }
+        let began = self.history.now();
+        let answer = self.query("SELECT name, state, rows_scanned, error FROM seamline.views").await;
+        let listed = |row: &SimpleQueryRow| {
+            Some(Listed {
+                view: ViewId(row.get(0)?.strip_prefix('v')?.parse().ok()?),
+                state: row.get(1)?.to_owned(),
+                rows_scanned: row.get(2).and_then(|rows| rows.parse().ok()),
+                error: row.get(3).map(str::to_owned),
+            })
+        };
+        let views: Option<Vec<_>> = answer.as_ref().ok().map(|rows| rows.iter().filter_map(listed).collect());
+        let call = self.call(began, answer.err().unwrap_or(Outcome::Ok));
+        self.history.record(Event::Listing { views: views.clone().unwrap_or_default(), call });
+        views
+    }
+
+    async fn send(&mut self, statement: &Statement) -> Result<(), Outcome> {
+        let sql = match *statement {
+            Statement::Increment { number, doomed } => {
+                let (sheet, amount) = (number / DIGITS, 1_i64 << (2 * (number % DIGITS)));
+                let trap = if doomed { " * (slot - 2) / (slot - 2)" } else { "" };
+                format!("UPDATE ledger SET n = n + {amount}{trap} WHERE sheet = {sheet}")
+            }
+            Statement::Insert { note, copy: true } => return self.copy(note_text(note, "\t", "\n") + "\n").await,
+            Statement::Insert { note, .. } => format!("INSERT INTO notes VALUES ({})", note_text(note, ", ", "), (")),
+            Statement::Delete { note } => format!("DELETE FROM notes WHERE note = {note}"),
+            Statement::Create { view, shape, rate_limit, background, elsewhere } => {
+                self.query(&format!("SET background_ddl = {background}")).await?;
+                if let Some(limit) = rate_limit {
+                    self.query(&format!("SET backfill_rate_limit = {limit}")).await?;
+                }
+                if elsewhere {
+                    self.query("SET backfill_placement = 'other'").await?;
+                }
+                format!("CREATE MATERIALIZED VIEW {view} AS {}", shape.sql())
+            }
+            Statement::Drop { view } => format!("DROP MATERIALIZED VIEW IF EXISTS {view} CASCADE"),
+            Statement::Flush => "FLUSH".into(),
+        };
+        self.query(&sql).await.map(drop)
+    }
+
+    async fn copy(&mut self, lines: String) -> Result<(), Outcome> {
+        let client = self.client()?;
+        let copy = async {
+            let mut sink = std::pin::pin!(client.copy_in("COPY notes FROM STDIN").await?);
+            sink.send(Bytes::from(lines)).await?;
+            sink.finish().await
+        };
+        let answer = timeout(PATIENCE, copy).await;
+        self.interpret(answer).map(drop)
+    }
+
+    fn client(&self) -> Result<&Client, Outcome> {
+        self.connection.as_ref().map(|(client, _)| client).ok_or(Outcome::Lost("not connected".into()))
+    }
+
+    fn interpret<T, Late>(&mut self, answer: Result<Result<T, tokio_postgres::Error>, Late>) -> Result<T, Outcome> {
+        let outcome = match answer {
+            Ok(Ok(value)) => return Ok(value),
+            Ok(Err(error)) => match error.as_db_error() {
+                Some(db) => return Err(Outcome::Error { code: db.code().code().into(), message: db.message().into() }),
+                None => Outcome::Lost(error.to_string()),
+            },
+            Err(_) => Outcome::TimedOut,
+        };
+        self.disconnect();
+        Err(outcome)
+    }
+}
+
+fn note_text(note: i64, between_cells: &str, between_rows: &str) -> String {
+    let line =
+        |row: Vec<_>| row.into_iter().flatten().map(|n: i64| n.to_string()).collect::<Vec<_>>().join(between_cells);
+    note_rows(note).into_iter().map(line).collect::<Vec<_>>().join(between_rows)
+}

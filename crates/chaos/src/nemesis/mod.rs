@@ -1,0 +1,343 @@
+//! The nemesis: injects faults one after another, some on top of each other, and heals them.
+//!
+//! Faults are dealt from a shuffled deck, so a short run meets most kinds. A fault is held briefly, which lands the heal
+//! in the middle of detection and recovery, or until the rest of the cluster has committed without the victim, which
+//! makes it a zombie when it returns. Now and then all is left calm, as the promise of freshness needs.
+
+mod cluster;
+mod folder;
+mod network;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
+
+pub use self::cluster::{Cluster, ClusterOptions};
+use self::folder::Damage;
+use self::network::Cut;
+use crate::history::{Event, Goal, Harm};
+use crate::load::{Load, between};
+
+/// How long a healed cluster may take to serve again, or a worker to leave, before it counts as stuck.
+const STUCK: Duration = Duration::from_secs(60);
+/// The longest that a fault is held. It is above the 10 s in which commits must resume after a kill.
+const LONG: Duration = Duration::from_secs(12);
+const CALM: Duration = Duration::from_secs(9);
+const FAULTS_BETWEEN_CALMS: usize = 30;
+
+#[derive(Clone, Copy, Debug)]
+enum Target {
+    Worker,
+    Leader,
+    Any,
+    All,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill(Target, Option<Damage>),
+    Pause(Target),
+    /// Cuts a node off from all others, or from one.
+    Isolate(Target),
+    /// Cuts everyone off from the bucket or from etcd, where they are proxied; otherwise as `Isolate`.
+    Outage,
+    /// A worker joins, or one drains.
+    Resize,
+    RollingRestart,
+}
+
+const DECK: [Fault; 20] = [
+    Fault::Kill(Target::Worker, None),
+    Fault::Kill(Target::Worker, Some(Damage::Wipe)),
+    Fault::Kill(Target::Worker, Some(Damage::Stale)),
+    Fault::Kill(Target::Worker, Some(Damage::Corrupt)),
+    Fault::Kill(Target::Leader, None),
+    Fault::Kill(Target::Leader, Some(Damage::Wipe)),
+    Fault::Kill(Target::Any, None),
+    Fault::Kill(Target::All, None),
+    Fault::Kill(Target::All, Some(Damage::Corrupt)),
+    Fault::Pause(Target::Worker),
+    Fault::Pause(Target::Leader),
+    Fault::Pause(Target::Any),
+    Fault::Isolate(Target::Worker),
+    Fault::Isolate(Target::Leader),
+    Fault::Isolate(Target::Any),
+    Fault::Outage,
+    Fault::Resize,
+    Fault::Resize,
+    Fault::Resize,
+    Fault::RollingRestart,
+];
+
+/// What ends a fault. Departures come last, as they may need the rest of the cluster.
+enum Remedy {
+    Restart(Vec<String>),
+    Resume(Vec<String>),
+    Reconnect(Vec<Cut>),
+    Depart(String),
+}
+
+pub struct Nemesis {
+    cluster: Cluster,
+    load: Arc<Load>,
+    rng: StdRng,
+    deck: Vec<Fault>,
+    remedies: Vec<Remedy>,
+    /// The nodes that are down, paused or leaving.
+    victims: Vec<String>,
+    usual_workers: usize,
+    injected: usize,
+    /// Whether every worker has served since the last fault.
+    healthy: bool,
+}
+
+impl Nemesis {
+    pub fn new(cluster: Cluster, load: Arc<Load>, seed: u64) -> Self {
+        let (rng, usual_workers) = (StdRng::seed_from_u64(!seed), cluster.workers().len());
+        let (deck, remedies, victims) = Default::default();
+        Self { cluster, load, rng, deck, remedies, victims, usual_workers, injected: 0, healthy: false }
+    }
+
+    /// Injects so many faults, unless the cluster gets stuck first. Returns whether it is serving.
+    pub async fn run(&mut self, faults: usize) -> Result<bool> {
+        while self.injected < faults {
+            if !self.calm().await? {
+                return Ok(false);
+            }
+            // The time to recover is judged only when a kill comes alone, and the victim stays down.
+            let target = *[Target::Worker, Target::Leader].choose(&mut self.rng).expect("there are two");
+            self.inject(Fault::Kill(target, None)).await?;
+            self.load.any_commit(LONG).await;
+            self.heal().await?;
+
+            let next_calm = faults.min(self.injected + FAULTS_BETWEEN_CALMS);
+            while self.injected < next_calm {
+                if self.rng.random_bool(0.75) && !self.settle().await? {
+                    return Ok(false);
+                }
+                sleep(between(&mut self.rng, 0, 2000)).await;
+                self.episode().await?;
+            }
+        }
+        let serving = self.settle().await? && self.load.await_producers(STUCK).await;
+        self.cluster.revive_crashed(&[])?;
+        Ok(serving)
+    }
+
+    /// One fault, or a few that overlap.
+    async fn episode(&mut self) -> Result<()> {
+        loop {
+            if self.deck.is_empty() {
+                self.deck = DECK.into();
+                self.deck.shuffle(&mut self.rng);
+            }
+            let fault = self.deck.pop().expect("the deck was just refilled");
+            self.inject(fault).await?;
+            if self.rng.random_bool(0.4) && !matches!(fault, Fault::Kill(Target::All, _)) {
+                self.load.any_commit(LONG).await;
+            }
+            sleep(between(&mut self.rng, 0, 1500)).await;
+            if self.rng.random_bool(0.7) {
+                return self.heal().await;
+            }
+        }
+    }
+
+    /// A time without failures, in which a worker may still join or drain.
+    async fn calm(&mut self) -> Result<bool> {
+        if !self.settle().await? || !self.load.await_producers(STUCK).await {
+            return Ok(false);
+        }
+        let from = self.load.history.now();
+        let resize = async {
+            sleep(between(&mut self.rng, 500, 2500)).await;
+            self.inject(Fault::Resize).await?;
+            self.heal().await
+        };
+        tokio::join!(resize, sleep(CALM)).0?;
+        self.load.history.record(Event::Calm { from, to: self.load.history.now() });
+        self.settle().await
+    }
+
+    async fn settle(&mut self) -> Result<bool> {
+        let mut service = std::pin::pin!(self.load.await_service(STUCK));
+        self.healthy = loop {
+            self.cluster.revive_crashed(&self.victims)?;
+            if let Ok(serving) = tokio::time::timeout(Duration::from_secs(1), &mut service).await {
+                break serving;
+            }
+        };
+        Ok(self.healthy)
+    }
+
+    async fn inject(&mut self, fault: Fault) -> Result<()> {
+        self.cluster.revive_crashed(&self.victims)?;
+        match fault {
+            Fault::Kill(target, damage) => self.kill(target, damage).await?,
+            Fault::Pause(target) => {
+                let nodes = self.choose(target).await;
+                if !nodes.is_empty() {
+                    self.announce(format!("pause {target:?} {nodes:?}"), Harm::Disruption);
+                    nodes.iter().for_each(|node| self.cluster.signal(node, libc::SIGSTOP));
+                    self.victims.extend(nodes.clone());
+                    self.remedies.push(Remedy::Resume(nodes));
+                }
+            }
+            Fault::Outage if !self.cluster.services.is_empty() => {
+                let service = self.cluster.services.choose(&mut self.rng).expect("there are some").clone();
+                self.cut(vec![service], self.cluster.nodes.keys().cloned().collect());
+            }
+            Fault::Outage => self.isolate(Target::Any).await,
+            Fault::Isolate(target) => self.isolate(target).await,
+            Fault::Resize => self.resize().await?,
+            Fault::RollingRestart => self.rolling_restart().await?,
+        }
+        Ok(())
+    }
+
+    async fn kill(&mut self, target: Target, damage: Option<Damage>) -> Result<()> {
+        let nodes = self.choose(target).await;
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        let harm = if self.healthy && nodes.len() == 1 { Harm::LoneKill } else { Harm::Kill };
+        let harmed = damage.map(|damage| format!(", folder: {damage:?}")).unwrap_or_default();
+        nodes.iter().for_each(|node| self.cluster.signal(node, libc::SIGKILL));
+        self.announce(format!("kill {target:?} {nodes:?}{harmed}"), harm);
+        for node in &nodes {
+            self.cluster.reap(node, STUCK).await?;
+            let dir = &self.cluster.nodes[node].dir;
+            match damage {
+                Some(damage) => folder::damage(dir, damage, &mut StdRng::from_seed(self.rng.random()))?,
+                None => folder::remember(dir)?,
+            }
+        }
+        self.victims.extend(nodes.clone());
+        self.remedies.push(Remedy::Restart(nodes));
+        Ok(())
+    }
+
+    async fn isolate(&mut self, target: Target) {
+        let nodes = self.choose(target).await;
+        let mut others: Vec<_> = self.cluster.nodes.keys().filter(|node| !nodes.contains(node)).cloned().collect();
+        if self.rng.random() {
+            others.extend(self.cluster.services.clone());
+        }
+        if self.rng.random_bool(0.3) {
+            others = others.choose(&mut self.rng).cloned().into_iter().collect();
+        }
+        if !nodes.is_empty() {
+            self.cut(nodes, others);
+        }
+    }
+
+    fn cut(&mut self, near: Vec<String>, far: Vec<String>) {
+        let breaks = self.rng.random();
+        let (arrow, ways) =
+            [("-/->", 0..1), ("<-/-", 1..2), ("<-/->", 0..2), ("<-/->", 0..2)][self.rng.random_range(0..4)].clone();
+        self.announce(format!("cut {near:?} {arrow} {far:?}, breaks: {breaks}"), Harm::Disruption);
+        let outward = Cut { from: near.clone(), to: far.clone(), breaks };
+        let cuts = [outward, Cut { from: far, to: near, breaks }][ways].to_vec();
+        self.cluster.network.cut(&cuts);
+        self.remedies.push(Remedy::Reconnect(cuts));
+    }
+
+    /// Keeps the number of workers within one of the usual.
+    async fn resize(&mut self) -> Result<()> {
+        let leaving = self.remedies.iter().filter(|remedy| matches!(remedy, Remedy::Depart(_))).count();
+        let workers = self.cluster.workers().len() - leaving;
+        if workers < self.usual_workers || (workers == self.usual_workers && self.rng.random()) {
+            let worker = self.cluster.join().await?;
+            self.announce(format!("join {}", worker.name), Harm::Resize);
+            self.load.admit(worker);
+        } else if let Some(node) = self.choose(Target::Worker).await.pop() {
+            self.announce(format!("drain {node}"), Harm::Resize);
+            self.cluster.signal(&node, libc::SIGTERM);
+            self.victims.push(node.clone());
+            self.remedies.push(Remedy::Depart(node));
+        }
+        Ok(())
+    }
+
+    async fn rolling_restart(&mut self) -> Result<()> {
+        self.heal().await?;
+        self.announce("rolling restart".into(), Harm::Disruption);
+        for node in Vec::from_iter(self.cluster.nodes.keys().cloned()) {
+            if !self.settle().await? {
+                break;
+            }
+            self.cluster.signal(&node, libc::SIGTERM);
+            self.await_departure(&node).await?;
+            self.cluster.launch(&node)?;
+        }
+        self.healthy = false;
+        Ok(())
+    }
+
+    async fn heal(&mut self) -> Result<()> {
+        let mut remedies = std::mem::take(&mut self.remedies);
+        remedies.sort_by_key(|remedy| matches!(remedy, Remedy::Depart(_)));
+        for remedy in remedies {
+            let at = self.load.history.now();
+            let what = match remedy {
+                Remedy::Restart(nodes) => {
+                    nodes.iter().try_for_each(|node| self.cluster.launch(node))?;
+                    format!("restart {nodes:?}")
+                }
+                Remedy::Resume(nodes) => {
+                    nodes.iter().for_each(|node| self.cluster.signal(node, libc::SIGCONT));
+                    format!("resume {nodes:?}")
+                }
+                Remedy::Reconnect(cuts) => {
+                    self.cluster.network.heal(&cuts);
+                    "reconnect".into()
+                }
+                Remedy::Depart(node) => {
+                    self.await_departure(&node).await?;
+                    self.load.retire(&node);
+                    self.cluster.nodes.remove(&node);
+                    continue;
+                }
+            };
+            self.load.history.record(Event::Healed { what, at });
+        }
+        self.victims.clear();
+        Ok(())
+    }
+
+    async fn await_departure(&mut self, node: &str) -> Result<()> {
+        let from = self.load.history.now();
+        let left = self.cluster.reap(node, STUCK).await?;
+        self.load.awaited(Goal::Departure, format!("{node} to leave after SIGTERM"), from, left);
+        Ok(())
+    }
+
+    /// Nodes that are not victims already. If no worker names the leader, any coordinator will do.
+    async fn choose(&mut self, target: Target) -> Vec<String> {
+        let leader = if matches!(target, Target::Leader) { self.load.leader().await } else { None };
+        let spared = self.cluster.nodes.iter().filter(|(name, _)| !self.victims.contains(name));
+        let suitable = spared.filter(|(_, node)| match target {
+            Target::Worker => node.is_worker(),
+            Target::Leader => !node.is_worker(),
+            Target::Any | Target::All => true,
+        });
+        let names: Vec<_> = suitable.map(|(name, _)| name.clone()).collect();
+        let any = names.choose(&mut self.rng).cloned();
+        match target {
+            Target::All => names,
+            _ => leader.filter(|leader| names.contains(leader)).or(any).into_iter().collect(),
+        }
+    }
+
+    fn announce(&mut self, what: String, harm: Harm) {
+        let at = self.load.history.now();
+        (self.injected, self.healthy) = (self.injected + 1, false);
+        println!("{at} {:>4}  {what}", self.injected);
+        self.load.history.record(Event::Fault { what, harm, at });
+    }
+}

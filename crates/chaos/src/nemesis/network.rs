@@ -1,0 +1,140 @@
+//! Proxies in front of every peer port, etcd and the bucket, which can hold back what one party sends to another.
+//!
+//! A cut loses nothing and says nothing, as when packets are dropped: bytes wait, and arrive late when it heals, unless
+//! the heal breaks the connection instead. All nodes dial from one address, so the one that dialled is found by asking
+//! `/proc` who owns the socket. Without `/proc`, only connections *to* a node are cut.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+/// Nothing gets from any of `from` to any of `to`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cut {
+    pub from: Vec<String>,
+    pub to: Vec<String>,
+    /// Whether the connections that it held up break when it heals.
+    pub breaks: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Network {
+    cuts: watch::Sender<Vec<Cut>>,
+    pids: Arc<Mutex<BTreeMap<String, u32>>>,
+}
+
+impl Network {
+    /// Stands in front of a party's address, and returns the address to dial instead.
+    pub async fn proxy(&self, party: &str, target: &str) -> Result<String> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = listener.local_addr()?;
+        let (network, party, target) = (self.clone(), party.to_owned(), target.to_owned());
+        tokio::spawn(async move {
+            loop {
+                if let Ok((socket, _)) = listener.accept().await {
+                    tokio::spawn(network.clone().relay(socket, party.clone(), target.clone()));
+                }
+            }
+        });
+        Ok(address.to_string())
+    }
+
+    pub fn register(&self, node: &str, pid: u32) {
+        self.pids.lock().insert(node.into(), pid);
+    }
+
+    pub fn cut(&self, cuts: &[Cut]) {
+        self.cuts.send_modify(|all| all.extend_from_slice(cuts));
+    }
+
+    pub fn heal(&self, cuts: &[Cut]) {
+        self.cuts.send_modify(|all| all.retain(|cut| !cuts.contains(cut)));
+    }
+
+    async fn relay(self, dialled: TcpStream, party: String, target: String) -> std::io::Result<()> {
+        let onward = TcpStream::connect(target).await?;
+        let ports = (dialled.peer_addr()?.port(), dialled.local_addr()?.port());
+        // Asking is slow, and so waits until there is a cut.
+        let dialler = tokio::sync::OnceCell::new();
+        let identify = async || {
+            let pids = self.pids.lock().clone();
+            let owner = || async { tokio::task::spawn_blocking(move || owner_of(ports, pids)).await.ok().flatten() };
+            dialler.get_or_init(owner).await.clone()
+        };
+        for socket in [&dialled, &onward] {
+            socket.set_nodelay(true)?;
+        }
+        let pump = async |mut source: OwnedReadHalf, mut sink: OwnedWriteHalf, inbound: bool| {
+            let (mut buffer, mut cuts) = (vec![0; 64 * 1024], self.cuts.subscribe());
+            loop {
+                let read = source.read(&mut buffer).await;
+                if !cuts.borrow().is_empty() {
+                    let dialler = identify().await;
+                    let blocks = |cut: &Cut| {
+                        let (near, far) = if inbound { (&cut.to, &cut.from) } else { (&cut.from, &cut.to) };
+                        near.contains(&party) && dialler.as_ref().is_none_or(|node| far.contains(node))
+                    };
+                    let breaks = cuts.borrow().iter().any(|cut| blocks(cut) && cut.breaks);
+                    if cuts.wait_for(|cuts| !cuts.iter().any(blocks)).await.is_err() || breaks {
+                        return Err(std::io::ErrorKind::ConnectionReset.into());
+                    }
+                }
+                match read? {
+                    0 => return sink.shutdown().await,
+                    length => sink.write_all(&buffer[..length]).await?,
+                }
+            }
+        };
+        let ((from_dialler, to_dialler), (from_party, to_party)) = (dialled.into_split(), onward.into_split());
+        tokio::try_join!(pump(from_dialler, to_party, true), pump(from_party, to_dialler, false)).map(drop)
+    }
+}
+
+/// The node that holds the socket with these local and remote ports.
+fn owner_of((local, remote): (u16, u16), pids: BTreeMap<String, u32>) -> Option<String> {
+    let (local, remote) = (format!(":{local:04X}"), format!(":{remote:04X}"));
+    let sockets = std::fs::read_to_string("/proc/net/tcp").ok()?;
+    let mut table = sockets.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+    let socket =
+        table.find(|fields| fields.len() > 9 && fields[1].ends_with(&local) && fields[2].ends_with(&remote))?;
+    let link = format!("socket:[{}]", socket[9]);
+    let holds = |pid: &u32| {
+        let mut files = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        files.any(|file| std::fs::read_link(file.path()).is_ok_and(|to| to.as_os_str() == link.as_str()))
+    };
+    pids.into_iter().find(|(_, pid)| holds(pid)).map(|(node, _)| node)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_cut_holds_one_direction_between_the_named_parties_until_it_heals() {
+        let (network, listener) = (Network::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        network.register("a", std::process::id());
+        let address = network.proxy("b", &listener.local_addr().unwrap().to_string()).await.unwrap();
+        let mut a = TcpStream::connect(address).await.unwrap();
+        let (mut b, _) = listener.accept().await.unwrap();
+        let cut = |from: &str, to: &str| [Cut { from: vec![from.into()], to: vec![to.into()], breaks: false }];
+        network.cut(&cut("a", "b"));
+        network.cut(&cut("b", "c"));
+
+        a.write_u8(1).await.unwrap();
+        b.write_u8(2).await.unwrap();
+        assert_eq!(a.read_u8().await.unwrap(), 2);
+        assert!(timeout(Duration::from_millis(200), b.read_u8()).await.is_err());
+        network.heal(&cut("a", "b"));
+        assert_eq!(b.read_u8().await.unwrap(), 1);
+    }
+}
