@@ -50,3 +50,13 @@
   written later, so that commit can't name it. A new leader needs no history for this, and deletes nothing until it has
   heard from the last commit's members. It does spare the garbage that was already waiting when the transaction began.
   Test: `test_an_open_transaction_keeps_its_own_epoch_and_no_garbage_made_since`.
+
+## A healthy worker is thrown out, long after a partition has healed
+
+- **Symptom.** Seconds after all faults had stopped, a worker lost all its partitions, and streams through it failed.
+- **Found by** the simulation, in seed 1714.
+- **Cause.** Each of two workers had been reported unreachable. With nobody else left, both were tried again, and that
+  worked. But their 15 s of exclusion ran on, and when the first one's ended, it alone was fit to be a member.
+  One of the two reports was a late one, so the fix for those, above, had opened this path.
+- **Fix.** A worker's exclusion ends when it is made a member.
+  Test: `when_all_were_left_out_and_all_are_tried_again_none_is_left_out_later`.

@@ -54,9 +54,12 @@ impl Roster {
         self.nodes.iter().find(|(_, node)| node.introduction.name == name).map(|(link, node)| (*link, node))
     }
 
+    /// Any of them that was being left out is now being tried again.
     pub(crate) fn enlist(&mut self, members: &[LinkId], generation: Generation) {
         for member in members {
-            self.nodes.get_mut(member).expect("a candidate").first_generation.get_or_insert(generation);
+            let node = self.nodes.get_mut(member).expect("a candidate");
+            node.first_generation.get_or_insert(generation);
+            node.excluded_until = Duration::ZERO;
         }
     }
 

@@ -81,6 +81,16 @@ fn it_is_left_out_although_another_report_has_already_ended_the_generation() {
 }
 
 #[test]
+fn when_all_were_left_out_and_all_are_tried_again_none_is_left_out_later() {
+    let mut story = Story::running(true);
+    let first = story.generation;
+    story.report("a", Progress::Unreachable("b".into())).wait(1_000);
+    story.say("b", ToLeader::Progress(first, Progress::Unreachable("a".into()))).wait(1_000);
+    let together = story.generation;
+    assert_eq!(story.wait(20_000).generation, together);
+}
+
+#[test]
 fn a_leader_that_cannot_write_to_the_log_lets_a_standby_take_over() {
     let mut story = Story::running(true);
     story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(10_000);
