@@ -3,7 +3,7 @@
 from .cluster import LAGGING_COMMITS, Clock, Cluster, patiently, refused
 from .oracle import Oracle, outcome
 from .postgres import Postgres
-from .producer import Delete, Stream, churn
+from .producer import Delete, Stream, churn, recover
 from .tables import Table
 from .waiting import PATIENCE_S, in_background, until
 
@@ -21,6 +21,7 @@ __all__ = [
     "in_background",
     "outcome",
     "patiently",
+    "recover",
     "refused",
     "until",
 ]

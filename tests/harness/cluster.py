@@ -46,11 +46,12 @@ def patiently(function, *arguments):
 
 
 class Cluster:
-    """Runs with `--no-restart`, so that a node that crashes can't go unnoticed."""
+    """Runs with `--no-restart` unless told to `restart`, so that a node that crashes can't go unnoticed."""
 
     running = []
 
-    def __init__(self, environment=None, **flags):
+    def __init__(self, environment=None, restart=False, **flags):
+        self.switches = [] if restart else ["--no-restart"]
         self.flags = DEFAULT_FLAGS | flags
         self.environment = os.environ | {"RUST_BACKTRACE": "1"} | (environment or {})
         self.nodes = []
@@ -101,12 +102,18 @@ class Cluster:
         listing = self.folder / "cluster.json"
         listing.unlink(missing_ok=True)
         flags = [text for name, value in self.flags.items() for text in (f"--{name.replace('_', '-')}", str(value))]
-        argv = [BINARY, "up", "--dir", self.folder, "--port", "0", "--no-restart", *flags]
+        argv = [BINARY, "up", "--dir", self.folder, "--port", "0", *self.switches, *flags]
         self.up = spawn(argv, self.folder / "up.log", env=self.environment, start_new_session=True)
         until(lambda: listing.exists() or self.up.poll() is not None, "the cluster serves SQL")
         assert listing.exists(), "`seamline up` has exited"
-        self.nodes = [SimpleNamespace(**node) for node in json.loads(listing.read_text())["nodes"]]
-        self.workers = [node for node in self.nodes if node.role == "worker"]
+        self.nodes = self.listed()
+
+    def listed(self):
+        return [SimpleNamespace(**node) for node in json.loads((self.folder / "cluster.json").read_text())["nodes"]]
+
+    @property
+    def workers(self):
+        return sorted((node for node in self.nodes if node.role == "worker"), key=lambda node: node.name)
 
     def kill(self):
         """Kills every process with SIGKILL."""
@@ -137,6 +144,36 @@ class Cluster:
 
     def leader(self, worker=0):
         return self.node(self.value("SELECT name FROM seamline.nodes WHERE is_leader", worker=worker))
+
+    def stop(self, node, how):
+        """Sends a node a signal, and waits until it has exited."""
+        os.kill(node.pid, how)
+        until(lambda: not is_running(node.pid, self.folder), f"{node.name} has exited")
+        self.nodes.remove(node)
+
+    def revive(self, node):
+        """Runs the command line of a node that is down, and waits until the cluster has a use for it."""
+        process = spawn(node.argv, self.folder / f"{node.name}.log", signal.SIGKILL, env=self.environment)
+        self.clients.callback(process.wait)
+        node.pid = process.pid
+        try:
+            query = f"SELECT * FROM seamline.nodes WHERE name = '{node.name}' AND state IN ('active', 'standby')"
+            [row] = until(lambda: patiently(self.sql, query), f"{node.name} is active or stands by")
+        finally:
+            self.nodes.append(node)
+        if node.role == "worker":
+            node.sql, node.flight = f"postgresql://seamline@{row.sql_address}/seamline", f"grpc://{row.flight_address}"
+
+    def join(self, name):
+        """Starts a worker under a new name."""
+        argv, folder = list(self.workers[0].argv), str(self.folder / name)
+        for flag, value in {"--name": name, "--dir": folder, "--port": "0"}.items():
+            argv[argv.index(flag) + 1] = value
+        self.revive(SimpleNamespace(name=name, role="worker", dir=folder, argv=argv))
+
+    def shares(self):
+        """How many partitions each worker owns, of those that own any."""
+        return dict(patiently(self.sql, "SELECT name, partitions FROM seamline.nodes WHERE partitions > 0"))
 
     @contextlib.contextmanager
     def paused(self, *nodes):

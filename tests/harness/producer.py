@@ -8,7 +8,7 @@ import threading
 import pyarrow as pa
 from pyarrow import flight
 
-from .waiting import in_background
+from .waiting import in_background, until
 
 
 class Delete(tuple):
@@ -51,7 +51,7 @@ class Stream:
 
 
 class Feed:
-    """The one producer of a table. It never retries by itself, so a recovery that nobody caused fails the test."""
+    """The one producer of a table. It retries only when told to, so a recovery that nobody caused fails the test."""
 
     def __init__(self, cluster, table, worker):
         self.cluster, self.table = cluster, table
@@ -68,6 +68,16 @@ class Feed:
         self.stream = Stream(self.cluster, self.table.name, schema, worker=worker)
         for offset in range(self.acknowledged + 1, len(self.sent) + 1):
             self.stream.send(offset, self.sent[offset - 1])
+
+    def reconnect(self):
+        """Tries one worker after another."""
+
+        def connects():
+            with contextlib.suppress(flight.FlightUnavailableError):
+                self.connect(self.random.randrange(len(self.cluster.workers)))
+                return True
+
+        until(connects, f"a worker takes a stream for {self.table.name}")
 
     def send(self, rows):
         with self.sending:
@@ -96,15 +106,35 @@ class Feed:
         return self.table.row(self.random, number)
 
 
+def recover(*feeds):
+    """Connects again as often as it takes, until all that has been sent is acknowledged."""
+
+    def is_settled(feed):
+        try:
+            feed.scramble_anywhere(1)  # A stream with nothing to acknowledge would not notice that it has ended.
+            feed.settle()
+            return True
+        except flight.FlightUnavailableError:
+            feed.reconnect()
+
+    for feed in feeds:
+        until(lambda: is_settled(feed), f"the batches for {feed.table.name} are acknowledged")
+
+
 @contextlib.contextmanager
-def churn(*feeds):
+def churn(*feeds, through_faults=False):
     """Keeps changing random rows during the block: a fifth of each table a second, up to 2,500 rows."""
     stop = threading.Event()
 
     def run():
         while not stop.wait(0.04):
             for feed in feeds:
-                feed.scramble_anywhere(min(1 + feed.table.size // 125, 100))
+                try:
+                    feed.scramble_anywhere(min(1 + feed.table.size // 125, 100))
+                except flight.FlightUnavailableError:
+                    if not through_faults:
+                        raise
+                    feed.reconnect()
 
     running = in_background(run)
     try:
@@ -112,3 +142,5 @@ def churn(*feeds):
     finally:
         stop.set()
     running.result()
+    if through_faults:
+        recover(*feeds)

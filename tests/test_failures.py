@@ -1,0 +1,166 @@
+"""Nodes die, pause, come and go, while writes flow and backfills run. That may cost time, and nothing else."""
+
+import contextlib
+import os
+import shutil
+import signal
+import time
+
+import pytest
+
+from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, until
+from harness.bucket import Bucket
+from shop import CUSTOMERS, PLANS, WITNESSES, orders
+
+#: Longer than it takes a node to give up on another.
+OUTAGE_S = 6
+
+on_both_logs = pytest.mark.parametrize("bucket", ["folder", "etcd"], indirect=True)
+
+
+@pytest.fixture
+def bucket(request):
+    """SeaweedFS and etcd, for the tests that ask for "etcd"."""
+    with Bucket() if getattr(request, "param", None) == "etcd" else contextlib.nullcontext() as bucket:
+        yield bucket
+
+
+@pytest.fixture
+def cluster(request, bucket):
+    flags = (bucket.flags() if bucket else {}) | getattr(request, "param", {})
+    with Cluster(coordinators=2, **LAGGING_COMMITS, **flags) as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def midway(oracle):
+    """Runs the block amid writes, a ready view and backfills; then lets these finish, and checks everything."""
+    cluster = oracle.cluster
+    feeds = oracle.load(orders(6000), CUSTOMERS)
+    oracle.create_views({"standing": WITNESSES["totals"]})
+    cluster.await_ready("standing")
+    oracle.create_views(PLANS, rate=60)
+    with churn(*feeds, through_faults=True):
+        cluster.await_scanned("grouped", 100)
+        yield
+        patiently(cluster.sql, "FLUSH")
+        assert cluster.view("grouped").state == "backfilling"
+    cluster.set_rate("DEFAULT", *PLANS)
+    with churn(*feeds):
+        oracle.check_as_writes_flow(epochs=3)
+
+
+def check_that_commits_go_on(oracle):
+    patiently(oracle.cluster.sql, "FLUSH")
+    patiently(oracle.check, "orders", "standing")
+
+
+@pytest.mark.parametrize("wipe", [False, True], ids=["with a stale folder", "with an empty folder"])
+def test_a_killed_workers_partitions_go_to_the_others_until_it_is_back(cluster, oracle, wipe):
+    with midway(oracle):
+        victim = cluster.node("worker-1")
+        cluster.stop(victim, signal.SIGKILL)
+        check_that_commits_go_on(oracle)
+        assert cluster.shares() == {"worker-0": 6, "worker-2": 6}
+        if wipe:
+            shutil.rmtree(victim.dir)
+        cluster.revive(victim)
+        assert cluster.shares() == {"worker-0": 4, "worker-1": 4, "worker-2": 4}
+
+
+@pytest.mark.parametrize("cluster", [{"restart": True}], indirect=True, ids=["restart"])
+def test_up_restarts_nodes_that_die(cluster, oracle):
+    with midway(oracle):
+        for victim in (cluster.node("worker-1"), cluster.leader()):
+            os.kill(victim.pid, signal.SIGKILL)
+            until(lambda: victim.pid not in [node.pid for node in cluster.listed()], f"{victim.name} runs again")
+            cluster.nodes = cluster.listed()
+            check_that_commits_go_on(oracle)
+            until(lambda: len(cluster.shares()) == 3, "all workers have partitions")
+
+
+def test_a_join_and_a_drain_move_few_partitions_and_scan_no_row_twice(cluster, oracle):
+    oracle.load(orders(6000))
+    oracle.create_views(WITNESSES, rate=200)
+
+    def moves(change):
+        """The old and the new owner of each partition that `change` moves."""
+        cluster.await_scanned("totals", cluster.view("totals").rows_scanned + 200)
+        before = cluster.scans("totals")
+        change()
+        after = patiently(cluster.scans, "totals")
+        assert [scan.partition_id for scan in after] == list(range(12))
+        assert all(new.rows_scanned >= old.rows_scanned for old, new in zip(before, after)), "a scan went back"
+        return [(old.worker, new.worker) for old, new in zip(before, after) if old.worker != new.worker]
+
+    assert sorted(moves(lambda: cluster.join("worker-3"))) == [(f"worker-{old}", "worker-3") for old in range(3)]
+    drained = moves(lambda: cluster.stop(cluster.node("worker-1"), signal.SIGTERM))
+    assert sorted(drained) == [("worker-1", f"worker-{new}") for new in (0, 2, 3)]
+    assert not cluster.logged("without having handed over")
+
+    cluster.set_rate("DEFAULT", *WITNESSES)
+    oracle.check_at_rest()
+    assert [cluster.view(name).rows_scanned for name in WITNESSES] == [6000, 6000]
+
+
+@on_both_logs
+def test_a_standby_takes_over_from_a_killed_leader(cluster, oracle):
+    with midway(oracle):
+        for _ in range(2):
+            leader = cluster.leader()
+            cluster.stop(leader, signal.SIGKILL)
+            check_that_commits_go_on(oracle)
+            assert cluster.leader() != leader
+            cluster.revive(leader)
+
+
+@on_both_logs
+def test_a_deposed_leader_and_its_worker_wake_and_do_no_harm(cluster, oracle):
+    with midway(oracle), cluster.connect(2) as sleeper:
+        leader = cluster.leader()
+        with cluster.paused(leader, cluster.workers[2]):
+            until(lambda: patiently(cluster.leader) != leader, "the standby has taken over")
+            check_that_commits_go_on(oracle)
+            cluster.sql("CREATE TABLE news (n int)", "INSERT INTO news VALUES (1)")
+            # It waits in the socket, so it is the first thing that the worker sees.
+            first_read = in_background(patiently, lambda: sleeper.execute("SELECT n FROM news").fetchall())
+            cluster.pass_commits(1)
+        assert first_read.result(PATIENCE_S) == [(1,)]
+
+        state = f"SELECT state FROM seamline.nodes WHERE name = '{leader.name}'"
+        until(lambda: patiently(cluster.sql, state) == [("standby",)], "the old leader stands by")
+        until(lambda: len(cluster.shares()) == 3, "the worker is back")
+        assert cluster.sql("SELECT n FROM news", worker=2) == [(1,)]
+
+    # Only the store has the rows now, so this shows an object that either should not have deleted.
+    cluster.kill()
+    cluster.wipe_node_folders()
+    cluster.start()
+    oracle.check()
+
+
+@pytest.mark.parametrize("bucket", ["etcd"], indirect=True)
+@pytest.mark.parametrize("server", ["weed", "etcd"])
+def test_commits_stall_in_an_outage_and_resume_by_themselves(bucket, cluster, oracle, server):
+    with midway(oracle):
+        with cluster.paused(next(process for process in bucket.servers if process.args[0] == server)):
+            flush = in_background(patiently, cluster.sql, "FLUSH")
+            time.sleep(OUTAGE_S)
+            assert not flush.done()
+        flush.result(PATIENCE_S)
+        check_that_commits_go_on(oracle)
+
+
+def test_a_rolling_restart_loses_nothing(cluster, oracle):
+    cluster.sql("CREATE TABLE restarted (name text)")
+    with midway(oracle):
+        names = [node.name for node in cluster.nodes]
+        for name in names:
+            node = cluster.node(name)
+            cluster.stop(node, signal.SIGTERM)
+            patiently(cluster.sql, "FLUSH")
+            cluster.sql(f"INSERT INTO restarted VALUES ('{name}')")
+            cluster.revive(node)
+            check_that_commits_go_on(oracle)
+        assert not cluster.logged("without having handed over")
+    assert cluster.sql("SELECT name FROM restarted ORDER BY name") == [(name,) for name in sorted(names)]
