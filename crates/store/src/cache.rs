@@ -85,7 +85,11 @@ impl Cache {
             self.decode(&mut object, extent)
         });
         // SAFETY: the bucket checked them.
-        kept.map_or_else(|| unsafe { block::decode(bytes.into()) }, Ok)
+        let rows = kept.map_or_else(|| unsafe { block::decode(bytes.into()) }, Ok)?;
+        if self.folder.is_none() {
+            object.blocks.insert(extent.offset, rows.clone());
+        }
+        Ok(rows)
     }
 
     /// Keeps an object that this process wrote, if there is room on the disk.
