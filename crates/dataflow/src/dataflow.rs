@@ -25,7 +25,7 @@ use crate::round::{Delta, Rounds};
 use crate::scheduler::Scheduler;
 use crate::view::{Build, UpstreamScan, View};
 use crate::write::{Writer, Written};
-use crate::{Caller, Host, Peers, Scans};
+use crate::{Caller, Host, Peers, Scans, Witness};
 
 /// How often scans that wait for a flush look again.
 const FLUSH_POLL: Duration = Duration::from_millis(5);
@@ -187,6 +187,11 @@ impl Dataflow {
             }));
         }
         Scans(Arc::new(scans))
+    }
+
+    /// What it takes to check the backfills' invariant at this moment.
+    pub fn witness(&self) -> Witness {
+        Witness::of(self.views.values(), &self.state, &self.exchange)
     }
 
     fn define(&mut self, definition: &Definition) {

@@ -24,6 +24,7 @@ mod scalar;
 mod scheduler;
 mod selection;
 mod view;
+mod witness;
 mod write;
 
 pub use dataflow::{Assignment, Dataflow, Sealed};
@@ -32,3 +33,4 @@ pub use host::{Host, Tuning};
 pub use read::read;
 pub use request::{Caller, Request, Response, serve};
 pub use view::Scans;
+pub use witness::Witness;

@@ -10,6 +10,8 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use seamline_core::{Epoch, Generation};
+use seamline_dataflow::Dataflow;
 use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
 
@@ -31,6 +33,26 @@ pub struct Environment {
     pub runtime: Handle,
     /// What peers must prove that they know. Empty for none.
     pub secret: Vec<u8>,
+    /// Left at its default, except by a simulation.
+    pub probes: Probes,
+}
+
+/// A simulation's ways into a node.
+#[derive(Clone, Default)]
+pub struct Probes {
+    /// Is shown the worker's dataflow at the end of each epoch.
+    pub observer: Option<Observer>,
+    /// Gives each queue whose writers wait for room a single slot, which brings out deadlocks.
+    pub one_slot_queues: bool,
+}
+
+/// See [`Probes::observer`].
+pub type Observer = Arc<dyn Fn(Generation, Epoch, &Dataflow) + Send + Sync>;
+
+impl Probes {
+    fn slots(&self, usual: usize) -> usize {
+        if self.one_slot_queues { 1 } else { usual }
+    }
 }
 
 impl Environment {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_core::Result;
+use seamline_core::{ObjectName, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::run::{Block, Data, Run};
@@ -57,6 +57,11 @@ impl Trace {
     /// Whether it has no runs. It may also hold nothing because its runs cancel.
     pub fn is_blank(&self) -> bool {
         self.runs.is_empty()
+    }
+
+    /// The objects that its stored rows lie in.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectName> {
+        self.runs.iter().flat_map(|run| &run.blocks).filter_map(|block| Some(block.extent()?.object))
     }
 
     /// About how many rows its runs hold, whatever their weights.

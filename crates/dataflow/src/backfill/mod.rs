@@ -146,6 +146,7 @@ impl Backfill {
     pub fn keep_at_most(&mut self, bytes: u64) {
         let kept = self.running.values().take(1).flat_map(|oldest| oldest.since.iter().flatten());
         if kept.map(|changes| changes.bytes() as u64).sum::<u64>() > bytes {
+            tracing::warn!("a read-ahead is taking too long, and starts over");
             self.abandon_read_aheads();
         }
     }
@@ -186,7 +187,8 @@ impl Backfill {
         self.finished.iter().map(|(_, scanned)| scanned.bytes).sum()
     }
 
-    fn uncovered(&self) -> impl Iterator<Item = Range<Key>> {
+    /// The ranges still to scan, in order.
+    pub fn uncovered(&self) -> impl Iterator<Item = Range<Key>> {
         self.progress.values().map(|progress| &progress.uncovered).filter(|range| !range.is_empty()).cloned()
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement};
 use seamline_core::plan::{Aggregate, Operand, Plan};
+use seamline_model::Op;
 use tokio::time::Instant;
 
 use crate::cluster::{BARRIER_INTERVAL, Cluster, for_seeds};
-use crate::model::Op;
 
 /// `count(*)` and a sum, which unlike a keyed copy show a row that came twice.
 fn totals(table: RelationId) -> Plan {

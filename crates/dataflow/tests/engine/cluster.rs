@@ -19,13 +19,12 @@ use seamline_core::plan::Plan;
 use seamline_core::write::{Put, Write};
 use seamline_core::*;
 use seamline_dataflow::{Assignment, Caller, Dataflow, Frame, Host, Peers, Request, Response, Tuning};
+use seamline_model::{self as model, Ops, Row};
 use seamline_store::{Bucket, Sizes, Store};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
-
-use crate::model::{self, Ops, Row};
 
 pub const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -2,6 +2,5 @@
 
 mod backfill;
 mod cluster;
-mod model;
 mod operators;
 mod writes;

@@ -4,31 +4,10 @@
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement};
-use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, Ranking, SortKey};
+use seamline_core::plan::{JoinKind, Plan};
+use seamline_model::{Planner, SHAPES, Shape};
 
 use crate::cluster::{Cluster, for_seeds};
-use crate::model::{Op, width};
-
-#[derive(Clone, Copy)]
-enum Shape {
-    Filter,
-    Project,
-    Union,
-    Aggregate,
-    Join(JoinKind),
-    TopN,
-}
-
-const SHAPES: [Shape; 7] = [
-    Shape::Filter,
-    Shape::Project,
-    Shape::Union,
-    Shape::Aggregate,
-    Shape::Join(JoinKind::Inner),
-    Shape::Join(JoinKind::Left),
-    Shape::TopN,
-];
 
 #[test]
 fn filters_projections_and_unions() {
@@ -107,78 +86,4 @@ fn random_put(rng: &mut StdRng, keyed_by_first: bool, keys: i64) -> (Vec<Option<
 
 fn has_join(plan: &Plan) -> bool {
     format!("{plan:?}").contains("Join")
-}
-
-struct Planner<'a> {
-    rng: &'a mut StdRng,
-    shapes: &'a [Shape],
-    /// With their widths.
-    relations: Vec<(RelationId, usize)>,
-}
-
-impl Planner<'_> {
-    /// A plan of three integer columns.
-    fn plan(&mut self, depth: u32) -> Plan {
-        if depth == 0 {
-            if self.rng.random_bool(0.05) {
-                return Plan::Project(Box::new(Plan::Unit), (0..3).map(|value| Op::Constant(value).of(&[])).collect());
-            }
-            let (relation, width) = *self.relations.choose(self.rng).unwrap();
-            return Plan::Scan { relation, columns: self.columns(3..=3, width) };
-        }
-        let input = Box::new(self.plan(depth - 1));
-        let plan = match *self.shapes.choose(self.rng).unwrap() {
-            Shape::Filter => Plan::Filter(input, Op::Less.of(&self.columns(2..=2, 3))),
-            Shape::Project => {
-                let op = if self.rng.random_bool(0.2) { Op::Divide } else { Op::Add };
-                Plan::Project(input, vec![Expr::Column(0), Expr::Column(1), op.of(&self.columns(2..=2, 3))])
-            }
-            Shape::Union => Plan::Union(vec![*input, self.plan(depth - 1)]),
-            Shape::Aggregate => {
-                let aggregates = (0..self.rng.random_range(1..4)).map(|_| self.aggregate()).collect();
-                Plan::Aggregate { input, keys: self.columns(0..=2, 3), aggregates }
-            }
-            Shape::Join(kind) => {
-                let on = self.columns(1..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
-                let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
-                Plan::Join { left: input, right: Box::new(self.plan(0)), kind, on, condition }
-            }
-            Shape::TopN => {
-                let columns = self.columns(0..=2, 3).into_iter();
-                let order = columns.map(|column| SortKey {
-                    column,
-                    descending: self.rng.random(),
-                    nulls_first: self.rng.random(),
-                });
-                let order = order.collect();
-                let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(self.rng).unwrap();
-                Plan::TopN { input, keys: self.columns(0..=1, 3), order, ranking, limit: self.rng.random_range(0..4) }
-            }
-        };
-        // The last column is the one that the operator made. Sums are decimals, so it is cast.
-        let last = width(&plan) - 1;
-        let first = match &plan {
-            Plan::Aggregate { keys, .. } if keys.is_empty() => Op::Integer.of(&[0]),
-            _ => Expr::Column(0),
-        };
-        let middle = Op::Integer.of(&self.columns(1..=1, last + 1));
-        Plan::Project(Box::new(plan), vec![first, middle, Op::Integer.of(&[last])])
-    }
-
-    fn aggregate(&mut self) -> Aggregate {
-        let column = self.rng.random_range(0..3);
-        let operand = Operand { column, distinct: self.rng.random_bool(0.3) };
-        let all = [
-            Aggregate::CountRows,
-            Aggregate::Count(operand),
-            Aggregate::Sum(operand),
-            Aggregate::Min(column),
-            Aggregate::Max(column),
-        ];
-        *all.choose(self.rng).unwrap()
-    }
-
-    fn columns(&mut self, count: std::ops::RangeInclusive<usize>, width: usize) -> Vec<usize> {
-        (0..self.rng.random_range(count)).map(|_| self.rng.random_range(0..width)).collect()
-    }
 }

@@ -3,9 +3,9 @@
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::write::{Action, ConflictUpdate, Edit, Write};
 use seamline_core::{RelationId, SqlState};
+use seamline_model::{Op, Row, batch_of};
 
 use crate::cluster::{Cluster, for_seeds};
-use crate::model::{Op, Row, batch_of};
 
 fn rows(pairs: impl IntoIterator<Item = (i64, i64)>) -> Vec<Row> {
     pairs.into_iter().map(|(key, value)| vec![Some(key), Some(value)]).collect()

@@ -33,7 +33,7 @@ impl Coordinator {
     pub(super) async fn lead(&self, entry: Entry, catalog: Catalog) {
         let settings = Settings { partitions: entry.partition_count, ..self.settings.clone() };
         let leader = Leader::new(self.introduction(), settings, entry.generation, entry.commit.clone(), catalog);
-        let (events, inputs) = mpsc::channel(QUEUED_EVENTS);
+        let (events, inputs) = mpsc::channel(self.environment.probes.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
         tokio::select! {

@@ -5,7 +5,7 @@ use super::handshake::shake;
 use super::*;
 
 fn link(connection: impl Connection + 'static) -> Link {
-    Link::over(Box::new(connection), &Handle::current())
+    Link::over(Box::new(connection), &Handle::current(), &Default::default())
 }
 
 #[tokio::test(start_paused = true)]

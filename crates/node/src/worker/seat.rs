@@ -19,8 +19,8 @@ use super::exchange::{Arrivals, Arriving, Mesh};
 use super::inbox::Inbox;
 use super::producers::Producers;
 use super::{Calls, Shared};
-use crate::Environment;
 use crate::network::{Link, Purpose, Sender};
+use crate::{Environment, Probes};
 
 /// Sends the leader news of one generation.
 #[derive(Clone)]
@@ -69,7 +69,7 @@ impl Seat {
         let calls = worker.calls.clone();
         seat.spawn(&worker.host.foreground, async move {
             let dataflow = this.open(&host, &environment, calls, arriving).await?;
-            match this.run(&host, dataflow, to_run).await? {}
+            match this.run(&host, &environment.probes, dataflow, to_run).await? {}
         });
         seat
     }
@@ -128,6 +128,7 @@ impl Seat {
     async fn run(
         self: &Arc<Self>,
         host: &Host,
+        probes: &Probes,
         mut dataflow: Dataflow,
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
     ) -> Result<Infallible> {
@@ -144,6 +145,9 @@ impl Seat {
             };
             last = barrier.epoch;
             let sealed = dataflow.run_epoch(&barrier, self.inbox.take(barrier.epoch)).await?;
+            if let Some(observer) = &probes.observer {
+                observer(self.terms.generation, barrier.epoch, &dataflow);
+            }
             self.inbox.settle(&barrier, sealed.outcomes, dataflow.unflushed_bytes())?;
             *self.scans.lock() = Some(dataflow.scans());
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));

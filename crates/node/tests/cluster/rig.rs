@@ -135,6 +135,7 @@ impl Rig {
             clock: Arc::new(|| SystemTime::UNIX_EPOCH),
             runtime: Handle::current(),
             secret: Vec::new(),
+            probes: Default::default(),
         }
     }
 }

@@ -70,8 +70,14 @@ impl Identity {
         let log = CommitLog::open(self.meta.as_deref(), &self.store).context("can't open the commit log")?;
         let bucket = Bucket::open(&self.store).with_context(|| format!("can't open the store {}", self.store))?;
         let network = Arc::new(Tcp::new(peer, peers)?);
-        let environment =
-            Environment { network, log, clock: Arc::new(SystemTime::now), runtime: peers.clone(), secret };
+        let environment = Environment {
+            network,
+            log,
+            clock: Arc::new(SystemTime::now),
+            runtime: peers.clone(),
+            secret,
+            probes: Default::default(),
+        };
         tracing::info!(name = self.name, pid = std::process::id(), port = ports.0, store = self.store, "started");
         Ok(Footing { ports, listeners: [sql, flight, http], peer_address, bucket, environment })
     }

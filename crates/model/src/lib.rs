@@ -1,4 +1,7 @@
-//! The slow, obvious way to compute what the engine maintains, over rows of nullable integers.
+//! The slow, obvious way to compute what the engine maintains, over rows of nullable integers. Tests and the
+//! simulation compare the engine with it.
+
+mod planner;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,21 +14,30 @@ use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, Ranking, SortKey};
 use seamline_core::{RelationId, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
 
+pub use planner::{Planner, SHAPES, Shape};
+
+/// An integer, or NULL.
 pub type Value = Option<i64>;
+/// A value for each column.
 pub type Row = Vec<Value>;
 
-/// The only functions that these tests' plans call.
+/// The only functions that its plans call.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Op {
+    /// This number.
     Constant(i64),
     /// Its argument, as a plain integer.
     Integer,
+    /// The sum of two.
     Add,
+    /// The quotient of two, or an error.
     Divide,
+    /// Whether the first is below the second.
     Less,
 }
 
 impl Op {
+    /// A call of it on these columns.
     pub fn of(self, arguments: &[usize]) -> Expr {
         let returns = if matches!(self, Self::Less) { DataType::Boolean } else { DataType::Int64 };
         Expr::Call { code: postcard::to_stdvec(&self).unwrap().into(), arguments: arguments.to_vec(), returns }
@@ -55,6 +67,7 @@ impl Function for Op {
     }
 }
 
+/// Compiles an [`Op`].
 pub struct Ops;
 
 impl Compiler for Ops {
@@ -63,17 +76,20 @@ impl Compiler for Ops {
     }
 }
 
+/// The rows of a batch whose columns can be cast to integers.
 pub fn rows_of(batch: &RecordBatch) -> Vec<Row> {
     let columns: Vec<_> = batch.columns().iter().map(|column| cast(column, &DataType::Int64).unwrap()).collect();
     let value = |column: &ArrayRef, row| column.is_valid(row).then(|| column.as_primitive::<Int64Type>().value(row));
     (0..batch.num_rows()).map(|row| columns.iter().map(|column| value(column, row)).collect()).collect()
 }
 
+/// A batch of `width` integer columns.
 pub fn batch_of(rows: &[Row], width: usize) -> RecordBatch {
     let column = |column: usize| Arc::new(rows.iter().map(|row| row[column]).collect::<Int64Array>()) as ArrayRef;
     ipc::batch_of((0..width).map(column).collect(), rows.len())
 }
 
+/// How many columns `plan` gives.
 pub fn width(plan: &Plan) -> usize {
     match plan {
         Plan::Unit => 0,
@@ -145,6 +161,7 @@ fn evaluate(expr: &Expr, row: &Row) -> Result<Value> {
     }
 }
 
+/// Some of a row's columns.
 pub fn pick(row: &Row, columns: &[usize]) -> Row {
     columns.iter().map(|&column| row[column]).collect()
 }

@@ -1,0 +1,57 @@
+//! The backfill's invariant, in a form that can be checked from outside.
+//!
+//! What a flow has emitted lies with other workers, so no worker can check it alone. But added up over all workers at
+//! the end of one epoch, what each arrangement holds must equal what is [due](Witness::due) to it.
+
+use std::collections::BTreeMap;
+
+use seamline_core::Result;
+use seamline_store::{ArrangementId, Key, Sorted, State, Trace};
+
+use crate::Host;
+use crate::backfill::scan::Scan;
+use crate::exchange::Exchange;
+use crate::view::View;
+
+/// One worker's part of the unfinished views, between two epochs.
+pub struct Witness {
+    /// How many workers have a part.
+    pub workers: usize,
+    /// What their arrangements hold.
+    pub held: BTreeMap<ArrangementId, Trace>,
+    /// For each attached flow, a scan of all that is covered.
+    covered: Vec<Scan>,
+}
+
+impl Witness {
+    pub(crate) fn of<'a>(views: impl Iterator<Item = &'a View>, state: &State, exchange: &Exchange) -> Self {
+        let partition_count = exchange.ownership.partition_count();
+        let mut witness = Self { workers: exchange.workers, held: BTreeMap::new(), covered: Vec::new() };
+        for (view, build) in views.filter_map(|view| Some((view, view.build.as_ref()?))) {
+            for flow in &view.graph.flows {
+                let targets = flow.sinks.iter().map(|sink| sink.target.id).chain([flow.errors.id]);
+                witness.held.extend(targets.map(|id| (id, state.trace(id))));
+            }
+            for (&index, backfill) in &build.backfills {
+                let flow = view.graph.flows[index].clone();
+                let inputs = flow.inputs.iter().map(|&input| state.trace(input)).collect();
+                let (mut ranges, mut rest) = (Vec::new(), Key::everything());
+                for uncovered in backfill.uncovered() {
+                    ranges.push(std::mem::replace(&mut rest.start, uncovered.end)..uncovered.start);
+                }
+                ranges.push(rest);
+                witness.covered.push(Scan { flow, inputs, ranges, max_rows: usize::MAX, partition_count });
+            }
+        }
+        witness
+    }
+
+    /// The attached flows' output over this worker's covered rows, computed afresh.
+    pub async fn due(&self, host: &Host) -> Result<Vec<(ArrangementId, Sorted)>> {
+        let mut due = Vec::new();
+        for scan in &self.covered {
+            due.extend(scan.run(host).await?.pieces);
+        }
+        Ok(due)
+    }
+}

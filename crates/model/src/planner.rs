@@ -1,0 +1,113 @@
+//! Random plans.
+
+use rand::prelude::*;
+use seamline_core::RelationId;
+use seamline_core::expr::Expr;
+use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, Ranking, SortKey};
+
+use crate::{Op, width};
+
+/// An operator that a plan may have.
+#[derive(Clone, Copy)]
+pub enum Shape {
+    /// By a comparison of two columns.
+    Filter,
+    /// A sum or a quotient, which may fail.
+    Project,
+    /// Of two inputs.
+    Union,
+    /// Of any kind, by up to two keys.
+    Aggregate,
+    /// On one or two keys, with a condition or without.
+    Join(JoinKind),
+    /// In any order, by any ranking.
+    TopN,
+}
+
+/// All of them, the stateless three first.
+pub const SHAPES: [Shape; 7] = [
+    Shape::Filter,
+    Shape::Project,
+    Shape::Union,
+    Shape::Aggregate,
+    Shape::Join(JoinKind::Inner),
+    Shape::Join(JoinKind::Left),
+    Shape::TopN,
+];
+
+/// Draws plans.
+pub struct Planner<'a> {
+    /// What it draws with.
+    pub rng: &'a mut StdRng,
+    /// The operators to choose from.
+    pub shapes: &'a [Shape],
+    /// The relations to choose from, with their widths.
+    pub relations: Vec<(RelationId, usize)>,
+}
+
+impl Planner<'_> {
+    /// A plan of three integer columns.
+    pub fn plan(&mut self, depth: u32) -> Plan {
+        if depth == 0 {
+            if self.rng.random_bool(0.05) {
+                return Plan::Project(Box::new(Plan::Unit), (0..3).map(|value| Op::Constant(value).of(&[])).collect());
+            }
+            let (relation, width) = *self.relations.choose(self.rng).unwrap();
+            return Plan::Scan { relation, columns: self.columns(3..=3, width) };
+        }
+        let input = Box::new(self.plan(depth - 1));
+        let plan = match *self.shapes.choose(self.rng).unwrap() {
+            Shape::Filter => Plan::Filter(input, Op::Less.of(&self.columns(2..=2, 3))),
+            Shape::Project => {
+                let op = if self.rng.random_bool(0.2) { Op::Divide } else { Op::Add };
+                Plan::Project(input, vec![Expr::Column(0), Expr::Column(1), op.of(&self.columns(2..=2, 3))])
+            }
+            Shape::Union => Plan::Union(vec![*input, self.plan(depth - 1)]),
+            Shape::Aggregate => {
+                let aggregates = (0..self.rng.random_range(1..4)).map(|_| self.aggregate()).collect();
+                Plan::Aggregate { input, keys: self.columns(0..=2, 3), aggregates }
+            }
+            Shape::Join(kind) => {
+                let on = self.columns(1..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
+                let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
+                Plan::Join { left: input, right: Box::new(self.plan(0)), kind, on, condition }
+            }
+            Shape::TopN => {
+                let columns = self.columns(0..=2, 3).into_iter();
+                let order = columns.map(|column| SortKey {
+                    column,
+                    descending: self.rng.random(),
+                    nulls_first: self.rng.random(),
+                });
+                let order = order.collect();
+                let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(self.rng).unwrap();
+                Plan::TopN { input, keys: self.columns(0..=1, 3), order, ranking, limit: self.rng.random_range(0..4) }
+            }
+        };
+        // The last column is the one that the operator made. Sums are decimals, so it is cast.
+        let last = width(&plan) - 1;
+        let first = match &plan {
+            Plan::Aggregate { keys, .. } if keys.is_empty() => Op::Integer.of(&[0]),
+            _ => Expr::Column(0),
+        };
+        let middle = Op::Integer.of(&self.columns(1..=1, last + 1));
+        Plan::Project(Box::new(plan), vec![first, middle, Op::Integer.of(&[last])])
+    }
+
+    fn aggregate(&mut self) -> Aggregate {
+        let column = self.rng.random_range(0..3);
+        let operand = Operand { column, distinct: self.rng.random_bool(0.3) };
+        let all = [
+            Aggregate::CountRows,
+            Aggregate::Count(operand),
+            Aggregate::Sum(operand),
+            Aggregate::Min(column),
+            Aggregate::Max(column),
+        ];
+        *all.choose(self.rng).unwrap()
+    }
+
+    fn columns(&mut self, count: std::ops::RangeInclusive<usize>, width: usize) -> Vec<usize> {
+        (0..self.rng.random_range(count)).map(|_| self.rng.random_range(0..width)).collect()
+    }
+}

@@ -1,0 +1,191 @@
+//! The promises, at every commit. Rows are taken straight from the manifests, not through the engine's reads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use seamline_core::catalog::{Relation, View, ViewState};
+use seamline_core::cluster::PartitionScan;
+use seamline_core::{Catalog, Changes, Commit, Member, ObjectName, RelationId, Result, SqlState};
+use seamline_model::{Row, recompute, rows_of};
+use seamline_store::{ArrangementId, Manifest};
+
+use super::ledger::Table;
+use super::{Audit, at_once, contents};
+use crate::clock;
+use crate::marks::Mark;
+
+/// A commit that has passed its checks.
+pub struct Committed {
+    pub commit: Commit,
+    /// When the log took it.
+    pub at: Duration,
+    pub catalog: Catalog,
+    scans: Vec<PartitionScan>,
+    /// What a read of each relation must give, sorted.
+    pub rows: BTreeMap<RelationId, Result<Vec<Row>>>,
+    /// All that it names.
+    pub objects: BTreeSet<ObjectName>,
+}
+
+impl Committed {
+    pub fn id_of(&self, table: Table) -> Option<RelationId> {
+        Some(self.catalog.find(&table.name())?.0)
+    }
+
+    /// The size of what a view reads, as far as that can be read.
+    pub fn upstream_rows(&self, view: &View) -> usize {
+        view.plan.upstream().iter().map(|id| self.rows[id].as_ref().map_or(0, Vec::len)).sum()
+    }
+
+    pub fn unfinished(&self) -> impl Iterator<Item = (&Arc<Relation>, &View)> {
+        self.catalog.iter().filter(|(_, it)| !it.is_ready()).filter_map(|(_, it)| Some((it, it.view()?)))
+    }
+}
+
+impl fmt::Display for Committed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = Vec::from_iter(self.commit.members.iter().map(|member| &*member.name)).join(" ");
+        write!(f, "epoch {} is committed in generation {} by {names}", self.commit.epoch, self.commit.generation)?;
+        self.unfinished().try_for_each(|(relation, view)| {
+            let scans = self.scans.iter().filter(|scan| scan.view == relation.name);
+            let scanned: u64 = scans.map(|scan| scan.rows_scanned).sum();
+            write!(f, "; {} has scanned {scanned} of {}", relation.name, self.upstream_rows(view))
+        })
+    }
+}
+
+impl Audit {
+    pub(super) fn check_commit(&mut self, commit: Commit) {
+        let (store, epoch) = (&self.host.store, commit.epoch);
+        let catalog: Catalog = at_once(store.bucket().get_document(commit.catalog)).expect("a commit's catalog");
+        let manifest = |member: &Member| at_once(store.manifest(member.manifest)).expect("a manifest");
+        let manifests: Vec<_> = commit.members.iter().map(manifest).collect();
+        let traces = manifests.iter().flat_map(|manifest| manifest.traces.values());
+        let documents = commit.members.iter().map(|member| member.manifest.object).chain([commit.catalog.object]);
+        let objects = traces.flat_map(|trace| trace.objects()).chain(documents).collect();
+        self.objects.named_by_commit(&objects);
+
+        for offsets in self.stored(&commit, &manifests, RelationId::OFFSETS, 0) {
+            let (names, last) = (offsets.columns[1].as_string::<i32>(), offsets.columns[2].as_primitive::<Int64Type>());
+            assert!(offsets.weights.iter().all(|&weight| weight == 1), "a producer has two offsets");
+            (0..offsets.len()).for_each(|row| self.ledger.offset_committed(names.value(row), last.value(row) as usize));
+        }
+        self.ledger.check_catalog(&catalog);
+
+        let mut rows = BTreeMap::<_, Result<Vec<Row>>>::new();
+        for (id, relation) in catalog.iter() {
+            if !relation.is_ready() {
+                rows.insert(id, Err(SqlState::NOT_READY.error("unfinished")));
+                continue;
+            }
+            let stored = copies(&self.stored(&commit, &manifests, id, 0), relation.columns.len());
+            let mut expected = match relation.view() {
+                Some(view) => recompute(&view.plan, &|upstream| rows[&upstream].clone()),
+                None => Ok(self.ledger.rows_of(Table::named(&relation.name), &stored)),
+            };
+            let has_errors = self.stored(&commit, &manifests, id, 1).iter().any(|errors| !errors.is_empty());
+            let inherits_errors = relation.upstream().iter().any(|upstream| rows[upstream].is_err());
+            let name = &relation.name;
+            assert_eq!(has_errors || inherits_errors, expected.is_err(), "whether {name} fails at epoch {epoch}");
+            if let Ok(expected) = &mut expected {
+                expected.sort();
+                assert_eq!(stored, *expected, "{name} is wrong at epoch {epoch}: {:?}", relation.kind);
+            }
+            rows.insert(id, expected);
+        }
+
+        let scans = self.steps.scans.remove(&(commit.generation, epoch)).expect("an epoch that was run");
+        let committed = Committed { commit, at: clock::now(), catalog, scans, rows, objects };
+        tracing::info!("{committed}");
+        if let Some(last) = self.latest() {
+            compare_views(&last, &committed);
+            compare_scans(&last, &committed, &self.ledger.unpaused);
+        }
+        self.history.insert(epoch, Arc::new(committed));
+        Mark::CommitChecked.hit();
+    }
+
+    /// Each member's part of one of a relation's arrangements.
+    fn stored(&self, commit: &Commit, manifests: &[Arc<Manifest>], relation: RelationId, index: u32) -> Vec<Changes> {
+        let part = |(member, manifest): (usize, &Arc<Manifest>)| {
+            let trace = manifest.traces.get(&ArrangementId { relation, index })?;
+            let rows = contents(&self.host.store, trace).expect("a commit's rows");
+            assert!(
+                rows.partitions().iter().all(|&p| commit.ownership.owner(p) == member),
+                "a row is not at its owner"
+            );
+            Some(rows.changes().clone())
+        };
+        manifests.iter().enumerate().filter_map(part).collect()
+    }
+}
+
+/// Each row as often as its weight says, without any hidden key, sorted.
+fn copies(parts: &[Changes], width: usize) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for part in parts {
+        let visible = part.project(&Vec::from_iter(0..width)).to_batch();
+        for (row, &weight) in rows_of(&visible).into_iter().zip(&part.weights) {
+            rows.extend(std::iter::repeat_n(row, weight.try_into().expect("no row is there less than never")));
+        }
+    }
+    rows.sort();
+    rows
+}
+
+/// Checks and counts what has become of each view from one commit to the next.
+fn compare_views(last: &Committed, next: &Committed) {
+    let has_recovered = last.commit.generation != next.commit.generation;
+    let owners = |Committed { commit, .. }: &Committed| -> Vec<String> {
+        let partitions = 0..commit.ownership.partition_count() as u16;
+        partitions.map(|partition| commit.members[commit.ownership.owner(partition)].name.clone()).collect()
+    };
+    for (relation, view) in last.unfinished() {
+        let is_scanning = view.state != ViewState::Queued;
+        Mark::ViewQueued.hit_if(!is_scanning);
+        Mark::RecoveredMidBackfill.hit_if(is_scanning && has_recovered);
+        Mark::RecoveredWhileScanPaused.hit_if(has_recovered && view.rate_limit == Some(0));
+        Mark::PartitionMovedMidBackfill.hit_if(is_scanning && owners(last) != owners(next));
+        Mark::DroppedMidBackfill.hit_if(next.catalog.find(&relation.name).is_none());
+        let has_scanned = last.scans.iter().all(|scan| scan.view != relation.name || scan.done);
+        Mark::RecoveredAfterScanEnded.hit_if(is_scanning && has_recovered && has_scanned);
+    }
+    for (id, relation) in next.catalog.iter() {
+        let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
+        let was_ready = before.is_some_and(|before| before.is_ready());
+        assert!(relation.is_ready() || !was_ready, "{} is no longer ready", relation.name);
+        Mark::ViewCreated.hit_if(before.is_none());
+        Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));
+        let (ViewState::Ready { rows_scanned }, false) = (&view.state, was_ready) else { continue };
+        Mark::ViewReady.hit();
+        Mark::ViewOfConstants.hit_if(relation.upstream().is_empty());
+        Mark::ViewRaisedError.hit_if(next.rows[&id].is_err());
+        if let Some(table) = next.id_of(Table::Static).filter(|&table| relation.upstream() == [table]) {
+            let size = next.rows[&table].as_ref().map_or(0, Vec::len) as u64;
+            assert_eq!(*rows_scanned, size, "the rows that {} scanned of a table that never changes", relation.name);
+            Mark::StaticTableScannedOnce.hit();
+        }
+    }
+}
+
+/// Whoever owns a partition now, its scan must have gone on from where it was, or if it is paused, stayed there.
+fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>) {
+    let place = |scan: &PartitionScan| (scan.view.clone(), scan.upstream.clone(), scan.partition);
+    let after: BTreeMap<_, _> = next.scans.iter().map(|scan| (place(scan), scan)).collect();
+    assert_eq!(after.len(), next.scans.len(), "a partition has two scans");
+    for before in &last.scans {
+        if !next.unfinished().any(|(relation, _)| relation.name == before.view) {
+            continue;
+        }
+        let after = after.get(&place(before)).unwrap_or_else(|| panic!("{before:?} has been lost"));
+        let has_gone_back = after.rows_scanned < before.rows_scanned || before.done && !after.done;
+        let has_moved = (after.rows_scanned, &after.position) != (before.rows_scanned, &before.position);
+        let was_paused = last.unfinished().any(|(it, view)| it.name == before.view && view.rate_limit == Some(0));
+        let must_stay = before.done || was_paused && !unpaused.contains(&before.view);
+        assert!(!(has_gone_back || has_moved && must_stay), "{before:?} has become {after:?}");
+    }
+}

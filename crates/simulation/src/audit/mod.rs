@@ -1,0 +1,136 @@
+//! The checks. The audit sees the log and the bucket as they really are, at the instant that they change.
+//!
+//! * Each entry of the log must follow from the last (here), and each commit must hold the right rows ([`commits`]).
+//! * Clients note in the [`ledger`] what they have asked for and been told, which commits must bear out.
+//! * Each epoch of each unfinished view must keep the backfill's invariant ([`steps`]).
+//! * Nothing that is needed may be deleted ([`objects`]).
+
+mod commits;
+pub mod ledger;
+mod objects;
+mod steps;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::SystemTime;
+
+use object_store::memory::InMemory;
+use seamline_core::Epoch;
+use seamline_dataflow::{Host, Tuning};
+use seamline_model::Ops;
+use seamline_store::log::{CommitLog, Entry, Memory};
+use seamline_store::{Bucket, Key, Sorted, Store, Trace};
+use tokio::runtime::{Builder, Runtime};
+
+pub use self::commits::Committed;
+use self::ledger::Ledger;
+use crate::marks::Mark;
+
+/// A process: its name, and when it started if it is a coordinator.
+pub type Actor = (&'static str, Option<SystemTime>);
+
+pub struct Audit {
+    pub ledger: Ledger,
+    /// Reads the bucket without delays or faults.
+    host: Host,
+    _runtime: Runtime,
+    log: CommitLog,
+    entry: Option<Entry>,
+    /// Whether the latest generation is only a coordinator's claim to lead, in which nothing runs.
+    is_claim: bool,
+    history: BTreeMap<Epoch, Arc<Committed>>,
+    steps: steps::Steps,
+    objects: objects::Objects,
+}
+
+impl Audit {
+    pub fn new(objects: Arc<InMemory>, register: Arc<Memory>) -> Self {
+        let runtime = Builder::new_current_thread().build().expect("a runtime");
+        let host = Host {
+            store: Store::new(Bucket::new(objects), None).expect("a store without a folder"),
+            compiler: Arc::new(Ops),
+            foreground: runtime.handle().clone(),
+            background: runtime.handle().clone(),
+            threads: 1,
+            memory_bytes: u64::MAX,
+            tuning: Tuning::default(),
+        };
+        let (ledger, entry, history, steps, objects) = Default::default();
+        Self {
+            ledger,
+            host,
+            _runtime: runtime,
+            log: CommitLog::new(register),
+            entry,
+            is_claim: true,
+            history,
+            steps,
+            objects,
+        }
+    }
+
+    /// The log's latest entry.
+    pub fn entry(&self) -> Option<&Entry> {
+        self.entry.as_ref()
+    }
+
+    /// The latest commit.
+    pub fn latest(&self) -> Option<Arc<Committed>> {
+        self.history.values().next_back().cloned()
+    }
+
+    pub fn at(&self, epoch: Epoch) -> Arc<Committed> {
+        self.history.get(&epoch).unwrap_or_else(|| panic!("epoch {epoch} was never committed")).clone()
+    }
+
+    pub fn log_swapped(&mut self, by: Actor, won: bool) {
+        if !won {
+            return Mark::DeposedLeaderRefused.hit_if(!self.leads(by));
+        }
+        let was_leading = self.leads(by);
+        let entry = at_once(self.log.latest()).ok().flatten().expect("a readable entry");
+        let Some(last) = self.entry.replace(entry.clone()) else { return };
+        assert!(self.leads(by), "{by:?} wrote an entry in another's name");
+        if entry.commit == last.commit {
+            assert!(
+                entry.generation > last.generation,
+                "generation {} came after {}",
+                entry.generation,
+                last.generation
+            );
+            Mark::GenerationReplaced.hit_if(was_leading && !self.is_claim);
+            self.is_claim = !was_leading;
+            if !was_leading {
+                Mark::LeaderReplaced.hit();
+                self.objects.leader_replaced();
+            }
+            return;
+        }
+        let commit = entry.commit.expect("a commit, as there has been one");
+        assert!(was_leading, "{by:?} changed the commit after it was deposed");
+        assert_eq!([entry.generation, commit.generation], [last.generation; 2], "a commit of another generation");
+        assert!(last.commit.is_none_or(|last| last.epoch < commit.epoch), "the epoch went back to {}", commit.epoch);
+        self.check_commit(commit);
+    }
+
+    pub fn leads(&self, actor: Actor) -> bool {
+        self.entry.as_ref().is_some_and(|Entry { leader, .. }| actor == (&leader.name, Some(leader.started_at)))
+    }
+}
+
+/// The sum of a trace's runs.
+fn contents(store: &Store, trace: &Trace) -> seamline_core::Result<Sorted> {
+    let page = at_once(trace.page(store, &Key::everything(), usize::MAX / 2))?;
+    Ok(Sorted::merge(trace.layout(), &page.parts))
+}
+
+/// The result of work that never really waits. It takes no virtual time, and lets no task run meanwhile.
+pub fn at_once<T>(work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(tokio::task::unconstrained(work));
+    loop {
+        if let Poll::Ready(result) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return result;
+        }
+    }
+}

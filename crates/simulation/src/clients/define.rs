@@ -1,0 +1,155 @@
+//! Commands: views come, go, and are throttled.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use seamline_core::catalog::{Column, Kind, Placement, Relation, View, ViewState};
+use seamline_core::cluster::{Cluster, Command};
+use seamline_core::{RelationId, Result, SqlState};
+use seamline_model::{Planner, SHAPES, recompute};
+use tokio::time::sleep;
+
+use super::{Session, is_refusal};
+use crate::audit::ledger::{Life, Table};
+use crate::dice;
+use crate::marks::Mark;
+
+const MAX_VIEWS: usize = 4;
+/// Larger views are neither made nor built on, so that checking stays quick.
+const MAX_ROWS: usize = 80;
+const RATE_LIMITS: [Option<u64>; 8] = [None, None, Some(0), Some(2), Some(8), Some(8), Some(20), Some(40)];
+/// A backfill has to finish without help if it is allowed this many rows a second, and all its rows in this time.
+const AMPLE_RATE: u64 = 8;
+const AMPLE_SECONDS: u64 = 30;
+
+impl Session {
+    pub(super) async fn create_tables(&self) -> Result<()> {
+        let create = |table: Table| {
+            self.world.audit().ledger.relations.entry(table.name()).or_insert(Life::Proposed);
+            let relation = relation(table.name(), Kind::Table { key: table.key() });
+            self.worker.command(Command::Create { relation, if_not_exists: true })
+        };
+        futures::future::try_join_all(Table::ALL.map(create)).await.map(drop)
+    }
+
+    pub(super) async fn create_view(&self) -> Result<()> {
+        let Some(view) = self.random_view(self.id_of(Table::Static)?) else { return Ok(()) };
+        let name = format!("v{}", self.world.audit().ledger.relations.len());
+        tracing::info!("creating {name}: {view:?}");
+        let latest = self.world.audit().latest().expect("a commit");
+        let upstream = view.plan.upstream().into_iter().filter_map(|id| Some(latest.catalog.get(id)?.name.clone()));
+        self.world.audit().ledger.propose(&name, upstream);
+        let create = Command::Create { relation: relation(name.clone(), Kind::View(view)), if_not_exists: false };
+        let outcome = self.worker.command(create).await;
+
+        let mut audit = self.world.audit();
+        let life = audit.ledger.relations.get_mut(&name).expect("just entered");
+        match &outcome {
+            Ok(_) => assert_ne!(*life, Life::Proposed, "{name} is acknowledged, but not committed"),
+            Err(error) if error.state == SqlState::UNDEFINED_RELATION && *life == Life::Doomed => return Ok(()),
+            Err(error) if is_refusal(error) => {
+                assert_ne!(std::mem::replace(life, Life::Dead), Life::Alive, "{name} is refused, but committed");
+            }
+            Err(_) => Mark::DefinitionInDoubt.hit(),
+        }
+        outcome.map(drop)
+    }
+
+    /// Drops or cancels a view, with those that read it.
+    pub(super) async fn drop_view(&self) -> Result<()> {
+        let Some((id, name)) = self.random_victim() else { return Ok(()) };
+        let drop = Command::Drop { names: vec![name.clone()], views: true, if_exists: true, cascade: true };
+        let is_cancel = dice::chance(0.4);
+        tracing::info!("dropping {name}");
+        let outcome = self.worker.command(if is_cancel { Command::Cancel(id) } else { drop }).await?;
+
+        let mut audit = self.world.audit();
+        match audit.latest().expect("a commit").catalog.get(id) {
+            Some(view) => {
+                let was_too_late = is_cancel && view.is_ready() && outcome.relations.is_empty();
+                assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
+            }
+            None => _ = audit.ledger.relations.insert(name, Life::Dead),
+        }
+        Ok(())
+    }
+
+    pub(super) async fn set_rate_limit(&self) -> Result<()> {
+        let names = self.unfinished(|_, _| true);
+        if names.is_empty() { Ok(()) } else { self.limit(dice::pick(&names), dice::pick(&RATE_LIMITS)).await }
+    }
+
+    pub(super) async fn hold_commits(&self) -> Result<()> {
+        self.worker.command(Command::HoldCommits(true)).await?;
+        Mark::CommitsHeld.hit();
+        sleep(dice::millis(500..6_000)).await;
+        self.worker.command(Command::HoldCommits(false)).await.map(drop)
+    }
+
+    pub(super) async fn release(&self) -> Result<()> {
+        self.worker.command(Command::HoldCommits(false)).await?;
+        let is_tight = |limit, rows| limit < AMPLE_RATE || limit * AMPLE_SECONDS < rows;
+        for name in self.unfinished(|limit, rows| limit.is_some_and(|limit| is_tight(limit, rows))) {
+            self.limit(name, None).await?;
+        }
+        let before = self.world.audit().latest().map(|latest| latest.commit.epoch);
+        self.worker.command(Command::Flush).await?;
+        assert!(self.world.audit().latest().map(|latest| latest.commit.epoch) > before, "a flush commits nothing");
+        Ok(())
+    }
+
+    async fn limit(&self, name: String, limit: Option<u64>) -> Result<()> {
+        tracing::info!("limiting {name} to {limit:?}");
+        self.world.audit().ledger.unpaused.extend((limit != Some(0)).then(|| name.clone()));
+        match self.worker.command(Command::SetRateLimit(name, limit)).await {
+            Err(error) if error.state == SqlState::UNDEFINED_RELATION => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// The unfinished views that are `wanted` for their rate limit and the size of their upstream.
+    fn unfinished(&self, wanted: impl Fn(Option<u64>, u64) -> bool) -> Vec<String> {
+        let Some(latest) = self.world.audit().latest() else { return Vec::new() };
+        let views = latest.unfinished().filter(|(_, view)| wanted(view.rate_limit, latest.upstream_rows(view) as u64));
+        views.map(|(relation, _)| relation.name.clone()).collect()
+    }
+
+    fn random_view(&self, unchanging: RelationId) -> Option<View> {
+        let is_loaded = self.is_loaded(unchanging);
+        let audit = self.world.audit();
+        let latest = audit.latest().filter(|latest| latest.catalog.iter().count() < Table::ALL.len() + MAX_VIEWS)?;
+        let is_small = |id| latest.rows[&id].as_ref().map_or(0, Vec::len) <= MAX_ROWS;
+        let usable = latest.catalog.iter().filter(|(id, relation)| {
+            audit.ledger.relations[&relation.name] == Life::Alive && is_small(*id) && (*id != unchanging || is_loaded)
+        });
+        let mut relations: Vec<_> = usable.map(|(id, _)| (id, 3)).collect();
+        if is_loaded && dice::chance(0.15) {
+            relations = vec![(unchanging, 3)];
+        }
+        if relations.is_empty() {
+            return None;
+        }
+        let depth = dice::pick(&[0, 1, 1, 1, 1, 2]);
+        let plan = dice::with(|rng| Planner { rng, shapes: &SHAPES, relations }.plan(depth));
+        if recompute(&plan, &|id| latest.rows[&id].clone()).is_ok_and(|rows| rows.len() > MAX_ROWS) {
+            return None;
+        }
+        let (rate_limit, placement) = (dice::pick(&RATE_LIMITS), dice::pick(&[Placement::Owner, Placement::Other]));
+        Some(View { sql: String::new(), plan: Arc::new(plan), state: ViewState::Queued, rate_limit, placement })
+    }
+
+    /// Dooms a view, and all that may read it.
+    fn random_victim(&self) -> Option<(RelationId, String)> {
+        let mut audit = self.world.audit();
+        let latest = audit.latest()?;
+        let views = Vec::from_iter(latest.catalog.iter().filter(|(_, relation)| relation.view().is_some()));
+        let (id, victim) = (!views.is_empty()).then(|| dice::pick(&views))?;
+        audit.ledger.doom(&victim.name);
+        Some((id, victim.name.clone()))
+    }
+}
+
+fn relation(name: String, kind: Kind) -> Relation {
+    let column = Column { name: "c".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
+    Relation { name, columns: vec![column; 3], kind }
+}

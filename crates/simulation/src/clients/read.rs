@@ -1,0 +1,98 @@
+//! Reads. Each must be of a commit that was the latest at some moment after it began, and give just that commit's rows.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::catalog::ViewState;
+use seamline_core::cluster::{Cluster, Read, Snapshot};
+use seamline_core::expr::Selection;
+use seamline_core::{RelationId, Result, SqlState};
+use seamline_model::rows_of;
+use tokio::time::sleep;
+
+use super::{Session, is_refusal};
+use crate::dice;
+use crate::marks::Mark;
+use crate::world::World;
+
+/// Tells the audit of a snapshot's end, even if that is a crash.
+struct Pin(&'static World, u64);
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.0.audit().unpin(self.1);
+    }
+}
+
+impl Session {
+    pub(super) async fn read_some(&self) -> Result<()> {
+        let snapshot = self.snapshot().await?;
+        let _pin =
+            self.worker.is_serving().then(|| Pin(self.world, self.world.audit().pin(self.name, snapshot.epoch())));
+        if dice::chance(0.25) {
+            sleep(dice::millis(0..25_000)).await;
+        }
+        for (id, relation) in snapshot.catalog().iter() {
+            if dice::chance(if relation.view().is_some() { 0.5 } else { 0.1 }) {
+                self.read(&*snapshot, id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn read_all(&self) -> Result<()> {
+        let snapshot = self.snapshot().await.expect("a snapshot of a healthy cluster");
+        for (id, _) in snapshot.catalog().iter() {
+            self.read(&*snapshot, id).await.expect("a read of a healthy cluster");
+        }
+        Ok(())
+    }
+
+    pub(super) async fn inspect(&self) -> Result<()> {
+        let status = self.worker.status().await?;
+        for view in status.views.iter().filter(|view| matches!(view.state, ViewState::Ready { .. })) {
+            let latest = self.world.audit().latest().expect("a commit");
+            assert!(latest.catalog.get(view.id).is_none_or(|it| it.is_ready()), "{} is shown as ready", view.name);
+        }
+        let scans = self.worker.scans().await?;
+        let places = BTreeSet::from_iter(scans.iter().map(|scan| (&scan.view, &scan.upstream, scan.partition)));
+        assert_eq!(places.len(), scans.len(), "a partition is shown twice: {scans:?}");
+        Mark::StatusChecked.hit();
+        Ok(())
+    }
+
+    async fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
+        let at_least = self.world.audit().latest().map(|latest| latest.commit.epoch);
+        let snapshot = self.worker.snapshot().await?;
+        assert!(Some(snapshot.epoch()) >= at_least, "epoch {} is served after {at_least:?}", snapshot.epoch());
+        assert_eq!(**snapshot.catalog(), self.world.audit().at(snapshot.epoch()).catalog);
+        Ok(snapshot)
+    }
+
+    async fn read(&self, snapshot: &dyn Snapshot, relation: RelationId) -> Result<()> {
+        let reading = async {
+            let read = Read { relation, selection: Selection::default(), columns: vec![0, 1, 2] };
+            let batches: Vec<_> = stream::iter(snapshot.read(read).await?).flatten().try_collect().await?;
+            let mut rows: Vec<_> = batches.iter().flat_map(rows_of).collect();
+            rows.sort();
+            Ok(rows)
+        };
+        let answer = match reading.await {
+            Err(error) if is_refusal(&error) => return Err(error),
+            answer => answer.map_err(|error| error.state),
+        };
+        let audit = self.world.audit();
+        let (committed, latest) = (audit.at(snapshot.epoch()), audit.latest().expect("a commit"));
+        let expected = committed.rows[&relation].clone().map_err(|error| error.state);
+        assert_eq!(answer, expected, "a read of {relation:?} at epoch {}", snapshot.epoch());
+        Mark::ReadChecked.hit();
+        Mark::UnfinishedViewRefused.hit_if(answer == Err(SqlState::NOT_READY));
+        let is_old = latest.at > committed.at + Duration::from_secs(5);
+        let replaced = committed.objects.difference(&latest.objects).count();
+        // Every commit replaces the manifests, and some the catalog.
+        Mark::ReadOfLongReplacedObjects.hit_if(is_old && replaced > committed.commit.members.len() + 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! Streams and statements.
+
+use futures::future::join_all;
+use seamline_core::cluster::Cluster;
+use seamline_core::expr::{Expr, Selection};
+use seamline_core::write::{Action, Edit, Put, Write};
+use seamline_core::{RelationId, Result, SqlState};
+use seamline_model::{Op, batch_of};
+use tokio::time::sleep;
+
+use super::{Session, is_refusal, random_value};
+use crate::audit::ledger::{Batch, Fate, PRODUCERS, Table};
+use crate::dice;
+use crate::marks::Mark;
+
+impl Session {
+    /// Opens a stream, which may fence another session's, and sends from about the last acknowledged offset.
+    pub(super) async fn produce(&self, index: usize) -> Result<()> {
+        let (world, table) = (self.world, self.id_of(PRODUCERS[index])?);
+        let opening = {
+            let stream = &mut world.audit().ledger.streams[index];
+            stream.openings += 1;
+            stream.openings
+        };
+        let mut producer = self.worker.produce(table, &index.to_string()).await?;
+        let (contemporaries, first, last) = {
+            let stream = &mut world.audit().ledger.streams[index];
+            stream.newest_open = stream.newest_open.max(opening);
+            let is_loaded_once = matches!(PRODUCERS[index], Table::Static | Table::Counters);
+            let last = if is_loaded_once { 1 } else { stream.batches.len() + dice::within(1..10) };
+            (stream.openings, (stream.acknowledged + dice::within(0..2)).clamp(1, last), last)
+        };
+
+        let mut acknowledgements = Vec::new();
+        for offset in first..=last {
+            let (batch, is_fenced, is_new) = {
+                let stream = &mut world.audit().ledger.streams[index];
+                let is_new = offset > stream.batches.len();
+                stream.batches.extend(is_new.then(|| random_batch(index, offset)));
+                Mark::BatchRepeated.hit_if(offset <= stream.committed);
+                (stream.batches[offset - 1].clone(), stream.newest_open > contemporaries, is_new)
+            };
+            let (rows, deletes): (Vec<_>, _) = batch.into_iter().unzip();
+            let acknowledgement =
+                match producer.send(offset as u64, Put { table, rows: batch_of(&rows, 3), deletes }).await {
+                    Err(error) if error.state == SqlState::FENCED => {
+                        Mark::StreamFenced.hit();
+                        break;
+                    }
+                    sent => sent?,
+                };
+            acknowledgements.push(tokio::spawn(async move {
+                let epoch = acknowledgement.await?;
+                let mut audit = world.audit();
+                let is_committed = offset <= audit.ledger.streams[index].committed;
+                assert!(is_committed, "offset {offset} of producer {index} is acknowledged, but not committed");
+                assert!(!is_fenced, "offset {offset} of producer {index} is acknowledged on a stream that was fenced");
+                audit.at(epoch);
+                let stream = &mut audit.ledger.streams[index];
+                stream.acknowledged = stream.acknowledged.max(offset);
+                Ok(())
+            }));
+            if is_new {
+                sleep(dice::millis(0..700)).await;
+            }
+        }
+        join_all(acknowledgements).await.into_iter().try_for_each(|task| task.expect("a task of the same process"))
+    }
+
+    pub(super) async fn insert(&self) -> Result<()> {
+        let table = self.id_of(Table::Heap)?;
+        let index = self.world.audit().ledger.inserts.len();
+        let rows = Vec::from_iter((0..2).map(|_| vec![Some(-1 - index as i64), random_value(), random_value()]));
+        let put = Put { table, rows: batch_of(&rows, 3), deletes: Vec::new() };
+        self.world.audit().ledger.inserts.push((rows, Fate::Open));
+
+        let outcome = self.write(Write::Put(put)).await;
+        let fate = &mut self.world.audit().ledger.inserts[index].1;
+        match &outcome {
+            Ok(rows) => assert_eq!((*rows, *fate), (2, Fate::Committed), "insert {index} is acknowledged"),
+            Err(error) if is_refusal(error) => {
+                assert_eq!(std::mem::replace(fate, Fate::Refused), Fate::Open, "insert {index} is refused");
+            }
+            Err(_) => {}
+        }
+        outcome.map(drop)
+    }
+
+    pub(super) async fn increment(&self) -> Result<()> {
+        let table = self.id_of(Table::Counters)?;
+        if !self.is_loaded(table) {
+            return Ok(());
+        }
+        self.world.audit().ledger.increments_possible += 1;
+        let row = vec![Expr::Column(0), Op::Add.of(&[1, 2]), Expr::Column(2)];
+        let outcome = self.write(Write::Edit(Edit { table, action: Action::Update(Selection::default(), row) })).await;
+
+        let ledger = &mut self.world.audit().ledger;
+        ledger.increments_acknowledged += i64::from(outcome.is_ok());
+        ledger.increments_possible -= i64::from(outcome.as_ref().is_err_and(is_refusal));
+        let possible = ledger.increments_acknowledged..=ledger.increments_possible;
+        assert!(possible.contains(&ledger.increments_committed), "an increment's answer is not true: {outcome:?}");
+        outcome.map(drop)
+    }
+
+    pub(super) fn id_of(&self, table: Table) -> Result<RelationId> {
+        let id = self.world.audit().latest().and_then(|latest| latest.id_of(table));
+        id.ok_or_else(|| SqlState::UNAVAILABLE.error("the tables aren't there yet"))
+    }
+
+    pub(super) fn is_loaded(&self, table: RelationId) -> bool {
+        self.world.audit().latest().is_some_and(|latest| latest.rows[&table] != Ok(Vec::new()))
+    }
+
+    async fn write(&self, write: Write) -> Result<u64> {
+        let count = |error: &_| if is_refusal(error) { Mark::StatementRefused } else { Mark::StatementInDoubt }.hit();
+        self.worker.write(write).await.inspect_err(count)
+    }
+}
+
+/// The first batch loads the table. Later ones insert, update and delete all over it, and above its highest key.
+fn random_batch(producer: usize, offset: usize) -> Batch {
+    let (table, keys) = (PRODUCERS[producer], 16 + offset as i64 / 3);
+    let count = match table {
+        Table::Heap => 1,
+        _ if offset == 1 => dice::within(4..30),
+        _ => dice::pick(&[1, 3, 8]),
+    };
+    let row = |_| {
+        let row = match table {
+            Table::Keyed => vec![Some(dice::within(0..keys) * 2 + producer as i64), random_value(), random_value()],
+            Table::Paired | Table::Static => {
+                vec![random_value(), Some(dice::within(0..4)), Some(dice::within(0..keys / 2))]
+            }
+            Table::Heap => vec![Some(dice::within(0..keys)), random_value(), random_value()],
+            Table::Counters => vec![Some(dice::within(0..8)), Some(0), Some(1)],
+        };
+        (row, offset > 1 && table != Table::Heap && dice::chance(0.35))
+    };
+    (0..count).map(row).collect()
+}

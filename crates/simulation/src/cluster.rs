@@ -1,0 +1,175 @@
+//! The simulated cluster: its shape, drawn from the seed, and its processes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::{Addresses, SqlState};
+use seamline_dataflow::{Host, Tuning};
+use seamline_model::Ops;
+use seamline_node::{Coordinator, Observer, Probes, Settings, Worker};
+use seamline_store::{Sizes, Store};
+use tokio::task::JoinHandle;
+
+use crate::clients::{Session, Task};
+use crate::marks::Mark;
+use crate::world::{Disks, Name, Node, Process, World};
+use crate::{clock, dice};
+
+const COORDINATORS: [Name; 3] = ["c1", "c2", "c3"];
+pub const WORKERS: [Name; 4] = ["w1", "w2", "w3", "w4"];
+
+/// All is so small that a few rows take every path.
+#[derive(Debug)]
+struct Shape {
+    settings: Settings,
+    coordinators: usize,
+    tuning: Tuning,
+    memory_bytes: u64,
+    one_slot_queues: bool,
+}
+
+impl Shape {
+    fn random() -> Self {
+        let settings = Settings {
+            partitions: dice::within(1..9),
+            expected_workers: dice::pick(&[1, 2, 2, 3, 3]),
+            commit_every: dice::pick(&[1, 10, 10]),
+            early_commit: dice::chance(0.5),
+            ..Settings::default()
+        };
+        let sizes = Sizes {
+            block_bytes: dice::pick(&[200, 600, 10_000]),
+            object_bytes: dice::pick(&[3_000, 100_000]),
+            flush_bytes: dice::pick(&[1_000, 1 << 20]),
+            small_merge_rows: 30,
+        };
+        let tuning = Tuning { sizes, read_ahead_rows: dice::pick(&[3, 10, 100]), batch_rows: dice::pick(&[2, 7, 100]) };
+        // The least memory lets one write at a time into an epoch.
+        let memory_bytes = dice::pick(&[2 << 10, 1 << 20, 1 << 30]);
+        Self { settings, coordinators: dice::within(1..4), tuning, memory_bytes, one_slot_queues: dice::chance(0.3) }
+    }
+}
+
+struct Running {
+    process: Process,
+    worker: Option<Worker>,
+    /// Its end is that of the process.
+    main: Option<JoinHandle<()>>,
+}
+
+pub struct Cluster {
+    pub world: &'static World,
+    shape: Shape,
+    running: BTreeMap<Name, Running>,
+    /// When each node that is down comes back. One that has been drained doesn't.
+    restarts: BTreeMap<Name, Duration>,
+    disks: Disks,
+}
+
+impl Cluster {
+    pub fn random() -> Self {
+        let shape = Shape::random();
+        tracing::info!("{shape:?}");
+        let names = COORDINATORS[..shape.coordinators].iter().chain(&WORKERS[..shape.settings.expected_workers]);
+        let restarts = names.map(|&name| (name, dice::millis(0..300))).collect();
+        let world = World::new(if shape.one_slot_queues { 2 << 10 } else { 1 << 20 });
+        Self { world, shape, running: BTreeMap::new(), restarts, disks: Disks::random() }
+    }
+
+    /// Lets a moment pass.
+    pub fn step(&mut self) {
+        self.world.step();
+        let due: Vec<_> = self.restarts.extract_if(.., |_, time| *time <= clock::now()).collect();
+        due.into_iter().for_each(|(name, _)| self.start(name));
+        Process::take_turns(self.running.values_mut().map(|running| &mut running.process));
+
+        let has_ended = |running: &Running| running.main.as_ref().is_some_and(JoinHandle::is_finished);
+        for (name, ended) in self.running.extract_if(.., |_, running| has_ended(running)) {
+            tracing::info!("{name} exits");
+            self.restarts.extend(ended.worker.is_none().then(|| (name, clock::now() + dice::millis(1..1_000))));
+        }
+    }
+
+    /// The nodes that are up.
+    pub fn nodes(&self) -> Vec<&'static Node> {
+        self.running.values().map(|running| running.process.node).collect()
+    }
+
+    /// The workers that are up, and not draining.
+    pub fn workers(&self) -> Vec<Name> {
+        let staying = self.running.iter().filter(|(_, running)| running.worker.is_some() && running.main.is_none());
+        staying.map(|(name, _)| *name).collect()
+    }
+
+    /// Whether all nodes are up and staying, and all workers serve.
+    pub fn is_whole(&self) -> bool {
+        let serves =
+            |running: &Running| running.worker.as_ref().is_none_or(|it| it.is_serving() && running.main.is_none());
+        self.restarts.is_empty() && self.running.values().all(serves)
+    }
+
+    pub fn begin(&self, name: Name, task: Task) -> JoinHandle<bool> {
+        let Running { process, worker, .. } = &self.running[name];
+        let session = Session { world: self.world, name, worker: worker.clone().expect("a worker") };
+        process.foreground().spawn(session.run(task))
+    }
+
+    pub fn crash(&mut self, name: Name, downtime: Duration) {
+        let Some(running) = self.running.remove(name) else { return };
+        tracing::info!("{name} crashes for {downtime:?}");
+        if running.worker.is_some() { Mark::WorkerCrashed } else { Mark::CoordinatorCrashed }.hit();
+        self.restarts.insert(name, clock::now() + downtime);
+    }
+
+    pub fn restart_all_now(&mut self) {
+        self.restarts.values_mut().for_each(|time| *time = clock::now());
+    }
+
+    pub fn join(&mut self, name: Name) {
+        if !self.running.contains_key(name) && !self.restarts.contains_key(name) {
+            Mark::Joined.hit();
+            self.start(name);
+        }
+    }
+
+    pub fn drain(&mut self, name: Name) {
+        tracing::info!("{name} drains");
+        Mark::Drained.hit();
+        let running = self.running.get_mut(name).expect("a worker that is up");
+        let worker = running.worker.clone().expect("a worker");
+        running.main = Some(running.process.foreground().spawn(async move { worker.drain().await }));
+    }
+
+    fn start(&mut self, name: Name) {
+        tracing::info!("{name} starts");
+        let (world, shape, process) = (self.world, &self.shape, Process::start(self.world, name));
+        let observer: Observer =
+            Arc::new(|generation, epoch, dataflow| world.audit().step_taken(generation, epoch, dataflow));
+        let environment =
+            process.environment(Probes { observer: Some(observer), one_slot_queues: shape.one_slot_queues });
+        let (mut worker, mut main) = (None, None);
+        if WORKERS.contains(&name) {
+            let host = Host {
+                store: Store::new(process.bucket(), self.disks.mount(name)).expect("a usable cache"),
+                compiler: Arc::new(Ops),
+                foreground: process.foreground().clone(),
+                background: process.background().clone(),
+                threads: 1,
+                memory_bytes: shape.memory_bytes,
+                tuning: shape.tuning,
+            };
+            let _inside = process.foreground().enter();
+            let addresses = Addresses { peer: name.into(), ..Addresses::default() };
+            worker = Some(Worker::start(name.into(), addresses, host, environment));
+        } else {
+            let coordinator =
+                Coordinator::new(name.into(), name.into(), shape.settings.clone(), process.bucket(), environment);
+            main = Some(process.foreground().spawn(async move {
+                let error = coordinator.run().await;
+                assert!(error.state == SqlState::CORRUPT && Mark::ReadGarbled.count() > 0, "{name} gives up: {error}");
+            }));
+        }
+        self.running.insert(name, Running { process, worker, main });
+    }
+}

@@ -1,0 +1,110 @@
+//! Whole clusters under faults, in one thread, on a virtual clock, from a seed.
+//!
+//! The real coordinators and workers run in a [`world`] whose network, bucket and commit log are simulated. While
+//! [`clients`] use the cluster, the [`nemesis`] harms it, and the [`audit`] checks each epoch, commit and answer. Then
+//! the faults stop, and the [`scenario`] requires everything to finish.
+//!
+//! ```text
+//! cargo run --bin simulate -- 0..20000    many seeds, on all cores
+//! cargo run --bin simulate -- 1234        one seed, with the log of every node
+//! ```
+//!
+//! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
+
+mod audit;
+mod clients;
+mod clock;
+mod cluster;
+mod dice;
+mod marks;
+mod nemesis;
+mod scenario;
+mod world;
+
+use std::collections::BTreeMap;
+use std::num::{NonZero, ParseIntError};
+use std::ops::Range;
+use std::process::{Command, ExitCode};
+
+use clap::Parser;
+use parking_lot::Mutex;
+use tracing_subscriber::prelude::*;
+
+/// Simulates clusters under faults, and checks Seamline's promises.
+#[derive(Parser)]
+struct Arguments {
+    /// One seed to replay, or a range such as 0..500
+    #[arg(value_parser = parse_seeds)]
+    seeds: Seeds,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long)]
+    jobs: Option<NonZero<usize>>,
+    /// Stop at the first seed that fails
+    #[arg(long)]
+    fail_fast: bool,
+    /// Leave out the log of a replay
+    #[arg(long)]
+    quiet: bool,
+}
+
+#[derive(Clone)]
+enum Seeds {
+    One(u64),
+    Many(Range<u64>),
+}
+
+fn parse_seeds(text: &str) -> Result<Seeds, ParseIntError> {
+    Ok(match text.split_once("..") {
+        Some((from, to)) => Seeds::Many(from.parse()?..to.parse()?),
+        None => Seeds::One(text.parse()?),
+    })
+}
+
+fn main() -> ExitCode {
+    let Arguments { seeds, jobs, fail_fast, quiet } = Arguments::parse();
+    let jobs = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    match seeds {
+        Seeds::One(seed) => replay(seed, quiet),
+        Seeds::Many(seeds) => sweep(seeds, jobs, fail_fast),
+    }
+}
+
+fn replay(seed: u64, quiet: bool) -> ExitCode {
+    // A node would catch its own panic and recover from it.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{} {panic}", clock::Stamp);
+        std::process::exit(1);
+    }));
+    let log = tracing_subscriber::fmt::layer().with_timer(clock::Stamp).with_target(false).with_ansi(false);
+    let log = (!quiet).then(|| log.with_writer(std::io::stderr));
+    tracing_subscriber::registry().with(log).with(marks::FromLog).init();
+    dice::seed(seed);
+    scenario::run();
+    marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));
+    ExitCode::SUCCESS
+}
+
+/// Prints each failure, and then how often each rare thing happened in all.
+fn sweep(seeds: Range<u64>, jobs: usize, fail_fast: bool) -> ExitCode {
+    let program = std::env::current_exe().expect("this program's path");
+    let (waiting, failed, totals) = (Mutex::new(seeds), Mutex::new(Vec::new()), Mutex::new(BTreeMap::new()));
+    let next = || waiting.lock().next().filter(|_| !fail_fast || failed.lock().is_empty());
+    let work = || {
+        while let Some(seed) = next() {
+            let run = Command::new(&program).args([&seed.to_string(), "--quiet"]).output().expect("a process");
+            if !run.status.success() {
+                eprint!("seed {seed} fails: {}", String::from_utf8_lossy(&run.stderr));
+                failed.lock().push(seed);
+            }
+            for (count, mark) in String::from_utf8_lossy(&run.stdout).lines().filter_map(|it| it.rsplit_once(' ')) {
+                *totals.lock().entry(mark.to_owned()).or_insert(0) += count.trim().parse::<u64>().expect("a count");
+            }
+        }
+    };
+    std::thread::scope(|threads| (0..jobs).for_each(|_| drop(threads.spawn(work))));
+    totals.lock().iter().for_each(|(mark, count)| println!("{count:>9} {mark}"));
+    let failed = failed.into_inner();
+    let Some(first) = failed.iter().min() else { return ExitCode::SUCCESS };
+    eprintln!("{} failed. To replay the first: cargo run --bin simulate -- {first}", failed.len());
+    ExitCode::FAILURE
+}

@@ -1,0 +1,174 @@
+//! One seed's story: a storm of work and faults; a calm, in which everything has to finish; and one last fault that
+//! never ends, which the cluster has to get over by itself.
+
+use std::time::Duration;
+
+use tokio::task::JoinHandle;
+
+use crate::audit::ledger::{PRODUCERS, Table};
+use crate::audit::{Audit, at_once};
+use crate::clients::Task;
+use crate::cluster::Cluster;
+use crate::marks::Mark;
+use crate::nemesis::{self, Nemesis};
+use crate::{clock, dice};
+
+/// How long the cluster gets for each thing that it owes, once faults have stopped.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long it gets to commit again.
+const RECOVERY: Duration = Duration::from_secs(15);
+/// How long it gets to commit without a node that it has lost.
+const FAILOVER: Duration = Duration::from_secs(10);
+
+/// Each task of the storm, with the longest time in milliseconds between two sessions of it.
+const WORKLOAD: [(Task, u64); 12] = [
+    (Task::Produce(0), 4_000),
+    (Task::Produce(1), 6_000),
+    (Task::Produce(2), 5_000),
+    (Task::Produce(3), 12_000),
+    (Task::Insert, 4_000),
+    (Task::Increment, 5_000),
+    (Task::Read, 3_000),
+    (Task::Inspect, 8_000),
+    (Task::CreateView, 4_000),
+    (Task::DropView, 9_000),
+    (Task::SetRateLimit, 8_000),
+    (Task::HoldCommits, 40_000),
+];
+
+struct Scenario {
+    cluster: Cluster,
+    sessions: Vec<(Task, JoinHandle<bool>)>,
+}
+
+pub fn run() {
+    let mut scenario = Scenario { cluster: Cluster::random(), sessions: Vec::new() };
+    let mut nemesis = Nemesis::random();
+    scenario.storm(&mut nemesis);
+    scenario.calm();
+    if nemesis.is_gentle() {
+        assert_eq!(Mark::GenerationReplaced.count(), 0, "the cluster recovered without cause");
+        // A leader that can't store a catalog lets a standby try.
+        assert!(Mark::LeaderReplaced.count() == 0 || Mark::CatalogNotStored.count() > 0, "a takeover without cause");
+        Mark::DroppedWithoutRecovery.hit_if(Mark::DroppedMidBackfill.count() > 0);
+    }
+    scenario.bereave();
+    Mark::Seed.hit();
+}
+
+impl Scenario {
+    fn storm(&mut self, nemesis: &mut Nemesis) {
+        let end = dice::millis(15_000..35_000);
+        let mut due = WORKLOAD.map(|(_, gap)| dice::millis(0..gap));
+        let mut next_upkeep = Duration::ZERO;
+        while clock::now() < end {
+            self.step();
+            nemesis.step(&mut self.cluster);
+            for ((task, gap), due) in WORKLOAD.into_iter().zip(&mut due).filter(|(_, due)| **due <= clock::now()) {
+                *due = clock::now() + dice::millis(0..gap);
+                self.begin(task);
+            }
+            if clock::now() >= next_upkeep {
+                next_upkeep = clock::now() + Duration::from_millis(300);
+                self.set_up();
+            }
+        }
+    }
+
+    /// Creates and loads the tables, as far as that is still to do.
+    fn set_up(&mut self) {
+        let audit = self.cluster.world.audit();
+        let has_tables = audit.latest().is_some_and(|latest| Table::ALL.iter().all(|&it| latest.id_of(it).is_some()));
+        let unloaded = (0..PRODUCERS.len()).filter(|&producer| audit.ledger.streams[producer].committed == 0);
+        let tasks = if has_tables { unloaded.map(Task::Produce).collect() } else { vec![Task::CreateTables] };
+        drop(audit);
+        for task in tasks {
+            if self.sessions.iter().all(|(running, _)| *running != task) {
+                self.begin(task);
+            }
+        }
+    }
+
+    fn calm(&mut self) {
+        tracing::info!("faults stop");
+        self.cluster.world.heal();
+        self.cluster.restart_all_now();
+        let epoch = |audit: &Audit| audit.latest().map(|latest| latest.commit.epoch);
+        let last = epoch(&self.cluster.world.audit());
+        self.release_until("commits resume", RECOVERY, |this| epoch(&this.cluster.world.audit()) > last);
+        self.release_until("all sessions end", PATIENCE, |this| {
+            this.sessions.iter().all(|(task, _)| *task == Task::Release)
+        });
+        self.release_until("all workers serve", PATIENCE, |this| this.cluster.is_whole());
+        self.release_until("all backfills finish", PATIENCE, |this| {
+            this.cluster.world.audit().latest().is_some_and(|latest| latest.unfinished().next().is_none())
+        });
+
+        let mut strays = self.cluster.world.audit().objects().clone();
+        self.run_until("garbage is collected", PATIENCE, |this| {
+            let audit = this.cluster.world.audit();
+            strays.retain(|object| audit.objects().contains(object));
+            audit.latest().is_some_and(|latest| strays.is_subset(&latest.objects))
+        });
+
+        let workers = self.cluster.workers();
+        for task in [Task::CreateTables, Task::Produce(0), Task::Insert, Task::ReadAll] {
+            let session = self.cluster.begin(dice::pick(&workers), task);
+            self.run_until("a last session ends", PATIENCE, |_| session.is_finished());
+            assert!(at_once(session).is_ok_and(|got_through| got_through), "{task:?} fails on a healthy cluster");
+        }
+    }
+
+    fn bereave(&mut self) {
+        let generation = |this: &Self| this.cluster.world.audit().latest().map(|latest| latest.commit.generation);
+        let last = generation(self);
+        if !nemesis::strike_for_good(&mut self.cluster) {
+            return;
+        }
+        self.run_until("commits resume in spite of it", FAILOVER, |this| generation(this) > last);
+        Mark::FailedOver.hit();
+
+        // A node that is half cut off is tried again from time to time.
+        let end = clock::now() + dice::pick(&[Duration::ZERO, Duration::ZERO, 2 * FAILOVER]);
+        while clock::now() < end {
+            self.step();
+            let last = self.cluster.world.audit().latest().expect("a commit").at;
+            assert!(clock::now() < last + FAILOVER, "commits have stopped again");
+        }
+    }
+
+    /// Like [`Self::run_until`], but meanwhile lifts what clients have put in the way. That is done again and again, as
+    /// a command whose outcome was unknown may yet take effect.
+    fn release_until(&mut self, goal: &str, patience: Duration, is_reached: impl Fn(&Self) -> bool) {
+        let mut next = clock::now();
+        self.run_until(goal, patience, |this| {
+            if clock::now() >= next {
+                next = clock::now() + Duration::from_secs(2);
+                this.begin(Task::Release);
+            }
+            is_reached(this)
+        });
+    }
+
+    fn run_until(&mut self, goal: &str, patience: Duration, mut is_reached: impl FnMut(&mut Self) -> bool) {
+        let deadline = clock::now() + patience;
+        while !is_reached(self) {
+            let waiting = Vec::from_iter(self.sessions.iter().map(|(task, _)| task));
+            assert!(clock::now() < deadline, "after {patience:?} it isn't so that {goal}; waiting: {waiting:?}");
+            (0..20).for_each(|_| self.step());
+        }
+        tracing::info!("{goal}");
+    }
+
+    fn step(&mut self) {
+        self.cluster.step();
+        self.sessions.retain(|(_, session)| !session.is_finished());
+    }
+
+    fn begin(&mut self, task: Task) {
+        let workers = self.cluster.workers();
+        if !workers.is_empty() {
+            self.sessions.push((task, self.cluster.begin(dice::pick(&workers), task)));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The bucket, as one node reaches it.
+
+use std::fmt;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use seamline_core::ObjectName;
+
+use super::{Ailment, Node, Service};
+use crate::audit::at_once;
+use crate::dice;
+use crate::marks::Mark;
+
+#[derive(Clone, Copy)]
+pub(super) struct Objects(pub &'static Node);
+
+impl Objects {
+    async fn request<T: Send + 'static>(self, effect: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        let answer = self.0.world.request(self.0, Service::Bucket, effect).await;
+        answer.ok_or_else(|| Error::Generic { store: "simulated", source: "no answer".into() })?
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Objects {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let (world, path) = (self.0.world, path.clone());
+        let put = move || {
+            world.audit().object_put(name(&path), &Bytes::from(payload.clone()));
+            at_once(world.objects.put_opts(&path, payload, options))
+        };
+        self.request(put).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let (world, path) = (self.0.world, path.clone());
+        let mut got = self.request(move || at_once(world.objects.get_opts(&path, options))).await?;
+        if world.ails(Service::Bucket, self.0.name, Ailment::Garbling) && dice::chance(0.3) {
+            Mark::ReadGarbled.hit();
+            let garble = |bytes: Bytes| {
+                let mut bytes = bytes.to_vec();
+                let at = dice::within(0..bytes.len());
+                bytes[at] ^= 1;
+                bytes.into()
+            };
+            let GetResultPayload::Stream(bytes) = got.payload else { unreachable!("objects are in memory") };
+            got.payload = GetResultPayload::Stream(bytes.map_ok(garble).boxed());
+        }
+        Ok(got)
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let (this, world) = (*self, self.0.world);
+        let delete = move |path: Path| {
+            world.audit().deletion_begun(this.0.actor(), name(&path));
+            this.request(move || {
+                world.audit().object_deleted(name(&path));
+                at_once(world.objects.delete(&path)).map(|()| path)
+            })
+        };
+        paths.and_then(delete).inspect(move |_| world.audit().warrant(this.0.actor())).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (world, prefix) = (self.0.world, prefix.cloned());
+        let listing = self.request(move || Ok(world.objects.list(prefix.as_ref())));
+        stream::once(listing).try_flatten().boxed()
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("an object is put whole")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unreachable!("all objects are in one folder")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("objects are never copied")
+    }
+}
+
+fn name(path: &Path) -> ObjectName {
+    path.filename().and_then(|name| name.parse().ok()).expect("an object's name")
+}
+
+impl fmt::Debug for Objects {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the bucket, from {}", self.0.name)
+    }
+}
+
+impl fmt::Display for Objects {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}

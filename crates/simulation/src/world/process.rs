@@ -1,0 +1,150 @@
+//! A node as a process: it can be paused, starved and killed.
+//!
+//! Each has tokio runtimes of its own, with stopped clocks, which run only when it is given a turn. A paused process
+//! gets no turns, and then finds that time has jumped. Killing one drops its runtimes, and with them all its tasks.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use rand::seq::SliceRandom;
+use seamline_node::{Environment, Probes};
+use seamline_store::Bucket;
+use seamline_store::log::CommitLog;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::time::Instant;
+
+use super::network::Port;
+use super::{Name, Trouble, World};
+use crate::{clock, dice};
+
+/// A runtime that has been sent nothing gets a turn this often, so its timers may be this late.
+const IDLE_TURN: Duration = Duration::from_millis(25);
+const STARVED_TURN: Duration = Duration::from_millis(900);
+/// The wall clock at the start.
+const DAWN: Duration = Duration::from_secs(1_800_000_000);
+
+/// One process, as the world knows it.
+pub struct Node {
+    pub name: Name,
+    pub(super) world: &'static World,
+    pub(super) port: Port,
+    /// The first reading of its wall clock, by which the log tells a coordinator from its namesakes.
+    pub(super) started_at: OnceLock<SystemTime>,
+    has_news: AtomicBool,
+}
+
+impl Node {
+    pub(super) fn nudge(&self) {
+        self.has_news.store(true, Ordering::Relaxed);
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        let hours = [-1, 1].into_iter().filter(|&hours| self.world.has(Trouble::Skewed(self.name, hours))).sum::<i64>();
+        let time = SystemTime::UNIX_EPOCH + DAWN + clock::now() + Duration::from_secs((3600 * (1 + hours)) as u64);
+        self.started_at.get_or_init(|| time);
+        time
+    }
+}
+
+pub struct Process {
+    pub node: &'static Node,
+    foreground: Threads,
+    background: Threads,
+}
+
+impl Process {
+    pub fn start(world: &'static World, name: Name) -> Self {
+        let node = Node { name, world, port: Port::default(), started_at: OnceLock::new(), has_news: true.into() };
+        let node = &*Box::leak(Box::new(node));
+        world.listeners.lock().insert(name, node);
+        // A stopped clock starts at the real time. Instants pass between the two runtimes, so those have to agree to
+        // the millisecond, whatever else this machine is doing.
+        loop {
+            let (foreground, background) = (Threads::new(), Threads::new());
+            if background.born - foreground.born < Duration::from_millis(1) {
+                return Self { node, foreground, background };
+            }
+        }
+    }
+
+    pub fn foreground(&self) -> &Handle {
+        self.foreground.runtime.handle()
+    }
+
+    pub fn background(&self) -> &Handle {
+        self.background.runtime.handle()
+    }
+
+    pub fn bucket(&self) -> Bucket {
+        Bucket::new(Arc::new(super::bucket::Objects(self.node)))
+    }
+
+    pub fn environment(&self, probes: Probes) -> Environment {
+        let node = self.node;
+        Environment {
+            network: Arc::new(node),
+            log: CommitLog::new(Arc::new(node)),
+            clock: Arc::new(|| node.wall_clock()),
+            runtime: self.foreground().clone(),
+            secret: Vec::new(),
+            probes,
+        }
+    }
+
+    /// Gives a turn to each that is due one, in any order.
+    pub fn take_turns<'a>(processes: impl Iterator<Item = &'a mut Self>) {
+        let mut due = Vec::new();
+        for Self { node, foreground, background } in processes {
+            let is = |trouble: fn(Name) -> Trouble| node.world.has(trouble(node.name));
+            if is(Trouble::Paused) {
+                [foreground, background].into_iter().for_each(|threads| threads.was_paused = true);
+                continue;
+            }
+            if node.has_news.swap(false, Ordering::Relaxed) || foreground.lag() >= IDLE_TURN {
+                due.push((node.name, foreground));
+            }
+            if background.lag() >= IDLE_TURN && (background.lag() >= STARVED_TURN || !is(Trouble::Starved)) {
+                due.push((node.name, background));
+            }
+        }
+        dice::with(|rng| due.shuffle(rng));
+        due.into_iter().for_each(|(name, threads)| clock::acting_as(name, || threads.catch_up()));
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.node.world.listeners.lock().remove(self.node.name);
+        self.node.port.close();
+    }
+}
+
+struct Threads {
+    runtime: Runtime,
+    born: Instant,
+    ran_until: Duration,
+    was_paused: bool,
+}
+
+impl Threads {
+    fn new() -> Self {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().expect("a runtime");
+        Self { born: runtime.block_on(async { Instant::now() }), runtime, ran_until: clock::now(), was_paused: false }
+    }
+
+    fn lag(&self) -> Duration {
+        clock::now() - self.ran_until
+    }
+
+    fn catch_up(&mut self) {
+        let (mut lag, was_paused) = (self.lag(), std::mem::take(&mut self.was_paused));
+        self.ran_until = clock::now();
+        self.runtime.block_on(async {
+            if was_paused {
+                tokio::time::advance(std::mem::take(&mut lag)).await;
+            }
+            tokio::time::sleep(lag).await;
+        });
+    }
+}

@@ -1,0 +1,51 @@
+//! The simulation, as the test suite runs it.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+/// Seeds that once failed; the journal says why. A change to the simulation gives a seed another story.
+const REGRESSIONS: &[u64] = &[6, 79, 1714, 2372, 3419, 7399, 9514, 10939];
+
+fn simulate(arguments: &[&str]) -> Output {
+    let run = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
+    assert!(run.status.success(), "simulate {arguments:?}:\n{}", String::from_utf8_lossy(&run.stderr));
+    run
+}
+
+#[test]
+fn five_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
+    let counts = String::from_utf8(simulate(&["0..500"]).stdout).unwrap();
+    assert!(counts.contains(" 500 Seed\n"), "{counts}");
+    let untested: Vec<_> = counts.lines().filter(|line| line.trim().starts_with("0 ")).collect();
+    assert!(untested.is_empty(), "these never happened: {untested:?}");
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    REGRESSIONS.iter().for_each(|seed| drop(simulate(&[&seed.to_string(), "--quiet"])));
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    let logs = || Vec::from_iter((0..20).map(|seed| simulate(&[&seed.to_string()])));
+    let (first, second) = std::thread::scope(|threads| {
+        let first = threads.spawn(logs);
+        (logs(), first.join().unwrap())
+    });
+    for (seed, (first, second)) in first.iter().zip(&second).enumerate() {
+        assert!(first == second, "seed {seed} told two stories");
+    }
+    assert!(first[0] != first[1], "two seeds told the same story");
+}
+
+/// Planting them takes minutes, and is left to `mistakes/plant`. This keeps them from going stale meanwhile.
+#[test]
+fn each_mistake_can_still_be_planted() {
+    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let files = std::fs::read_dir(here.join("mistakes")).unwrap().map(|file| file.unwrap().path());
+    for mistake in files.filter(|file| file.extension().is_some_and(|extension| extension == "patch")) {
+        let mut patch = Command::new("patch");
+        patch.args(["--dry-run", "--forward", "--batch", "-p1", "--input"]).arg(&mistake);
+        assert!(patch.current_dir(here.join("../..")).output().unwrap().status.success(), "{mistake:?} is stale");
+    }
+}

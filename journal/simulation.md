@@ -1,0 +1,90 @@
+# The simulation
+
+Faults on real processes find what they happen to hit, a few hundred an hour, and can't be replayed. So the real
+coordinator, worker, store and backfill code also runs in one thread, on a virtual clock, with the network, the bucket
+and the commit log simulated. A seed is about a minute of a cluster's life, and costs about 0.2 s of CPU.
+
+## How it runs
+
+**One tokio runtime for each node,** with a stopped clock. One runtime for all would have been simpler, but stable tokio
+can't kill or pause a group of tasks, so a "crash" would have left them running. With its own runtime, a crash is a drop,
+and a pause is not getting a turn. A worker's background work has a second runtime, so that it can be starved: work takes
+no virtual time, and otherwise a read-ahead would hardly ever outlast an epoch. This is turmoil's scheme. We didn't try
+turmoil itself, as nodes already take their network as a trait, and we wanted to give turns only to nodes that have news.
+
+**One process for each seed.** We expected a single thread and biased `select!`s to be enough for a seed to repeat. They
+aren't: tokio's `watch` wakes its waiters in a random order, and 12 of 20 seeds told two different stories. Seeding tokio
+needs `--cfg tokio_unstable` for the whole build. Instead the simulation stands in for libc's `getrandom`, and a fresh
+process fixes tokio's counters; then 0 of 20 differed. That also lets every check be a plain assertion. It relies on Linux.
+
+**The audit sits inside the log and the bucket,** so an acknowledgement is compared with what is committed at that very
+instant. Writers keep to rows of their own, so the expected tables follow from the committed offsets with no search.
+
+**The invariant is checked by sums.** What a flow has emitted lies with other workers. At the end of each epoch, each
+worker shows what its unfinished views hold, and their flows' output over the covered rows is computed afresh; over all
+workers the two must agree. That uses the engine's own operators, so commits are compared with an independent model too.
+
+## Mistakes, planted
+
+`crates/simulation/mistakes/plant` applies each patch there to a copy of the source, so production code has no switches.
+It takes about 3 minutes, nearly all of it compiling, and is not part of `./test`, which checks that the patches still apply.
+
+| mistake | caught by |
+| --- | --- |
+| a read-ahead ignores the writes since its base | the invariant |
+| a replica lacks the writes still in memory | the invariant |
+| changes kept for a read-ahead are trimmed at a commit | the invariant |
+| the position is off by one row | the invariant |
+| a scan's end ignores uncommitted rows | the invariant |
+| positions are saved apart from the view | the invariant |
+| live changes are filtered by the new position | the invariant |
+| a read-ahead is an epoch newer than its step assumes | the invariant |
+| a batch is acknowledged before its commit | the acknowledgement isn't in the log |
+| a leader that loses writes the next entry anyway | a commit by a deposed leader |
+| garbage collection ignores readers | a pinned object is deleted |
+| a leader deletes without asking the log | a deletion by a deposed leader |
+| the leader heeds reports of an older generation | the leader's own assertion |
+
+Two of the first eight are the nearest that this design can come. A replica is sent whole with each read-ahead, so it
+can't be used too early, only sent incomplete; and as views never trail, no read-ahead can be newer than a whole step.
+
+The last two, and a home that doesn't check that it is still the home, were at first **not** caught in 500 seeds. Cut-off
+nodes noticed as soon as their peers did, so there were hardly any zombies, and the check on deletions was too lenient.
+Hence the faults `Coma` and `Straggler`, and faults in bursts. The bugs that it found ([bugs.md](bugs.md)) all turned
+up only after that.
+Five more were planted once and caught: a trusted cache, orphans kept, objects collected before their commit, a stream
+that isn't fenced, and a write in doubt that is tried again.
+
+## Ways that backfills have broken elsewhere
+
+The test of 500 seeds fails if any counter named here stays at zero.
+
+| what went wrong | how it is provoked | what would fail |
+| --- | --- | --- |
+| a worker inherits finished and unfinished partitions | drains, joins and losses mid-scan (`PartitionMovedMidBackfill`, `DoneAndUndoneOnOneWorker`) | any panic; the backfill must end |
+| a finished partition is scanned again after a move | the same, while keys are added above the end | the invariant; a finished scan may not move |
+| after a crash, deletes of rows already sent are dropped | a third of writes are deletes, also while scans are paused (`RecoveredMidBackfill`) | the invariant, from the first epoch |
+| a scan is stuck, or unpaused, after a rescale | limits of 0, and queued views (`RecoveredWhileScanPaused`, `ViewQueued`) | a paused scan may not move; all must end |
+| recovery hangs between the last row and readiness | crashes timed to the end of a stage (`CrashAtCue`, `RecoveredAfterScanEnded`) | the backfill must end |
+| a new coordinator waits for reports that never come | its crashes during staged views and views of constants (`LeaderReplaced`, `ViewOfConstants`) | the backfill must end |
+| a crash splits a definition, or loses one acknowledged | crashes as the log takes a definition (`CrashAtCue`, `DefinitionInDoubt`) | acknowledged views exist, refused ones never |
+| stored progress is misread, or its count restarts | an unchanging table with a composite key (`StaticTableScannedOnce`) | the count never falls, and ends at the table's size |
+| a drop mid-backfill disturbs other views | drops and cancels in seeds with only delays (`DroppedWithoutRecovery`) | any recovery |
+| garbage collection takes what a backfill or a read needs | paused scans and pins of up to 25 s, with no retention (`ReadOfLongReplacedObjects`) | each deletion, and each commit's objects |
+| reports from before a recovery arrive after it | `Straggler` and `Coma` (`DeposedWorkerStepped`) | the planted mistake above |
+| catch-up deadlocks on a commit that it holds up | commits every 1 and 10 barriers; one-slot queues, 2 KiB windows, one write an epoch | all sessions and backfills must end |
+
+## Checks that were wrong
+
+- Seeds with only gentle faults had to stay in their first generation, and 8 of 2,500 didn't. In each, the leader couldn't
+  store a catalog for 5 s and let a standby try, as it is meant to. Now a takeover is allowed only after such a failure,
+  and any other recovery still fails the seed.
+- Seed 10939 didn't finish a backfill in 60 s, as it had 2,450 rows to scan at 40 a second. A limit that would take more
+  than 30 s is now lifted when faults stop; the 60 s stand. That seed did show that a limit holds only on average over a
+  view with many equal rows: they are one stored row, so 1,067 went at once, and the scan then waited to pay for them.
+
+## What it can't see
+
+Races between threads, as tasks interleave only where they wait. SQL, the gateways, and the real etcd, S3 and folder log.
+Types other than integers. Memory, and a full disk. A worker that is cut off from the bucket alone stalls commits until
+that heals, so the fault that never ends is never that one.
