@@ -1,5 +1,6 @@
 //! `seamline bench`: set up a run, play a scenario, check the views, report.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,10 +9,11 @@ use anyhow::{Context, Result, bail};
 use clap::builder::RangedU64ValueParser;
 
 use crate::cluster::{Cluster, Cores, Local, Size};
+use crate::export::export;
 use crate::report::{Line, Report, thousands};
 use crate::run::{Run, interrupted};
 use crate::scenario::Scenario;
-use crate::workload::{View, Workload};
+use crate::workload::{Table, Variant, View, Workload};
 
 /// How long the load runs before the first view is created: longer than the usual time between commits.
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -46,6 +48,12 @@ pub struct Options {
     /// Decides all data [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
+    /// How the data differs from the standard
+    #[arg(long, value_enum, default_value_t)]
+    variant: Variant,
+    /// Run nothing, but write the history to this folder as Arrow IPC files, and the new views as views.sql
+    #[arg(long, value_name = "DIR", requires = "seed")]
+    export: Option<PathBuf>,
     /// Use the running cluster at this PostgreSQL URL. The tables are created there, and dropped at the end
     #[arg(long, value_name = "URL")]
     connect: Option<String>,
@@ -60,6 +68,11 @@ pub struct Options {
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
 pub fn bench(options: Options) -> Result<ExitCode> {
     let views = chosen(&options.views)?;
+    if let (Some(dir), Some(seed)) = (&options.export, options.seed) {
+        let workload = Workload::new(seed, options.rows).varied(options.variant);
+        export(&workload, &views, dir).with_context(|| format!("exporting to {}", dir.display()))?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let cores = if options.connect.is_none() { Cores::set_aside(options.workers * options.threads)? } else { None };
     let runtime = tokio::runtime::Runtime::new()?;
     let report = runtime.block_on(async {
@@ -72,7 +85,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         };
         if let Some(url) = &options.connect {
             let cluster = Cluster::discover(url).await?;
-            Run::create_tables(&cluster).await?;
+            Run::create_tables(&cluster, options.variant).await?;
             let report = measure(cluster.clone()).await;
             if let Err(error) = tidy(&cluster, options.scenario).await {
                 eprintln!("the benchmark's tables are left behind: {error:#}");
@@ -84,7 +97,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         println!("{workers} workers x {threads} threads with {memory} each, {place}");
         let mut local = Local::start(&Size { workers, threads, memory: memory.clone() }, cores).await?;
         let cluster = Cluster::discover(local.url()).await?;
-        Run::create_tables(&cluster).await?;
+        Run::create_tables(&cluster, options.variant).await?;
         let report = local.guard(measure(cluster)).await?;
         Ok(Report { peak_rss_mib: Some(local.peak_rss_mib()), ..report })
     });
@@ -111,13 +124,19 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let [rows, rate] = [options.rows, options.rate].map(thousands);
     println!("{rows} rows, {rate} changes a second, {} standing views, seed {seed}", options.standing);
-    let workload = Arc::new(Workload::new(seed, options.rows));
+    let workload = Arc::new(Workload::new(seed, options.rows).varied(options.variant));
     let families = workload.standing_views(options.standing);
     let standing = families.concat();
 
     let began = Instant::now();
     Run::load_history(&cluster, &workload, |_| ()).await?;
-    eprintln!("the history is loaded after {:.1} s", began.elapsed().as_secs_f64());
+    let seconds = began.elapsed().as_secs_f64();
+    let loaded = Table::ALL.map(|table| workload.history(table)).iter().sum::<u64>() as f64 / seconds;
+    let (per, cores) = if options.connect.is_none() { (" a core", options.workers * options.threads) } else { ("", 1) };
+    println!(
+        "the history is loaded after {seconds:.1} s: {} rows a second{per}",
+        thousands(loaded as u64 / cores as u64)
+    );
     let began = Instant::now();
     Run::create_standing(&cluster, &standing, || ()).await?;
     eprintln!("the standing views are ready after {:.1} s", began.elapsed().as_secs_f64());

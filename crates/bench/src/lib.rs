@@ -10,6 +10,7 @@ pub mod oracle;
 pub mod workload;
 
 mod command;
+mod export;
 mod load;
 mod report;
 mod run;

@@ -19,7 +19,7 @@ use crate::cluster::{Cluster, Producer, Progress, text};
 use crate::workload::{Table, Workload};
 
 const TICK: Duration = Duration::from_millis(25);
-/// Keeps the widest table's batches under gRPC's customary 4 MiB.
+/// Keeps the standard tables' batches under gRPC's customary 4 MiB.
 const BATCH_ROWS: u64 = 32_768;
 
 /// For each table, an offset of its live producer.

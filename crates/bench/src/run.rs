@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, rows, state, text, until};
 use crate::load::{Load, READ_OFFSETS, offsets, send_history};
 use crate::oracle::{Reading, Verdict, recompute};
 use crate::staleness::{Ages, Staleness};
-use crate::workload::{Table, View, Workload, table_definitions};
+use crate::workload::{Table, Variant, View, Workload};
 
 /// How many standing views are backfilled at a time.
 const STANDING_AT_ONCE: usize = 4;
@@ -49,7 +49,7 @@ impl Built {
 
 impl Run {
     /// Creates the tables, unless the cluster has any of them: then they aren't ours to write to, or to drop.
-    pub async fn create_tables(cluster: &Cluster) -> Result<()> {
+    pub async fn create_tables(cluster: &Cluster, variant: Variant) -> Result<()> {
         for table in Table::ALL.map(Table::name) {
             match cluster.query(&format!("SELECT * FROM {table} LIMIT 0")).await {
                 Ok(_) => bail!("the cluster already has a table {table}; drop it, or use another cluster"),
@@ -57,8 +57,8 @@ impl Run {
                 Err(error) => return Err(error),
             }
         }
-        for sql in table_definitions() {
-            cluster.query(&sql).await?;
+        for table in Table::ALL {
+            cluster.query(&variant.definition(table)).await?;
         }
         Ok(())
     }
@@ -134,7 +134,7 @@ impl Run {
                 until("its upstream is defined", defined).await?;
             }
             let sent = Instant::now();
-            creator.batch_execute(&view.sql).await?;
+            creator.batch_execute(&self.workload.variant.rewrite(&view.sql)).await?;
             rows(&reader, &format!("SELECT * FROM {} LIMIT 1", view.name)).await?;
             anyhow::Ok(Built { view: view.clone(), span: sent..Instant::now() })
         };
@@ -152,7 +152,7 @@ impl Run {
     pub async fn check(&self, view: &View) -> Result<Verdict> {
         let read = self.cluster.retrying(1, async |client| {
             let offsets = offsets(&rows(client, &format!("BEGIN READ ONLY; {READ_OFFSETS}")).await?)?;
-            let mut reading = Reading::new(view.query.shape.kinds());
+            let mut reading = Reading::new(view.query.shape.kinds(self.workload.variant));
             let mut messages = pin!(client.simple_query_raw(&format!("SELECT * FROM {}", view.name)).await?);
             while let Some(message) = messages.try_next().await? {
                 if let SimpleQueryMessage::Row(row) = message {

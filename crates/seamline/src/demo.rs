@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use console::style;
 use indicatif::{ProgressBar, ProgressStyle};
 use seamline_bench::cluster::{Cluster, Local, Size, text};
-use seamline_bench::workload::{Table, View, Workload};
+use seamline_bench::workload::{Table, Variant, View, Workload};
 use seamline_bench::{Run, interrupted, thousands};
 
 const WORKERS: usize = 3;
@@ -54,7 +54,7 @@ pub fn run(options: Options) -> Result<()> {
 async fn show(url: &str, options: &Options) -> Result<()> {
     let cluster = Cluster::discover(url).await?;
     let workload = Arc::new(Workload::new(rand::random(), options.rows));
-    Run::create_tables(&cluster).await?;
+    Run::create_tables(&cluster, Variant::Standard).await?;
 
     let rows = Table::ALL.iter().map(|&table| workload.history(table)).sum();
     let (loading, began) = (bar("Loading", rows), Instant::now());

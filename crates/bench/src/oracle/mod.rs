@@ -11,7 +11,7 @@ use std::cmp::Ordering;
 use rayon::slice::ParallelSliceMut;
 pub(crate) use recompute::recompute;
 
-use crate::workload::Kind;
+use crate::workload::{Kind, NULL};
 
 /// A view's row. Columns that it lacks are 0.
 pub(crate) type Row = [i64; 4];
@@ -56,10 +56,14 @@ impl Reading {
         Self { kinds, rows: Vec::new(), verdict: Verdict::default() }
     }
 
-    /// Adds a row, as SQL printed it. One that the workload can't give rise to, such as a NULL, is wrong at once.
+    /// Adds a row, as SQL printed it. One that the workload can't give rise to, such as an unknown label, is wrong at once.
     pub(crate) fn push<'a>(&mut self, texts: impl ExactSizeIterator<Item = Option<&'a str>> + Clone) {
         let mut row = Row::default();
-        let mut values = texts.clone().zip(&self.kinds).map(|(text, kind)| kind.parse(text?)).zip(&mut row);
+        let mut values = texts
+            .clone()
+            .zip(&self.kinds)
+            .map(|(text, kind)| text.map_or(Some(NULL), |text| kind.parse(text)))
+            .zip(&mut row);
         if texts.len() == self.kinds.len() && values.all(|(value, slot)| value.map(|value| *slot = value).is_some()) {
             self.rows.push(row);
         } else {

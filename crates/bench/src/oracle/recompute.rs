@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::Row;
-use crate::workload::{Aggregate, DAY_SECONDS, Field, Query, Shape, Stamp, Table, Term, Workload};
+use crate::workload::{Aggregate, DAY_SECONDS, Field, NULL, Query, Shape, Stamp, Table, Term, Workload};
 
 const DELETED: u32 = u32::MAX;
 const CHUNK_ROWS: u64 = 1 << 18;
@@ -84,7 +84,9 @@ impl Source<'_> {
                 };
                 let merge = |totals: &mut Pair, other: Pair| {
                     for ((total, other), aggregate) in totals.iter_mut().zip(other).zip(aggregates) {
-                        *total = if let Aggregate::Min(_) = aggregate { other.min(*total) } else { *total + other };
+                        let is_min = matches!(aggregate, Aggregate::Min(_));
+                        *total =
+                            if is_min || other == NULL || *total == NULL { other.min(*total) } else { *total + other };
                     }
                 };
                 let pairs = self.chunks().map(|chunk| chunk.map(|row| (self.terms(keys, row), alone(row))));
@@ -106,10 +108,10 @@ impl Source<'_> {
                 });
                 places.collect()
             }
-            Shape::Tally { of, column } => {
+            Shape::Tally { of, column, counted } => {
                 let rows = self.rows(of);
-                let pairs =
-                    rows.par_chunks(CHUNK_ROWS as usize).map(|rows| rows.iter().map(|row| ([row[*column], 0], 1)));
+                let alone = |row: &Row| ([row[*column], 0], i64::from(row[*counted] != NULL));
+                let pairs = rows.par_chunks(CHUNK_ROWS as usize).map(|rows| rows.iter().map(alone));
                 group(pairs, |count, other| *count += other).map(|([value, _], count)| [value, count, 0, 0]).collect()
             }
         }
@@ -125,7 +127,7 @@ impl Source<'_> {
     fn find(&self, key: u64) -> Option<Match> {
         let stamp = self.from.get(key)?;
         let row = match &self.join {
-            Some((on, other)) => Match(stamp, other.get(self.workload.value(*on, stamp) as u64)?),
+            Some((on, other)) => Match(stamp, other.get(self.workload.drawn(*on, stamp) as u64)?),
             None => Match(stamp, stamp),
         };
         self.query.filter.as_ref().is_none_or(|(field, range)| range.contains(&self.value(*field, row))).then_some(row)
@@ -138,8 +140,14 @@ impl Source<'_> {
     fn term(&self, term: Term, row: Match) -> i64 {
         match term {
             Term::Field(field) => self.value(field, row),
-            Term::Day(field) => self.value(field, row) / DAY_SECONDS * DAY_SECONDS,
-            Term::Difference(left, right) => self.value(left, row) - self.value(right, row),
+            Term::Day(field) => match self.value(field, row) {
+                NULL => NULL,
+                seconds => seconds / DAY_SECONDS * DAY_SECONDS,
+            },
+            Term::Difference(left, right) => match (self.value(left, row), self.value(right, row)) {
+                (NULL, _) | (_, NULL) => NULL,
+                (left, right) => left - right,
+            },
         }
     }
 

@@ -13,7 +13,7 @@ fn view(name: &str) -> View {
 }
 
 fn judge(workload: &Workload, view: &View, rows: &[Vec<String>]) -> Verdict {
-    let mut reading = Reading::new(view.query.shape.kinds());
+    let mut reading = Reading::new(view.query.shape.kinds(workload.variant));
     rows.iter().for_each(|row| reading.push(row.iter().map(|text| (text != "NULL").then_some(text.as_str()))));
     reading.compare(recompute(workload, &view.query, CHANGES))
 }
@@ -75,7 +75,8 @@ fn it_notices_one_wrong_row() {
     assert_eq!(spoilt(|rows| drop(rows.remove(0))), [format!("missing ({first})")]);
     assert_eq!(spoilt(|rows| rows.push(rows[0].clone())), [format!("extra ({first})")]);
     assert_eq!(spoilt(|rows| rows[0][3].push('0')).len(), 2);
-    assert!(spoilt(|rows| rows[0][2] = "NULL".into())[0].starts_with("malformed"));
+    assert_eq!(spoilt(|rows| rows[0][2] = "NULL".into()).len(), 2);
+    assert!(spoilt(|rows| rows[0][1] = "barge".into())[0].starts_with("malformed"));
 }
 
 #[test]

@@ -4,12 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BooleanArray, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray, StringBuilder,
-    TimestampMicrosecondArray,
+    ArrayRef, BooleanArray, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
 
-use super::table::{DEGREE, NEW_YEAR, gibberish};
-use super::{Change, Kind, Stamp, Table, Workload};
+use super::table::{DEGREE, NEW_YEAR};
+use super::{Change, Kind, NULL, Stamp, Table, Workload};
 
 impl Workload {
     /// The rows of a table's history that have these keys.
@@ -24,27 +23,30 @@ impl Workload {
     }
 
     fn batch(&self, table: Table, changes: &[Change]) -> RecordBatch {
-        let columns = table.fields().map(|field| {
-            (field.name(), array(field.kind(), changes.iter().map(|change| self.value(field, change.stamp))))
+        let values = |field| changes.iter().map(move |change| self.value(field, change.stamp));
+        let columns = table.fields().map(|field| (field.name(), array(self.variant.kind(field), values(field))));
+        let extras = self.variant.extras(table);
+        let extras = extras.iter().enumerate().map(|(place, extra)| {
+            (extra.name.as_str(), array(extra.kind, values(extra.follows).map(|value| extra.value(place, value))))
         });
         let deletes: BooleanArray = changes.iter().map(|change| change.delete).collect::<Vec<_>>().into();
-        RecordBatch::try_from_iter(columns.chain([("_delete", Arc::new(deletes) as _)])).expect("columns of one length")
+        let columns = columns.chain(extras).chain([("_delete", Arc::new(deletes) as _)]);
+        // All may hold NULLs, so that every batch of a stream has the same schema.
+        RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true)))
+            .expect("columns of one length")
     }
 }
 
-fn array(kind: Kind, values: impl ExactSizeIterator<Item = i64>) -> ArrayRef {
+fn array(kind: Kind, values: impl Iterator<Item = i64>) -> ArrayRef {
+    let values = values.map(|value| (value != NULL).then_some(value));
     match kind {
-        Kind::Int => Arc::new(Int32Array::from_iter_values(values.map(|value| value as i32))),
-        Kind::BigInt => Arc::new(Int64Array::from_iter_values(values)),
-        Kind::Label(labels) => Arc::new(StringArray::from_iter_values(values.map(|value| labels[value as usize]))),
-        Kind::Degrees => Arc::new(Float64Array::from_iter_values(values.map(|value| value as f64 / DEGREE))),
+        Kind::Int => Arc::new(Int32Array::from_iter(values.map(|value| Some(value? as i32)))),
+        Kind::BigInt => Arc::new(Int64Array::from_iter(values)),
+        Kind::Label(labels) => Arc::new(StringArray::from_iter(values.map(|value| Some(labels[value? as usize])))),
+        Kind::Degrees => Arc::new(Float64Array::from_iter(values.map(|value| Some(value? as f64 / DEGREE)))),
         Kind::Timestamp => {
-            Arc::new(TimestampMicrosecondArray::from_iter_values(values.map(|value| (NEW_YEAR + value) * 1_000_000)))
+            Arc::new(TimestampMicrosecondArray::from_iter(values.map(|value| Some((NEW_YEAR + value?) * 1_000_000))))
         }
-        Kind::Gibberish => {
-            let mut texts = StringBuilder::with_capacity(values.len(), values.len() * 40);
-            values.for_each(|value| texts.append_value(str::from_utf8(&gibberish(value)).expect("ASCII")));
-            Arc::new(texts.finish())
-        }
+        Kind::Gibberish | Kind::Code => Arc::new(StringArray::from_iter(values.map(|value| Some(kind.print(value?))))),
     }
 }

@@ -35,4 +35,9 @@ impl Zipf {
     pub(super) fn draw(&self, hash: u64) -> u64 {
         self.bounds.partition_point(|&bound| bound < hash) as u64
     }
+
+    /// The same, but 0 is drawn a third of the time.
+    pub(super) fn draw_hot(&self, hash: u64) -> u64 {
+        if hash.is_multiple_of(3) { 0 } else { self.draw(hash).max(1) }
+    }
 }

@@ -8,24 +8,29 @@ mod batch;
 mod draw;
 mod standing;
 mod table;
+mod variant;
 mod view;
 
 use draw::{Zipf, hash, uniform};
 use table::Draw;
 pub use table::Table;
 pub(crate) use table::{Field, Kind};
+pub use variant::Variant;
 pub use view::View;
-pub(crate) use view::{Aggregate, Query, Shape, Term, table_definitions};
+pub(crate) use view::{Aggregate, Query, Shape, Term};
 
 const CARRIERS: u64 = 50_000;
 const SHIPPERS: u64 = 100_000;
 const LANES: u64 = 5_000;
 const PINGS_PER_SHIPMENT: u64 = 5;
 pub(crate) const DAY_SECONDS: i64 = 24 * 60 * 60;
+/// The value that stands for NULL. It sorts last, as NULL does.
+pub(crate) const NULL: i64 = i64::MAX;
 
 /// One instance of Quarrymint.
 pub struct Workload {
     seed: u64,
+    pub(crate) variant: Variant,
     shipments: u64,
     carriers: Zipf,
     shippers: Zipf,
@@ -50,7 +55,12 @@ impl Workload {
     /// A workload with `rows` rows of history in its three large tables.
     pub fn new(seed: u64, rows: u64) -> Self {
         let [carriers, shippers, lanes] = [CARRIERS, SHIPPERS, LANES].map(Zipf::new);
-        Self { seed, shipments: (rows / 10).max(1), carriers, shippers, lanes }
+        Self { seed, variant: Variant::Standard, shipments: (rows / 10).max(1), carriers, shippers, lanes }
+    }
+
+    /// The same workload in another variant.
+    pub fn varied(self, variant: Variant) -> Self {
+        Self { variant, ..self }
     }
 
     /// How many rows a table has before any change.
@@ -100,10 +110,31 @@ impl Workload {
     }
 
     /// One value of a row.
-    pub(crate) fn value(&self, field: Field, Stamp { key, version }: Stamp) -> i64 {
+    pub(crate) fn value(&self, field: Field, stamp: Stamp) -> i64 {
+        let drawn = self.drawn(field, stamp);
+        let is_id = matches!(field.column().draw, Draw::Key | Draw::ShipmentOfPing | Draw::ShipmentOfBid);
+        if is_id && field.table != Table::Carriers && drawn != NULL {
+            self.variant.id(drawn as u64) as i64
+        } else {
+            drawn
+        }
+    }
+
+    /// The same, but an id is given as the key of the row that it names.
+    pub(crate) fn drawn(&self, field: Field, Stamp { key, version }: Stamp) -> i64 {
         let fixed = || hash(hash(self.seed, (field.table as u64) << 8 | field.index as u64), key);
         let fresh = || hash(fixed(), version);
         let history = self.history(field.table);
+        match (self.variant, field.column().draw) {
+            // A bid never moves to another shipment.
+            (Variant::Nulls, Draw::ShipmentOfBid) if fixed().is_multiple_of(10) => return NULL,
+            (Variant::Nulls, Draw::ShipmentOfBid) => {}
+            (Variant::Nulls, _) if !field.is_key() && fresh().is_multiple_of(10) => return NULL,
+            (Variant::HotKey, Draw::ShipmentOfBid) if fixed().is_multiple_of(3) => return 0,
+            (Variant::HotKey, Draw::Carrier) => return self.carriers.draw_hot(fresh()) as i64,
+            (Variant::HotKey, Draw::Lane) => return self.lanes.draw_hot(fresh()) as i64,
+            _ => {}
+        }
         (match field.column().draw {
             Draw::Key => key,
             Draw::ShipmentOfPing => key / PINGS_PER_SHIPMENT,

@@ -135,7 +135,8 @@ impl Workload {
         let query = Query { from, join, filter: Some((field, start..=start + width)), shape };
 
         let name = format!("standing_{family_name}_{turn}");
-        View { sql: format!("CREATE MATERIALIZED VIEW {name} AS {}", select(&query)), name, upstream: None, query }
+        let sql = self.variant.rewrite(&format!("CREATE MATERIALIZED VIEW {name} AS {}", select(&query)));
+        View { sql, name, upstream: None, query }
     }
 }
 

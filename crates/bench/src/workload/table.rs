@@ -5,6 +5,8 @@
 
 use chrono::{DateTime, NaiveDateTime};
 
+use super::NULL;
+
 /// The first moment of the history, 2026-01-01, in seconds since 1970.
 pub(super) const NEW_YEAR: i64 = 1_767_225_600;
 pub(super) const DEGREE: f64 = 10_000.0;
@@ -45,6 +47,8 @@ pub(crate) enum Kind {
     Timestamp,
     /// 40 characters that follow from the value.
     Gibberish,
+    /// 16 characters that sort as the values do.
+    Code,
 }
 
 /// Where a value comes from.
@@ -151,20 +155,37 @@ impl Field {
         self.column().kind
     }
 
+    /// Whether it is part of the primary key.
+    pub(super) fn is_key(self) -> bool {
+        matches!(self.column().draw, Draw::Key | Draw::ShipmentOfPing | Draw::SeqOfPing)
+    }
+
     pub(super) fn column(self) -> &'static Column {
         &self.table.columns()[self.index]
     }
 }
 
 impl Kind {
+    pub(super) fn sql(self) -> &'static str {
+        match self {
+            Self::Int => "int",
+            Self::BigInt => "bigint",
+            Self::Label(_) | Self::Gibberish | Self::Code => "text",
+            Self::Degrees => "double precision",
+            Self::Timestamp => "timestamp",
+        }
+    }
+
     /// A value as SQL prints it.
     pub(crate) fn print(self, value: i64) -> String {
         match self {
+            _ if value == NULL => "NULL".to_owned(),
+            Self::Code => format!("QM-{value:013}"),
             Self::Int | Self::BigInt => value.to_string(),
             Self::Label(labels) => labels[value as usize].to_owned(),
             Self::Degrees => (value as f64 / DEGREE).to_string(),
             Self::Timestamp => DateTime::from_timestamp(NEW_YEAR + value, 0).expect("a date").naive_utc().to_string(),
-            Self::Gibberish => gibberish(value).map(char::from).iter().collect(),
+            Self::Gibberish => String::from_utf8(gibberish(value).into()).expect("ASCII"),
         }
     }
 
@@ -172,6 +193,7 @@ impl Kind {
     pub(crate) fn parse(self, text: &str) -> Option<i64> {
         match self {
             Self::Int | Self::BigInt => text.parse().ok(),
+            Self::Code => text.strip_prefix("QM-").filter(|digits| digits.len() == 13)?.parse().ok(),
             Self::Label(labels) => labels.iter().position(|label| *label == text).map(|index| index as i64),
             Self::Timestamp => {
                 Some(NaiveDateTime::parse_from_str(text, "%Y-%m-%d %H:%M:%S").ok()?.and_utc().timestamp() - NEW_YEAR)
@@ -181,7 +203,7 @@ impl Kind {
     }
 }
 
-pub(super) fn gibberish(value: i64) -> [u8; 40] {
+fn gibberish(value: i64) -> [u8; 40] {
     const LETTERS: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
     let words = [0, 1, 2, 3].map(|word| super::draw::hash(value as u64, word));
     std::array::from_fn(|at| LETTERS[(words[at / 10] >> (at % 10 * 6)) as usize % 64])

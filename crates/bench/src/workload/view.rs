@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Field, Kind, Table};
+use super::{Field, Kind, NULL, Table, Variant};
 
 /// A materialized view of the workload.
 #[derive(Clone, Debug)]
@@ -35,8 +35,8 @@ pub(crate) enum Shape {
     Groups(Vec<Term>, Vec<Aggregate>),
     /// `(group, id, by)` for the three rows of each group that have the highest `by`, and then the lowest id.
     TopThree { group: Field, by: Field },
-    /// `(value, count)` for each value in one column of another shape.
-    Tally { of: Box<Shape>, column: usize },
+    /// `(value, count(counted))` for each value in one column of another shape.
+    Tally { of: Box<Shape>, column: usize, counted: usize },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,21 +56,25 @@ pub(crate) enum Aggregate {
 impl Shape {
     /// `count(DISTINCT value)` for each group.
     pub(super) fn distinct(group: Field, value: Field) -> Self {
-        Self::Tally { of: Box::new(Self::Groups(vec![Term::Field(group), Term::Field(value)], vec![])), column: 0 }
+        Self::Tally {
+            of: Box::new(Self::Groups(vec![Term::Field(group), Term::Field(value)], vec![])),
+            column: 0,
+            counted: 1,
+        }
     }
 
     /// What the values in each column stand for.
-    pub(crate) fn kinds(&self) -> Vec<Kind> {
+    pub(crate) fn kinds(&self, variant: Variant) -> Vec<Kind> {
         let kind = |term: &Term| match *term {
-            Term::Field(field) | Term::Day(field) | Term::Difference(field, _) => field.kind(),
+            Term::Field(field) | Term::Day(field) | Term::Difference(field, _) => variant.kind(field),
         };
         match self {
             Self::Rows(terms) => terms.iter().map(kind).collect(),
             Self::Groups(keys, aggregates) => {
                 keys.iter().map(kind).chain(aggregates.iter().map(|_| Kind::BigInt)).collect()
             }
-            Self::TopThree { group, by } => vec![group.kind(), Kind::BigInt, by.kind()],
-            Self::Tally { of, column } => vec![of.kinds()[*column], Kind::BigInt],
+            Self::TopThree { group, by } => [*group, by.table.id(), *by].map(|field| variant.kind(field)).into(),
+            Self::Tally { of, column, .. } => vec![of.kinds(variant)[*column], Kind::BigInt],
         }
     }
 }
@@ -89,7 +93,7 @@ impl View {
 
         let pings = Shape::Rows(["shipment_id", "seq", "carrier_id", "speed_kph"].map(ping).into());
         let mut speeding = view("speeding", Tracking, None, pings);
-        speeding.query.filter = Some((Tracking.field("speed_kph"), 123..=i64::MAX));
+        speeding.query.filter = Some((Tracking.field("speed_kph"), 123..=NULL - 1));
         let carrier_bids = Shape::Groups(vec![bid("carrier_id"), bid("state")], vec![Count, Sum(bid("amount_cents"))]);
         let best_bid = Shape::Groups(vec![bid("shipment_id")], vec![Min(bid("amount_cents")), Count]);
         let spread = Term::Difference(Bids.field("amount_cents"), Shipments.field("price_cents"));
@@ -98,7 +102,7 @@ impl View {
         let region_daily = Shape::Groups(vec![carrier("region"), day], vec![Count, Sum(ping("speed_kph"))]);
         let lane = Shipments.field("lane_id");
         let lane_top_loads = Shape::TopThree { group: lane, by: Shipments.field("price_cents") };
-        let bid_depth = Shape::Tally { of: Box::new(best_bid.clone()), column: 2 };
+        let bid_depth = Shape::Tally { of: Box::new(best_bid.clone()), column: 2, counted: 2 };
         vec![
             speeding,
             view("carrier_bids", Bids, None, carrier_bids),
@@ -117,12 +121,7 @@ impl View {
     }
 }
 
-/// The `CREATE TABLE` statements.
-pub(crate) fn table_definitions() -> impl Iterator<Item = String> {
-    statements().filter(|sql| sql.starts_with("CREATE TABLE"))
-}
-
-fn statements() -> impl Iterator<Item = String> {
+pub(super) fn statements() -> impl Iterator<Item = String> {
     let lines = include_str!("quarrymint.sql").lines().map(|line| line.split_once("--").map_or(line, |(code, _)| code));
     let script = lines.collect::<Vec<_>>().join("\n");
     script.split(';').map(|sql| sql.trim().to_owned()).collect::<Vec<_>>().into_iter()
