@@ -60,3 +60,17 @@
   One of the two reports was a late one, so the fix for those, above, had opened this path.
 - **Fix.** A worker's exclusion ends when it is made a member.
   Test: `when_all_were_left_out_and_all_are_tried_again_none_is_left_out_later`.
+
+## A damaged object stops the whole cluster, and a lost one is taken for an outage
+
+- **Symptom.** A compaction that met a damaged run ended the generation, and so did the next one, for ever. A missing or
+  truncated object gave `57P03`, "retry", and an `UPDATE` that needed it stalled every commit. Only the logs told of either,
+  or of a full disk.
+- **Found by** reading the code, and then shown by `tests/test_damage.py`, which harms the objects of real clusters.
+- **Cause.** Every failure of the store but a wrong checksum counted as an outage, and every other error ended the generation.
+- **Fix.** A read that fails is followed by a look at the object's size, which tells an outage from a loss. A compaction sets
+  damaged runs aside. Workers tell the leader of their last failure in the store, for `seamline.nodes` and for the message of a
+  write that gives up. A missing object is blamed on the store only if the epoch being read is still the latest, as a worker
+  that was cut off may find that its epoch has been collected.
+- **Not fixed.** A plain `INSERT` or a stream's batch is applied by all its keys' owners without a vote, so it can't fail
+  alone. If it needs damaged rows the generation ends, each time that it is sent. A vote would cost every epoch one more exchange.

@@ -45,6 +45,6 @@ offsets against views and acknowledgements throughout, and found no violation; t
 For false alarms, four workers of four threads and two coordinators were pinned to two cores, to load 3 million rows and
 build 38 views. They stayed in their first generation.
 
-**Left out.** A generation that always fails, on a damaged object say, is started again every 2 s, with the reason in the
-leader's log; the view that causes it is not set aside. A worker that has lost the leader for 20 s no longer holds
+**Left out.** A generation that always fails, as on a write over [damaged rows](../docs/operations.md#damage), is started
+again and again, up to 2 s apart; the table that causes it is not set aside. A worker that has lost the leader for 20 s no longer holds
 garbage back, so its long reads can then fail.

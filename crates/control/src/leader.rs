@@ -179,6 +179,7 @@ impl Leader {
         let Some(node) = self.roster.nodes.get_mut(&link) else { return };
         match message {
             ToLeader::Reads(reads) => node.reads = reads,
+            ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Drain => node.draining = true,
             ToLeader::Command(ticket, command) => self.commands.push((now, (link, ticket), command)),
             ToLeader::Status(ticket) => {
@@ -279,6 +280,7 @@ impl Leader {
             is_leader: false,
             partitions,
             addresses: node.addresses.clone(),
+            error: None,
         };
         let mut nodes = vec![NodeStatus { is_leader: true, ..row(&self.me, "coordinator", "active", 0) }];
         for (link, node) in &self.roster.nodes {
@@ -293,7 +295,8 @@ impl Leader {
                 (Role::Worker, None) if now < node.excluded_until => ("worker", "unreachable"),
                 (Role::Worker, None) => ("worker", "joining"),
             };
-            nodes.push(row(&node.introduction, role, state, share.unwrap_or(0)));
+            let row = row(&node.introduction, role, state, share.unwrap_or(0));
+            nodes.push(NodeStatus { error: node.trouble.clone(), ..row });
         }
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         Status {

@@ -34,6 +34,8 @@ pub type Ticket = u64;
 pub enum ToLeader {
     /// It is not reading, and will never read, any commits but these.
     Reads(Reads),
+    /// What has lately gone wrong in its use of the store, if anything.
+    Trouble(Option<String>),
     /// News of its part in a generation. That of any other than the present one is ignored, but for `Unreachable`.
     Progress(Generation, Progress),
     /// A client's command.

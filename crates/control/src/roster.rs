@@ -17,6 +17,7 @@ const EXCLUSION: Duration = Duration::from_secs(15);
 pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
+    pub(crate) trouble: Option<String>,
     pub(crate) draining: bool,
     pub(crate) excluded_until: Duration,
     first_generation: Option<Generation>,
@@ -39,8 +40,8 @@ impl Roster {
 
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction) {
         self.absent.remove(&introduction.name);
-        let (reads, draining, excluded_until, first_generation) = Default::default();
-        self.nodes.insert(link, Node { introduction, reads, draining, excluded_until, first_generation });
+        let (reads, trouble, draining, excluded_until, first_generation) = Default::default();
+        self.nodes.insert(link, Node { introduction, reads, trouble, draining, excluded_until, first_generation });
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {

@@ -168,6 +168,8 @@ pub struct NodeStatus {
     pub partitions: usize,
     /// Where it is reached.
     pub addresses: Addresses,
+    /// What has lately gone wrong in its use of the store.
+    pub error: Option<String>,
 }
 
 /// A row of `seamline.commits`.

@@ -44,6 +44,8 @@ impl SqlState {
     pub const CANCELLED: Self = Self::new("57014");
     /// This node can't serve now. Nothing happened, so retry.
     pub const UNAVAILABLE: Self = Self::new("57P03");
+    /// A stored object is not there.
+    pub const MISSING: Self = Self::new("58P01");
     /// A transaction has outlived the epoch that it reads.
     pub const SNAPSHOT_TOO_OLD: Self = Self::new("72000");
     /// A bug of ours.
@@ -84,6 +86,13 @@ pub struct Error {
     pub message: String,
     /// The character of the statement's text that is to blame, counted from 1.
     pub position: Option<u32>,
+}
+
+impl Error {
+    /// Whether stored data is lost, which no retry will mend.
+    pub fn is_damage(&self) -> bool {
+        [SqlState::CORRUPT, SqlState::MISSING].contains(&self.state)
+    }
 }
 
 impl fmt::Display for Error {

@@ -13,7 +13,7 @@ use crate::up::listing::Listing;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 const SECTIONS: [(&str, &str); 3] = [
-    ("Nodes", "SELECT name, role, state, is_leader, partitions, sql_address FROM seamline.nodes ORDER BY name"),
+    ("Nodes", "SELECT name, role, state, is_leader, partitions, sql_address, error FROM seamline.nodes ORDER BY name"),
     (
         "Views",
         "SELECT name, state, rows_scanned, rows_total, round(eta_seconds) AS eta_seconds, throttled_by, error \

@@ -70,6 +70,7 @@ impl SystemView {
                 ("peer_address", Text),
                 ("sql_address", Text),
                 ("flight_address", Text),
+                ("error", Text),
             ],
             Self::Commits => {
                 &[("epoch", BigInt), ("barrier_at", TimestampTz), ("committed_at", TimestampTz), ("row_count", BigInt)]
@@ -120,7 +121,7 @@ fn scan(scan: PartitionScan) -> Row {
 }
 
 fn node(node: NodeStatus) -> Row {
-    let NodeStatus { name, role, state, is_leader, partitions, addresses } = node;
+    let NodeStatus { name, role, state, is_leader, partitions, addresses, error } = node;
     vec![
         text(name),
         text(role),
@@ -130,6 +131,7 @@ fn node(node: NodeStatus) -> Row {
         text(addresses.peer),
         addresses.sql,
         addresses.flight,
+        error.and_then(text),
     ]
 }
 

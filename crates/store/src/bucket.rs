@@ -4,30 +4,37 @@
 //! the [`Extent`] that led to it, so a damaged object is an error and never wrong rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 /// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
 pub(crate) const FORMAT: &[u8; 8] = b"SEAM0001";
 
 const FOLDER: &str = "objects";
 
+/// How long a failure is shown to operators.
+const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
+
 /// Where committed data lives.
 #[derive(Clone, Debug)]
 pub struct Bucket {
     objects: Arc<dyn ObjectStore>,
+    last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
 }
 
 impl Bucket {
     /// A bucket in any store whose writes are durable once they return.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects }
+        Self { objects, last_failure: Arc::default() }
     }
 
     /// Opens `s3://bucket/prefix`, or a folder, which is made if it is missing.
@@ -60,6 +67,12 @@ impl Bucket {
         postcard::from_bytes(bytes.strip_prefix(FORMAT).ok_or_else(unreadable)?).map_err(|_| unreadable())
     }
 
+    /// The last failure of a read or a write, if that was lately. Background work has nobody else to tell.
+    pub fn trouble(&self) -> Option<String> {
+        let (at, error) = self.last_failure.lock().clone()?;
+        (at.elapsed() < TROUBLE_SHOWN_FOR).then_some(error.message)
+    }
+
     /// The names of all objects.
     pub async fn list(&self) -> Result<Vec<ObjectName>> {
         let objects: Vec<_> = self.objects.list(Some(&FOLDER.into())).try_collect().await.map_err(unavailable)?;
@@ -75,18 +88,38 @@ impl Bucket {
     }
 
     pub(crate) async fn put(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
-        self.objects.put(&path(object), bytes.into()).await.map(drop).map_err(unavailable)
+        self.objects.put(&path(object), bytes.into()).await.map(drop).map_err(|error| self.noted(unavailable(error)))
     }
 
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes> {
         let range = extent.offset..extent.offset + extent.len;
-        let bytes = self.objects.get_range(&path(extent.object), range).await.map_err(unavailable)?;
-        if crc32fast::hash(&bytes) != extent.checksum {
-            let Extent { object, offset, .. } = extent;
-            return Err(SqlState::CORRUPT.error(format!("object {object} is damaged at byte {offset}")));
-        }
-        Ok(bytes)
+        let error = match self.objects.get_range(&path(extent.object), range).await {
+            Ok(bytes) if crc32fast::hash(&bytes) == extent.checksum => return Ok(bytes),
+            Ok(_) => damaged(extent),
+            Err(error) => self.diagnose(extent, error).await,
+        };
+        Err(self.noted(error))
     }
+
+    /// Tells lost data from an outage. Stores have no one way to say that an object is too short.
+    async fn diagnose(&self, extent: Extent, error: object_store::Error) -> Error {
+        match (error, self.objects.head(&path(extent.object)).await) {
+            (object_store::Error::NotFound { .. }, Err(object_store::Error::NotFound { .. })) => {
+                SqlState::MISSING.error(format!("object {} is missing from the store", extent.object))
+            }
+            (_, Ok(found)) if found.size < extent.offset + extent.len => damaged(extent),
+            (error, _) => unavailable(error),
+        }
+    }
+
+    fn noted(&self, error: Error) -> Error {
+        *self.last_failure.lock() = Some((Instant::now(), error.clone()));
+        error
+    }
+}
+
+fn damaged(Extent { object, offset, .. }: Extent) -> Error {
+    SqlState::CORRUPT.error(format!("object {object} is damaged at byte {offset}"))
 }
 
 fn path(object: ObjectName) -> Path {

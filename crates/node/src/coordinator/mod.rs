@@ -148,7 +148,11 @@ impl Coordinator {
             }
         };
         let catalog = match &entry.commit {
-            Some(commit) => self.bucket.get_document(commit.catalog).await?,
+            Some(commit) => match self.bucket.get_document(commit.catalog).await {
+                // The leader is alive after all, and has collected it.
+                Err(_) if log.latest().await?.is_some_and(|latest| latest.number >= entry.number) => return Ok(None),
+                catalog => catalog?,
+            },
             None => Catalog::default(),
         };
         Ok(log.append(&entry).await.then_some((entry, catalog)))

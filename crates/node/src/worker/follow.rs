@@ -86,6 +86,7 @@ impl Shared {
                 }
                 _ = upkeep.tick() => {
                     line.sender.post(&ToLeader::Reads(self.snapshots.reads()));
+                    line.sender.post(&ToLeader::Trouble(self.host.store.bucket().trouble()));
                     self.calls.close_idle();
                 }
                 message = receiver.recv() => self.heard(&line, message?),

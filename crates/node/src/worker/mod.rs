@@ -191,7 +191,10 @@ impl Cluster for Worker {
     }
 
     async fn write(&self, write: Write) -> Result<u64> {
-        self.0.patiently(|| self.0.write(write.clone())).await
+        match self.0.patiently(|| self.0.write(write.clone())).await {
+            Err(error) if error.state == SqlState::UNAVAILABLE => Err(self.0.with_troubles(error).await),
+            outcome => outcome,
+        }
     }
 
     async fn produce(&self, table: RelationId, producer: &str) -> Result<Box<dyn Producer>> {

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use seamline_control::{Horizon, Reads};
 use seamline_core::cluster::{Read, Snapshot};
-use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Result};
+use seamline_core::{Catalog, Commit, Epoch, Error, Extent, Generation, Result, SqlState};
 use seamline_dataflow::{Caller, Host};
 use seamline_store::log::{CommitLog, Entry};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -88,6 +88,19 @@ impl Snapshots {
         Pin { snapshots: self.clone(), wanted }
     }
 
+    /// A missing object is surely lost only if the latest commit needs it. That of an older one may have been collected,
+    /// if this worker was out of the leader's reach.
+    async fn judge<T>(&self, epoch: Epoch, error: Error) -> Result<T> {
+        if error.state != SqlState::MISSING {
+            return Err(error);
+        }
+        let latest = timeout(PATIENCE / 2, self.log.latest()).await.ok().and_then(|entry| entry.ok()??.commit);
+        Err(match latest {
+            Some(latest) if latest.epoch == epoch => error,
+            _ => unavailable(format!("{}; epoch {epoch} may have been collected as garbage", error.message)),
+        })
+    }
+
     async fn answer(self: Arc<Self>, mut asking: mpsc::Receiver<Asker>) {
         let (mut askers, mut catalog) = (Vec::new(), None);
         while asking.recv_many(&mut askers, QUEUED_ASKERS).await > 0 {
@@ -106,7 +119,10 @@ impl Snapshots {
         self.hear_of(commit.epoch);
         let catalog = match cached {
             Some((extent, catalog)) if *extent == commit.catalog => catalog.clone(),
-            _ => Arc::new(self.host.store.bucket().get_document(commit.catalog).await?),
+            _ => {
+                let reading = self.host.store.bucket().get_document(commit.catalog);
+                Arc::new(reading.or_else(|error| self.judge(commit.epoch, error)).await?)
+            }
         };
         *cached = Some((commit.catalog, catalog.clone()));
         Ok(Arc::new(Pinned { pin: Arc::new(self.pin(Some(&commit))), commit, catalog, generation }))
@@ -149,15 +165,16 @@ impl Snapshot for Pinned {
     }
 
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
-        let Snapshots { host, caller, .. } = &*self.pin.snapshots;
-        let streams = seamline_dataflow::read(host, caller, &self.commit, &self.catalog, read).await?;
+        let (snapshots, epoch) = (&self.pin.snapshots, self.commit.epoch);
+        let reading = seamline_dataflow::read(&snapshots.host, &snapshots.caller, &self.commit, &self.catalog, read);
+        let streams = reading.or_else(|error| snapshots.judge(epoch, error)).await?;
         let pinned = |stream: BoxStream<'static, _>| {
             let pin = self.pin.clone();
-            stream
-                .inspect(move |_| {
-                    let _held = &pin;
-                })
-                .boxed()
+            let judge = move |error| {
+                let pin = pin.clone();
+                async move { pin.snapshots.judge(epoch, error).await }
+            };
+            stream.or_else(judge).boxed()
         };
         Ok(streams.into_iter().map(pinned).collect())
     }

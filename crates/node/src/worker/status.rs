@@ -3,13 +3,19 @@
 //! The leader is ahead of the log by definitions that a failure could undo, and behind it if it is new or has been
 //! replaced. So the log says which views exist, which are ready or have failed, and how far they have come at least.
 
+use std::time::Duration;
+
 use seamline_control::message::{FromLeader, ToLeader};
 use seamline_core::catalog::ViewState;
 use seamline_core::cluster::{PartitionScan, Status, ViewStatus};
-use seamline_core::{RelationId, Result, RowsScanned};
+use seamline_core::{Error, RelationId, Result, RowsScanned};
+use tokio::time::timeout;
 
 use super::snapshots::Pinned;
 use super::{Shared, recovering};
+
+/// How long an error is kept from its client for the sake of a better message.
+const EXPLAIN_WITHIN: Duration = Duration::from_millis(200);
 
 impl Shared {
     pub(super) async fn status(&self) -> Result<Status> {
@@ -21,6 +27,16 @@ impl Shared {
         let uncommitted = status.views.iter().filter(|view| view.id >= latest.catalog.next_id());
         status.views = committed.chain(uncommitted.filter(|_| status.commits_are_held).cloned()).collect();
         Ok(status)
+    }
+
+    /// Adds what the workers say of the store, since damage there looks to a write like one recovery after another.
+    pub(super) async fn with_troubles(&self, mut error: Error) -> Error {
+        if let Ok(Ok(Status { nodes, .. })) = timeout(EXPLAIN_WITHIN, self.status()).await {
+            error
+                .message
+                .extend(nodes.into_iter().filter_map(|node| Some(format!("; {}: {}", node.name, node.error?))));
+        }
+        error
     }
 
     pub(super) async fn listed_scans(&self) -> Result<Vec<PartitionScan>> {

@@ -2,6 +2,8 @@
 //!
 //! Runs fall into tiers by size, each four times the last, and four runs of a tier are merged: a row is rewritten once
 //! for each tier. Two more rules reclaim space that tiers alone would leave for ever: see [`due`].
+//!
+//! A run that turns out to be damaged is never merged again, and harms only those who need its rows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,8 +12,11 @@ use seamline_core::{ObjectName, Result};
 
 use super::{Arrangement, Shared};
 use crate::run::{Block, Run};
+use crate::{Key, Store, Trace};
 
 const FAN_IN: usize = 4;
+/// How much of a run is checked at a time.
+const PAGE_BYTES: usize = 4 << 20;
 
 /// Which merges a task takes.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,13 +35,41 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
             continue;
         }
         let traces = merges.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())).collect();
-        for ((arrangement, inputs), merged) in merges.into_iter().zip(shared.objects.write(traces).await?) {
+        let written = match shared.objects.write(traces).await {
+            Err(error) if error.is_damage() => {
+                set_damaged_aside(&shared.objects.store, merges).await;
+                continue;
+            }
+            written => written?,
+        };
+        for ((arrangement, inputs), merged) in merges.into_iter().zip(written) {
             let mut runs = arrangement.runs.lock();
             runs.stored.retain(|run| !contains(&inputs, run));
             runs.merging.retain(|run| !contains(&inputs, run));
             runs.stored.extend(merged);
         }
         shared.stored.send_replace(());
+    }
+    Ok(())
+}
+
+/// Gives up the claims to those runs that can be read.
+async fn set_damaged_aside(store: &Store, merges: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>) {
+    for (arrangement, inputs) in merges {
+        for input in inputs {
+            match read_through(store, &arrangement.trace(vec![input.clone()])).await {
+                Err(error) if error.is_damage() => tracing::error!(%error, "a run is left out of compactions"),
+                _ => arrangement.runs.lock().merging.retain(|run| !Arc::ptr_eq(run, &input)),
+            }
+        }
+    }
+}
+
+async fn read_through(store: &Store, trace: &Trace) -> Result<()> {
+    let mut range = Key::everything();
+    while !range.is_empty() {
+        range.start = trace.page(store, &range, trace.rows_in(PAGE_BYTES)).await?.end;
+        tokio::task::yield_now().await;
     }
     Ok(())
 }

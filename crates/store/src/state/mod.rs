@@ -75,7 +75,7 @@ struct Arrangement {
 #[derive(Default)]
 struct Runs {
     stored: Vec<Arc<Run>>,
-    /// Those of `stored` that a compaction is merging.
+    /// Those of `stored` that a compaction is merging, or has found damaged.
     merging: Vec<Arc<Run>>,
     /// In memory, oldest first. The first `flushing` are with the flush task.
     memory: Vec<Arc<Run>>,

@@ -1,0 +1,176 @@
+"""A damaged store or a full disk gives a clear error, never wrong rows, and spares all that doesn't depend on it."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import PATIENCE_S, Oracle, churn, in_background, outcome, patiently, recover, refused, until
+from shop import CUSTOMERS, ORDERS, WITNESSES, orders
+
+REGIONS = {"regions": "SELECT region, count(*) FROM customers GROUP BY region"}
+
+
+def flip_bits(path):
+    path.write_bytes(bytes(byte ^ (at % 97 == 96) for at, byte in enumerate(path.read_bytes())))
+
+
+def truncate(path):
+    path.write_bytes(path.read_bytes()[:8])
+
+
+def harm_a_table(cluster, oracle, harm):
+    """Harms the stored rows of the table `secrets`, but not those of `customers`, whose feed it returns."""
+    [feed] = oracle.load(CUSTOMERS)
+    oracle.create_views(REGIONS)
+    oracle.check_at_rest()
+    cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)")
+    with harming_what_is_stored(cluster, harm):
+        insert_secrets(cluster, 0)
+    feed.connect()
+    return feed
+
+
+@contextlib.contextmanager
+def harming_what_is_stored(cluster, harm):
+    """Harms the rows that the block stores, and starts the cluster again with empty caches."""
+    folder = cluster.folder / "store/objects"
+    earlier = set(folder.iterdir())
+    yield
+    cluster.kill()
+    objects = [path for path in set(folder.iterdir()) - earlier if path.stat().st_size > 30_000]
+    assert objects, "the rows are that large, unlike manifests and catalogs"
+    for path in objects:
+        harm(path)
+    cluster.wipe_node_folders()
+    cluster.start()
+
+
+def insert_secrets(cluster, first):
+    rows = (f"({n}, '{os.urandom(50).hex()}')" for n in range(first, first + 3000))
+    cluster.sql(f"INSERT INTO secrets VALUES {', '.join(rows)}")
+
+
+def node_errors(cluster):
+    return " ".join(error for [error] in cluster.sql("SELECT error FROM seamline.nodes WHERE error IS NOT NULL"))
+
+
+def recoveries(cluster):
+    return len(cluster.logged("can't go on"))
+
+
+HARMS = {"flipped": (flip_bits, "XX001", "damaged"), "short": (truncate, "XX001", "damaged")}
+HARMS["gone"] = (Path.unlink, "58P01", "missing")
+with_each_harm = pytest.mark.parametrize(("harm", "sqlstate", "saying"), HARMS.values(), ids=HARMS)
+
+
+@with_each_harm
+def test_statements_that_read_damaged_rows_fail_alone(cluster, oracle, harm, sqlstate, saying):
+    feed = harm_a_table(cluster, oracle, harm)
+    with churn(feed):
+        for statement in ["SELECT * FROM secrets", "UPDATE secrets SET word = ''", "DELETE FROM secrets WHERE id = 7"]:
+            with refused(sqlstate, saying):
+                patiently(cluster.sql, statement)
+        oracle.check_as_writes_flow(epochs=2)
+    until(lambda: saying in node_errors(cluster), "seamline.nodes tells of it")
+    assert recoveries(cluster) == 0
+
+
+def test_compaction_goes_on_around_a_damaged_run(cluster):
+    """Nothing else reads this view's rows, as its flow only adds to them."""
+    cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)")
+    insert_secrets(cluster, 0)
+    with harming_what_is_stored(cluster, flip_bits):
+        cluster.sql("CREATE MATERIALIZED VIEW shouted AS SELECT id, upper(word) AS word FROM secrets")
+    for first in range(3000, 30_000, 3000):
+        insert_secrets(cluster, first)
+    until(lambda: cluster.logged("left out of compactions"), "a compaction has met the damage")
+    insert_secrets(cluster, 30_000)
+    assert cluster.value("SELECT count(word) FROM secrets") == 33_000
+    with refused("XX001"):
+        cluster.sql("SELECT count(word) FROM shouted")
+    assert recoveries(cluster) == 0
+
+    cluster.sql("DROP MATERIALIZED VIEW shouted", "CREATE MATERIALIZED VIEW shouted AS SELECT upper(word) FROM secrets")
+    assert cluster.value("SELECT count(upper) FROM shouted") == 33_000
+
+
+def test_a_write_over_damaged_rows_says_why_it_fails_and_the_table_can_be_dropped(cluster, oracle):
+    feed = harm_a_table(cluster, oracle, flip_bits)
+    replace = "INSERT INTO secrets VALUES (7, 'open sesame')"
+    with refused("57P03", "is damaged"):
+        cluster.sql(replace)
+
+    def insist(worker):
+        with cluster.connect(worker) as connection:
+            while (sqlstate := outcome(connection, replace).sqlstate) == "57P03":
+                pass
+        return sqlstate
+
+    so_far = recoveries(cluster)
+    writers = [in_background(insist, worker) for worker in range(3)]
+    until(lambda: recoveries(cluster) > so_far + 10, "one generation after another fails")
+    patiently(cluster.sql, "DROP TABLE secrets")
+    assert [writer.result(PATIENCE_S) for writer in writers] == ["42P01"] * 3
+    recover(feed)
+    with churn(feed):
+        oracle.check_as_writes_flow(epochs=2)
+
+
+@pytest.fixture
+def small_disk():
+    """A folder with room for 32 MiB."""
+    with tempfile.TemporaryDirectory(prefix="seamline-disk-") as folder:
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", folder]).returncode:
+            pytest.skip("mounting a file system takes root")
+        yield Path(folder)
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def fill(disk):
+    with open(disk / "ballast", "ab", buffering=0) as ballast, contextlib.suppress(OSError):
+        while True:
+            ballast.write(bytes(4096))
+
+
+def test_a_full_store_stalls_commits_says_so_and_loses_nothing(small_disk, launch, postgres):
+    cluster = launch(store=small_disk)
+    with Oracle(cluster, postgres) as oracle:
+        [feed] = oracle.load(ORDERS)
+        oracle.create_views(WITNESSES)
+        oracle.check_at_rest()
+
+        def is_told():
+            fill(small_disk)  # Again and again, as garbage collection makes a little room.
+            feed.scramble_anywhere(100)
+            return "No space left" in node_errors(cluster)
+
+        until(is_told, "seamline.nodes tells of the full disk")
+        oracle.check()
+        (small_disk / "ballast").unlink()
+        recover(feed)
+        oracle.check_at_rest()
+
+
+@pytest.mark.parametrize("room", [0, 20_000], ids=["no room", "room for a part of an object"])
+def test_a_full_cache_costs_only_time(small_disk, cluster, oracle, room):
+    feeds = oracle.load(orders(6000))
+    cluster.kill()
+    (small_disk / "room").write_bytes(bytes(room))
+    for worker in cluster.workers:
+        cache = Path(worker.dir) / "cache"
+        shutil.rmtree(cache)
+        (small_disk / worker.name).mkdir()
+        cache.symlink_to(small_disk / worker.name)
+    fill(small_disk)
+    (small_disk / "room").unlink()
+    cluster.start()
+
+    feeds[0].connect()
+    with churn(*feeds):
+        oracle.create_views(WITNESSES)
+        oracle.check_as_writes_flow()
