@@ -28,6 +28,16 @@ pub enum Expr {
     },
 }
 
+impl Expr {
+    /// The columns that it reads.
+    pub fn columns(&self) -> &[usize] {
+        match self {
+            Self::Column(column) => std::slice::from_ref(column),
+            Self::Call { arguments, .. } => arguments,
+        }
+    }
+}
+
 /// Compiled code. A row's result, or its failure, must depend on that row alone, so that its +1 and its -1 meet the
 /// same fate.
 pub trait Function: Send + Sync {

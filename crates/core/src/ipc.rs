@@ -1,4 +1,4 @@
-//! Columns as bytes, in Arrow's IPC stream format: on the wire, and in the blocks of a run.
+//! Columns as bytes, in Arrow's IPC stream format, for the wire.
 
 use std::sync::Arc;
 
@@ -24,21 +24,8 @@ pub fn encode(batch: &RecordBatch, out: &mut Vec<u8>) {
 }
 
 /// Reads what [`encode`] wrote, sharing `bytes` where they are aligned.
-pub fn decode(bytes: Buffer) -> Result<RecordBatch> {
-    decode_with(StreamDecoder::new(), bytes)
-}
-
-/// Like [`decode`], but without touching the columns' contents.
-///
-/// # Safety
-/// `bytes` must be just what [`encode`] wrote.
-pub unsafe fn decode_trusted(bytes: Buffer) -> Result<RecordBatch> {
-    // SAFETY: `encode` writes only valid arrays, and the caller vouches for the bytes.
-    decode_with(unsafe { StreamDecoder::new().with_skip_validation(true) }, bytes)
-}
-
-fn decode_with(mut decoder: StreamDecoder, mut bytes: Buffer) -> Result<RecordBatch> {
-    decoder.decode(&mut bytes)?.ok_or_else(|| SqlState::CORRUPT.error("a batch is cut short"))
+pub fn decode(mut bytes: Buffer) -> Result<RecordBatch> {
+    StreamDecoder::new().decode(&mut bytes)?.ok_or_else(|| SqlState::CORRUPT.error("a batch is cut short"))
 }
 
 /// For `#[serde(with = "seamline_core::ipc::batch")]`.

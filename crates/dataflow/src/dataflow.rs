@@ -16,7 +16,7 @@ use seamline_core::{
     Barrier, Catalog, Changes, Commit, EpochReport, Generation, Ownership, Partition, RelationId, Result, SqlState,
     Upload, WorkerIndex,
 };
-use seamline_store::{ArrangementId, Sorted, State, persevere};
+use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
 use crate::backfill::{Backfill, Pace, Progress};
 use crate::exchange::Exchange;
@@ -81,6 +81,7 @@ impl Dataflow {
         caller: Arc<dyn Caller>,
     ) -> Result<Self> {
         let Assignment { generation, me, workers, ownership, commit } = assignment;
+        let ownership = Arc::new(ownership);
         let other = (workers.len() > 1).then(|| workers[next_worker(me, workers.len())].1.clone());
         let mut dataflow = Self {
             partitions: ownership.partitions_of(me).collect(),
@@ -94,7 +95,7 @@ impl Dataflow {
                 &host.background,
             ),
             views: BTreeMap::new(),
-            scheduler: Scheduler::new(host.clone(), caller, other, ownership.partition_count()),
+            scheduler: Scheduler::new(host.clone(), caller, other, ownership.clone()),
             exchange: Exchange { peers, me, workers: workers.len(), ownership },
             names: workers.into_iter().map(|(name, _)| name).collect(),
             hurried: false,
@@ -122,8 +123,8 @@ impl Dataflow {
             outcome?;
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        for (id, changes) in (Rounds { host, exchange, state, views: &mut self.views }).run(delta).await? {
-            changes.into_iter().for_each(|changes| self.state.append(id, changes));
+        for (id, block) in (Rounds { host, exchange, state, views: &mut self.views }).run(delta).await? {
+            self.state.append(id, block);
         }
 
         for view in self.views.values_mut() {
@@ -256,7 +257,7 @@ impl Dataflow {
             ownership.partition_count(),
         );
         if ownership.owner(row.partitions()[0]) == self.exchange.me {
-            self.state.append(rows_of(RelationId::UNIT), row);
+            self.state.append(rows_of(RelationId::UNIT), Block::pack(&row));
         }
     }
 

@@ -9,15 +9,29 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use seamline_core::write::Edit;
 use seamline_core::{Changes, Ownership, RelationId, Result, SqlState, WorkerIndex};
+use seamline_store::{ArrangementId, Block, Sorted};
 use serde::{Deserialize, Serialize};
 
-use crate::output::Pieces;
+/// Rows for one worker's partitions of one arrangement.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub owner: WorkerIndex,
+    pub id: ArrangementId,
+    pub block: Block,
+}
+
+impl Piece {
+    /// A piece for each owner of any of the rows.
+    pub fn deal(id: ArrangementId, rows: &Sorted, ownership: &Ownership) -> impl Iterator<Item = Self> + use<> {
+        let shares = rows.deal(|partition| ownership.owner(partition)).into_iter();
+        shares.map(move |(owner, share)| Self { owner, id, block: Block::pack(&share) })
+    }
+}
 
 /// All that one worker sends another in one round.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Frame {
-    /// Rows for the peer's partitions of arrangements.
-    pub(crate) pieces: Pieces,
+    pub(crate) pieces: Vec<Piece>,
     /// Writes to its partitions of tables, in order. A weight of -1 deletes a key.
     pub(crate) puts: Vec<(RelationId, Changes)>,
     /// Statements for all workers to evaluate.
@@ -39,7 +53,7 @@ pub(crate) struct Exchange {
     pub peers: Arc<dyn Peers>,
     pub me: WorkerIndex,
     pub workers: usize,
-    pub ownership: Ownership,
+    pub ownership: Arc<Ownership>,
 }
 
 impl Exchange {
@@ -49,13 +63,13 @@ impl Exchange {
     }
 
     /// Sends rows to their owners, and returns those that belong here.
-    pub async fn route(&self, pieces: Pieces) -> Result<Pieces> {
+    pub async fn route(&self, pieces: Vec<Piece>) -> Result<Vec<Piece>> {
         let frames = self.peers.exchange(self.deal(pieces)).await?;
         Ok(frames.into_iter().flat_map(|frame| frame.pieces).collect())
     }
 
     /// Routes rows along with a vote. Every worker gets the same verdict: the first error, or else the sum.
-    pub async fn vote(&self, vote: Result<u64>, pieces: Pieces) -> Result<(Result<u64>, Pieces)> {
+    pub async fn vote(&self, vote: Result<u64>, pieces: Vec<Piece>) -> Result<(Result<u64>, Vec<Piece>)> {
         let mut frames = self.deal(pieces);
         frames.iter_mut().for_each(|frame| frame.vote = Some(vote.clone()));
         let frames = self.peers.exchange(frames).await?;
@@ -64,15 +78,9 @@ impl Exchange {
         Ok((verdict, frames.into_iter().flat_map(|frame| frame.pieces).collect()))
     }
 
-    fn deal(&self, pieces: Pieces) -> Vec<Frame> {
+    fn deal(&self, pieces: Vec<Piece>) -> Vec<Frame> {
         let mut frames = self.frames();
-        for (id, piece) in pieces {
-            let shares = piece.deal(self.workers, |partition| Some(self.ownership.owner(partition)));
-            frames
-                .iter_mut()
-                .zip(shares)
-                .for_each(|(frame, share)| frame.pieces.extend(share.map(|share| (id, share))));
-        }
+        pieces.into_iter().for_each(|piece| frames[piece.owner].pieces.push(piece));
         frames
     }
 }

@@ -9,16 +9,14 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Decimal128Array, Int64Array, StringArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
-use seamline_core::{Changes, Error, terms};
-use seamline_store::{ArrangementId, Sorted};
+use seamline_core::{Changes, Error, Ownership, terms};
+use seamline_store::Sorted;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::exchange::Piece;
 use crate::graph::{Flow, Target};
 use crate::scalar::{Scalar, truth};
-
-/// Batches to be added to arrangements, in whichever partitions their rows belong.
-pub(crate) type Pieces = Vec<(ArrangementId, Sorted)>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Step {
@@ -43,17 +41,17 @@ pub(crate) enum Measure {
 pub(crate) struct Output<'a> {
     pub host: &'a Host,
     flow: &'a Flow,
-    partition_count: usize,
+    ownership: &'a Ownership,
     /// For each sink, the rows that have yet to be sorted, and their number.
     unsorted: Vec<(Vec<Changes>, usize)>,
     errors: BTreeMap<(String, String), i64>,
-    pieces: Pieces,
+    pieces: Vec<Piece>,
 }
 
 impl<'a> Output<'a> {
-    pub fn new(host: &'a Host, flow: &'a Flow, partition_count: usize) -> Self {
+    pub fn new(host: &'a Host, flow: &'a Flow, ownership: &'a Ownership) -> Self {
         let unsorted = vec![(Vec::new(), 0); flow.sinks.len()];
-        Self { host, flow, partition_count, unsorted, errors: BTreeMap::new(), pieces: Vec::new() }
+        Self { host, flow, ownership, unsorted, errors: BTreeMap::new(), pieces: Vec::new() }
     }
 
     pub fn emit(&mut self, changes: &Changes) {
@@ -79,7 +77,7 @@ impl<'a> Output<'a> {
         })
     }
 
-    pub fn finish(mut self) -> Pieces {
+    pub fn finish(mut self) -> Vec<Piece> {
         (0..self.flow.sinks.len()).for_each(|sink| self.sort(sink));
         if !self.errors.is_empty() {
             let states = StringArray::from_iter_values(self.errors.keys().map(|(state, _)| state));
@@ -118,7 +116,8 @@ impl<'a> Output<'a> {
     }
 
     fn push(&mut self, target: &Target, changes: &Changes) {
-        self.pieces.push((target.id, Sorted::new(&target.layout, changes, self.partition_count)));
+        let rows = Sorted::new(&target.layout, changes, self.ownership.partition_count());
+        self.pieces.extend(Piece::deal(target.id, &rows, self.ownership));
     }
 }
 

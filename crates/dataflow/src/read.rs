@@ -53,7 +53,7 @@ pub async fn read(
 
     let selector = Selector::new(&read.selection, graphs.get(catalog, read.relation).layout(), partition_count);
     let owners: BTreeSet<_> = match &selector.keys {
-        Some(keys) => keys.partitions().iter().map(|&partition| commit.ownership.owner(partition)).collect(),
+        Some(keys) => keys.partitions().map(|(partition, _)| commit.ownership.owner(partition)).collect(),
         None => (0..commit.members.len()).collect(),
     };
     let stream_of = |owner: usize| {
@@ -151,14 +151,11 @@ pub(crate) struct PageRead {
 impl PageRead {
     pub async fn run(self, host: &Host) -> Result<Selected> {
         let Some(trace) = host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).cloned() else {
-            return Ok(Selected { rows: Vec::new(), next: None });
+            return Ok(Selected { rows: None, next: None });
         };
         let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
         let lent = host.clone();
-        let page = async move {
-            let page = self.selector.page(&lent, &trace, self.from).await?;
-            Ok(Selected { rows: page.rows.iter().map(|rows| rows.project(&self.columns)).collect(), ..page })
-        };
+        let page = async move { self.selector.page(&lent, &trace, self.from, Some(&self.columns)).await };
         run_on(if is_large { &host.background } else { &host.foreground }, page).await
     }
 }

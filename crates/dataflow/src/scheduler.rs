@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
-use seamline_core::{RelationId, Result};
+use seamline_core::{Ownership, RelationId, Result};
 use seamline_store::State;
 
 use crate::backfill::scan::{Scan, Scanned};
@@ -26,7 +26,7 @@ pub(crate) struct Scheduler {
     caller: Arc<dyn Caller>,
     /// The address of the worker that runs the scans that are not to run here.
     other: Option<String>,
-    partition_count: usize,
+    ownership: Arc<Ownership>,
     running: Vec<Running>,
     next_ticket: Ticket,
     /// The view that last had a turn.
@@ -43,8 +43,8 @@ struct Running {
 }
 
 impl Scheduler {
-    pub fn new(host: Host, caller: Arc<dyn Caller>, other: Option<String>, partition_count: usize) -> Self {
-        Self { host, caller, other, partition_count, running: Vec::new(), next_ticket: 0, turn: RelationId::UNIT }
+    pub fn new(host: Host, caller: Arc<dyn Caller>, other: Option<String>, ownership: Arc<Ownership>) -> Self {
+        Self { host, caller, other, ownership, running: Vec::new(), next_ticket: 0, turn: RelationId::UNIT }
     }
 
     /// Starts as many read-aheads as there is room for, between two epochs. Says whether any wait for a flush.
@@ -101,13 +101,8 @@ impl Scheduler {
         let reserved = is_limited(flow).then_some(max_rows);
         build.pace.spend(reserved.unwrap_or(0) as i64);
 
-        let scan = Scan {
-            flow: view.graph.flows[flow].clone(),
-            inputs,
-            ranges,
-            max_rows,
-            partition_count: self.partition_count,
-        };
+        let scan =
+            Scan { flow: view.graph.flows[flow].clone(), inputs, ranges, max_rows, ownership: self.ownership.clone() };
         let other = self.other.clone().filter(|_| build.placement == Placement::Other);
         let (host, other) = (self.host.clone(), other.map(|address| (self.caller.clone(), address)));
         let result = run_on(&self.host.background, async move { scan.run_at(&host, other).await }).boxed();

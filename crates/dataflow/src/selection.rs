@@ -4,7 +4,7 @@ use arrow::array::UInt32Array;
 use arrow::compute::take;
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::{Changes, Result};
-use seamline_store::{Key, Layout, Sorted, Trace};
+use seamline_store::{Block, Key, Layout, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -17,46 +17,48 @@ const PAGE_BYTES: usize = 8 << 20;
 /// A [`Selection`], with its pins turned into keys where they can be.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Selector {
-    pub keys: Option<Sorted>,
+    pub keys: Option<Block>,
     filter: Option<Expr>,
 }
 
 /// Some of the selected rows.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Selected {
-    pub rows: Vec<Changes>,
+    pub rows: Option<Changes>,
     /// Where to go on for the rest, if there may be more.
     pub next: Option<Key>,
 }
 
 impl Selector {
     pub fn new(selection: &Selection, layout: &Layout, partition_count: usize) -> Self {
-        let keys =
-            pinned_keys(&selection.pins, layout).map(|keys| Sorted::new(&layout.of_key(), &keys, partition_count));
+        let keys = pinned_keys(&selection.pins, layout)
+            .map(|keys| Block::pack(&Sorted::new(&layout.of_key(), &keys, partition_count)));
         Self { keys, filter: selection.filter.clone() }
     }
 
-    /// The selected rows in a page of `trace` that starts at `from`.
-    pub async fn page(&self, host: &Host, trace: &Trace, from: Key) -> Result<Selected> {
-        let mut selected = match &self.keys {
-            Some(keys) => Selected { rows: vec![trace.lookup(&host.store, keys).await?.changes], next: None },
+    /// The selected rows in a page of `trace` that starts at `from`: some of their `columns`, or all.
+    pub async fn page(&self, host: &Host, trace: &Trace, from: Key, columns: Option<&[usize]>) -> Result<Selected> {
+        let wanted = columns.map(|columns| [columns, self.filter.as_ref().map_or(&[], Expr::columns)].concat());
+        let (mut rows, next) = match &self.keys {
+            Some(keys) => {
+                let keys = Block::merge(&trace.layout().of_key(), std::slice::from_ref(keys));
+                (trace.lookup(&host.store, &keys).await?.changes, None)
+            }
             None => {
                 let range = from..Key::everything().end;
-                let mut page = trace.page(&host.store, &range, trace.rows_in(PAGE_BYTES)).await?;
-                if page.parts.iter().any(|part| part.changes().weights.iter().any(|&weight| weight < 0)) {
-                    page.parts = vec![Sorted::merge(trace.layout(), &page.parts)];
-                }
-                let rows = page.parts.iter().map(|part| part.changes().clone()).collect();
-                Selected { rows, next: (page.end < range.end).then_some(page.end) }
+                let page = trace.page(&host.store, &range, trace.rows_in(PAGE_BYTES)).await?;
+                let wanted = wanted.as_deref();
+                let rows = if page.may_cancel() { page.sorted(wanted).changes().clone() } else { page.changes(wanted) };
+                (rows, (page.end < range.end).then_some(page.end))
             }
         };
-        if let Some(filter) = self.filter.as_ref().map(Scalar::from) {
-            for rows in &mut selected.rows {
-                *rows = rows.filter(&truth(&filter.evaluate(&*host.compiler, rows)?));
-            }
+        if let Some(filter) = &self.filter {
+            rows = rows.filter(&truth(&Scalar::from(filter).evaluate(&*host.compiler, &rows)?));
         }
-        selected.rows.retain(|rows| !rows.is_empty());
-        Ok(selected)
+        Ok(Selected {
+            rows: (!rows.is_empty()).then(|| columns.map_or(rows.clone(), |columns| rows.project(columns))),
+            next,
+        })
     }
 }
 

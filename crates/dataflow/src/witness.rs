@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use seamline_core::Result;
-use seamline_store::{ArrangementId, Key, Sorted, State, Trace};
+use seamline_store::{ArrangementId, Block, Key, State, Trace};
 
 use crate::Host;
 use crate::backfill::scan::Scan;
@@ -25,7 +25,6 @@ pub struct Witness {
 
 impl Witness {
     pub(crate) fn of<'a>(views: impl Iterator<Item = &'a View>, state: &State, exchange: &Exchange) -> Self {
-        let partition_count = exchange.ownership.partition_count();
         let mut witness = Self { workers: exchange.workers, held: BTreeMap::new(), covered: Vec::new() };
         for (view, build) in views.filter_map(|view| Some((view, view.build.as_ref()?))) {
             for flow in &view.graph.flows {
@@ -40,17 +39,17 @@ impl Witness {
                     ranges.push(std::mem::replace(&mut rest.start, uncovered.end)..uncovered.start);
                 }
                 ranges.push(rest);
-                witness.covered.push(Scan { flow, inputs, ranges, max_rows: usize::MAX, partition_count });
+                witness.covered.push(Scan { flow, inputs, ranges, max_rows: usize::MAX, ownership: exchange.ownership.clone() });
             }
         }
         witness
     }
 
     /// The attached flows' output over this worker's covered rows, computed afresh.
-    pub async fn due(&self, host: &Host) -> Result<Vec<(ArrangementId, Sorted)>> {
+    pub async fn due(&self, host: &Host) -> Result<Vec<(ArrangementId, Block)>> {
         let mut due = Vec::new();
         for scan in &self.covered {
-            due.extend(scan.run(host).await?.pieces);
+            due.extend(scan.run(host).await?.pieces.into_iter().map(|piece| (piece.id, piece.block)));
         }
         Ok(due)
     }

@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 /// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
-pub(crate) const FORMAT: &[u8; 8] = b"SEAM0001";
+pub(crate) const FORMAT: &[u8; 8] = b"SEAM0002";
 
 const FOLDER: &str = "objects";
 

@@ -11,12 +11,11 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use arrow::buffer::Buffer;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use seamline_core::{Extent, ObjectName, Result};
 
-use crate::{Sorted, block};
+use crate::Block;
 
 /// Reads of the last commits may still want an object that the worker itself has replaced.
 const SWEEPS_OF_GRACE: u32 = 2;
@@ -46,9 +45,9 @@ struct Entry {
 #[derive(Default)]
 struct Object {
     /// The file, as far as it reached when it was last mapped.
-    contents: Option<Buffer>,
+    contents: Option<Bytes>,
     written_here: bool,
-    blocks: BTreeMap<u64, Sorted>,
+    blocks: BTreeMap<u64, Block>,
     /// Its path may now name another file.
     evicted: bool,
 }
@@ -69,14 +68,14 @@ impl Cache {
     }
 
     /// The block, if a sound copy is here.
-    pub fn get(&self, extent: Extent) -> Option<Sorted> {
+    pub fn get(&self, extent: Extent) -> Option<Block> {
         let object = self.touch(extent.object, 0);
         let mut object = object.lock();
         object.blocks.get(&extent.offset).cloned().or_else(|| self.decode(&mut object, extent))
     }
 
     /// Keeps a block that was fetched and found sound, if there is room on the disk.
-    pub fn put_block(&self, extent: Extent, bytes: Bytes) -> Result<Sorted> {
+    pub fn put_block(&self, extent: Extent, bytes: Bytes) -> Result<Block> {
         let object = self.touch(extent.object, extent.len);
         let mut object = object.lock();
         let write = |path| File::options().create(true).write(true).truncate(false).open(path);
@@ -84,12 +83,11 @@ impl Cache {
             write(path).and_then(|file| file.write_all_at(&bytes, extent.offset)).ok()?;
             self.decode(&mut object, extent)
         });
-        // SAFETY: the bucket checked them.
-        let rows = kept.map_or_else(|| unsafe { block::decode(bytes.into()) }, Ok)?;
+        let block = kept.map_or_else(|| Block::open(bytes), Ok)?;
         if self.folder.is_none() {
-            object.blocks.insert(extent.offset, rows.clone());
+            object.blocks.insert(extent.offset, block.clone());
         }
-        Ok(rows)
+        Ok(block)
     }
 
     /// Keeps an object that this process wrote, if there is room on the disk.
@@ -97,7 +95,7 @@ impl Cache {
         let object = self.touch(name, bytes.len() as u64);
         let mut object = object.lock();
         match self.path(name) {
-            None => object.contents = Some(bytes.into()),
+            None => object.contents = Some(bytes),
             Some(path) if !object.evicted && fs::write(&path, &bytes).is_ok() => {}
             Some(_) => return,
         }
@@ -150,22 +148,21 @@ impl Cache {
         index.bytes -= index.entries.remove(&name).map_or(0, |entry| entry.bytes);
     }
 
-    fn decode(&self, object: &mut Object, extent: Extent) -> Option<Sorted> {
+    fn decode(&self, object: &mut Object, extent: Extent) -> Option<Block> {
         let (offset, len) = (extent.offset as usize, extent.len as usize);
-        let reaches = |contents: &Buffer| offset + len <= contents.len();
+        let reaches = |contents: &Bytes| offset + len <= contents.len();
         if !object.contents.as_ref().is_some_and(reaches) && !object.evicted {
             let file = File::open(self.path(extent.object)?).ok()?;
             // SAFETY: the folder is this process's alone, and it never shortens a file or changes a sound block.
-            object.contents = Some(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }.ok()?).into());
+            object.contents = Some(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }.ok()?));
         }
-        let bytes = object.contents.as_ref().filter(|contents| reaches(contents))?.slice_with_length(offset, len);
+        let bytes = object.contents.as_ref().filter(|contents| reaches(contents))?.slice(offset..offset + len);
         if !object.written_here && crc32fast::hash(&bytes) != extent.checksum {
             return None;
         }
-        // SAFETY: they were written by this process, or have just passed their checksum.
-        let rows = unsafe { block::decode(bytes) }.ok()?;
-        object.blocks.insert(extent.offset, rows.clone());
-        Some(rows)
+        let block = Block::open(bytes).ok()?;
+        object.blocks.insert(extent.offset, block.clone());
+        Some(block)
     }
 
     fn path(&self, name: ObjectName) -> Option<PathBuf> {

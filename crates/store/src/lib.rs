@@ -4,7 +4,7 @@
 //! the state of joins and aggregates are all arrangements.
 //!
 //! ```text
-//!   Sorted  --append-->  State  --trace-->  Trace  --page, lookup-->  rows
+//!   Block   --append-->  State  --trace-->  Trace  --page, lookup-->  rows
 //!                          |                  |
 //!                  flush, compaction       Store: a local cache, then the Bucket
 //!                          |                  |
@@ -21,6 +21,7 @@ mod layout;
 mod lookup;
 mod manifest;
 mod order;
+mod page;
 mod run;
 mod sorted;
 mod state;
@@ -28,13 +29,15 @@ mod store;
 mod task;
 mod trace;
 
+pub use block::Block;
 pub use bucket::Bucket;
 pub use layout::Layout;
-pub use lookup::Found;
+pub use lookup::{Found, Located};
 pub use manifest::{ArrangementId, Manifest};
 pub use order::{Key, Rows, Sorting, sort};
+pub use page::Page;
 pub use sorted::Sorted;
 pub use state::{Sizes, State};
 pub use store::Store;
 pub use task::{joined, persevere};
-pub use trace::{Page, Trace};
+pub use trace::Trace;

@@ -1,15 +1,18 @@
-//! Finding the rows of many keys at once, by walking the sorted keys beside each run.
+//! Finding the rows of many keys at once, by walking the sorted keys beside each run. Keys are first located, by
+//! searching blocks in place, and then as many of their rows are unpacked as their reader needs.
 
-use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{BooleanArray, UInt32Array};
+use arrow::array::BooleanArray;
+use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Partition, Result};
 
+use crate::block::{Pick, unpack};
 use crate::consolidate::{add_up, matters};
-use crate::order::{self, Rows, gallop};
-use crate::run::{Data, Run};
-use crate::{Layout, Sorted, Store, Trace};
+use crate::order::{self, Columns, gallop};
+use crate::run::{Entry, Place};
+use crate::{Block, Layout, Sorted, Store, Trace};
 
 /// The rows of some keys, added up, in the order of the keys and then in their own.
 pub struct Found {
@@ -24,7 +27,7 @@ impl Found {
     pub fn of(layout: &Layout, sorted: &Sorted) -> (Sorted, Self) {
         let rows = sorted.rows_by_key(layout);
         let keys = (0..).zip(rows.groups()).flat_map(|(key, rows)| rows.map(move |_| key)).collect();
-        (Sorted::keys(layout, [sorted]), Self { changes: sorted.changes().clone(), keys })
+        (sorted.keys(layout), Self { changes: sorted.changes().clone(), keys })
     }
 
     /// The partition of each row, given the keys that were looked up.
@@ -41,17 +44,6 @@ impl Found {
         })
     }
 
-    /// The sum of `parts`, with the rows that come to nothing still in it.
-    fn add_up(layout: &Layout, parts: Vec<Self>) -> Self {
-        if parts.len() < 2 {
-            return parts.into_iter().next().unwrap_or_else(|| Self { changes: layout.nothing(), keys: Vec::new() });
-        }
-        let keys: Vec<u32> = parts.iter().flat_map(|part| &part.keys).copied().collect();
-        let changes = Changes::concat(parts.iter().map(|part| &part.changes));
-        let (keys, changes) = add_up(layout, &keys, &changes, order::sort(&keys, &changes.columns, &[], layout.rest()));
-        Self { changes, keys }
-    }
-
     /// The rows for which `keep` is true.
     pub fn filter(self, keep: &BooleanArray) -> Self {
         if keep.true_count() == self.keys.len() {
@@ -64,116 +56,139 @@ impl Found {
     }
 }
 
+/// Where the rows of some keys lie.
+#[derive(Clone)]
+pub struct Located {
+    layout: Arc<Layout>,
+    key_count: usize,
+    /// Each range is led by the index of its key.
+    picks: Vec<Pick<u32>>,
+}
+
 impl Trace {
     /// All rows of `keys`, which have the layout [`Layout::of_key`].
     pub async fn lookup(&self, store: &Store, keys: &Sorted) -> Result<Found> {
-        let found = self.gather(store, keys, usize::MAX).await?;
-        let matters = matters(&self.layout, &found.changes);
-        Ok(found.filter(&matters))
+        Ok(self.locate(store, keys).await?.all(None))
     }
 
-    /// The first `count` rows of each of `keys`, at a cost that doesn't grow with the rows after them.
-    pub async fn lookup_first(&self, store: &Store, keys: &Sorted, count: usize) -> Result<Found> {
-        let (mut settled, mut open) = (Vec::new(), (0..keys.len() as u32).collect::<Vec<_>>());
-        let (mut open_keys, mut depth) = (keys.clone(), count.saturating_add(1).saturating_mul(2));
-        while !open.is_empty() {
-            // The first `depth` rows of the sum lie among the first `depth` of each run, so their weights are whole.
-            // Too many of them may have cancelled, and then the key is looked up again, deeper.
-            let mut found = self.gather(store, &open_keys, depth).await?;
-            let matters = matters(&self.layout, &found.changes);
-            let (mut keep, mut still_open) = (vec![false; found.keys.len()], Vec::new());
-            for (rows, &key) in found.by_key(open.len()).zip(&open) {
-                let live = rows.clone().take(depth).filter(|&row| matters.value(row)).take(count);
-                if rows.len() < depth || live.clone().count() == count {
-                    live.for_each(|row| keep[row] = true);
+    /// Where those rows lie.
+    pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
+        let mut located = Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new() };
+        let places = keys.rows(&self.layout.of_key());
+        for run in self.runs.iter().filter(|_| !keys.is_empty()) {
+            let (mut wanted, mut entries) = (0..keys.len(), &run.entries[..]);
+            while let Some(entry) = entries.split_off_first() {
+                let mut within = wanted.clone();
+                if let Place::Stored(_) = entry.place {
+                    // A key's rows lie between it and its successor, so a block can start in the midst of them.
+                    wanted.start = gallop(wanted.clone(), |key| places.key(key).successor() <= entry.bounds.start);
+                    within = wanted.start..gallop(wanted.clone(), |key| places.key(key) < entry.bounds.end);
+                }
+                if !within.is_empty() {
+                    located.search(entry.load(store).await?, Some(entry), keys, within);
+                } else if let Some(next) = wanted.clone().next().map(|key| places.key(key)) {
+                    entries = &entries[entries.partition_point(|entry| entry.bounds.end <= next)..];
                 } else {
-                    still_open.push(key);
+                    break;
                 }
             }
-            found.keys.iter_mut().for_each(|key| *key = open[*key as usize]);
-            settled.push(found.filter(&keep.into()));
-            open_keys = keys.take(&UInt32Array::from(still_open.clone()));
-            (open, depth) = (still_open, depth.saturating_mul(8));
         }
-        Ok(Found::add_up(&self.layout, settled))
-    }
-
-    /// The sum of each run's first `depth` rows for each key.
-    async fn gather(&self, store: &Store, keys: &Sorted, depth: usize) -> Result<Found> {
-        let mut parts = Vec::new();
-        if !keys.is_empty() {
-            let probes = Probes { rows: keys.rows(&self.layout.of_key()), len: keys.len(), depth };
-            for run in &self.runs {
-                probes.gather(store, &self.layout, run, &mut parts).await?;
-            }
-        }
-        Ok(Found::add_up(&self.layout, parts))
+        Ok(located)
     }
 }
 
-struct Probes<'a> {
-    rows: Rows<'a>,
-    len: usize,
-    depth: usize,
-}
+impl Located {
+    /// Where the same `keys` lie after these changes.
+    pub fn with(&self, keys: &Sorted, changes: &Sorted) -> Self {
+        let mut located = self.clone();
+        located.search(Block::pack(changes), None, keys, 0..keys.len());
+        located
+    }
 
-impl Probes<'_> {
-    async fn gather(&self, store: &Store, layout: &Layout, run: &Run, parts: &mut Vec<Found>) -> Result<()> {
-        // The last key that had rows, and how many; the next block may go on with it.
-        let mut last = (0, 0);
-        let (mut first, mut blocks) = (0, &run.blocks[..]);
-        while let Some(block) = blocks.split_off_first() {
-            let mut keys = first..self.len;
-            if let Data::Stored(..) = block.data {
-                // A key's rows lie between it and its successor, so a block can start in the midst of them.
-                keys.start = gallop(keys.clone(), |key| self.rows.key(key).successor() <= block.bounds.start);
-                keys.end = gallop(keys.clone(), |key| self.rows.key(key) < block.bounds.end);
-            }
-            keys.start += usize::from(last == (keys.start, self.depth));
-            first = keys.start;
-            if first >= self.len {
-                break;
-            }
-            if keys.is_empty() {
-                let next = self.rows.key(first);
-                blocks = &blocks[blocks.partition_point(|block| block.bounds.end <= next)..];
-                continue;
-            }
-            let sorted = block.load(store).await?;
-            let (found_keys, rows) = self.intersect(keys, &sorted.rows_by_key(layout), sorted.len(), &mut last);
-            if !rows.is_empty() {
-                parts.push(Found { changes: sorted.changes().take(&rows.into()), keys: found_keys });
+    /// The sum of the weights of each key's rows.
+    pub fn weights(&self) -> Vec<i64> {
+        let mut weights = vec![0; self.key_count];
+        for pick in &self.picks {
+            for ((key, _), rows) in pick.ranges.iter().zip(pick.rows()) {
+                weights[*key as usize] += pick.block.weight_of(rows);
             }
         }
-        Ok(())
+        weights
+    }
+
+    /// All rows of each key, added up as if they had no columns but those `wanted`.
+    pub fn all(&self, wanted: Option<&[usize]>) -> Found {
+        let found = self.add_up(&self.picks, wanted);
+        let matters = matters(&self.layout, &found.changes);
+        found.filter(&matters)
+    }
+
+    /// The first `count` rows of each key, at a cost that doesn't grow with the rows after them.
+    pub fn first(&self, count: usize) -> Found {
+        // The first `depth` rows of the sum lie among the first `depth` of each block, so their weights are whole. With
+        // no retractions that is enough. Otherwise too many may have cancelled, and such keys are read again, deeper.
+        let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
+        let depth = u32::try_from(count).unwrap_or(u32::MAX).saturating_add(if may_cancel { 3 } else { 0 });
+        let mut depths = vec![depth; self.key_count];
+        loop {
+            let head = |(key, rows): &(u32, Range<u32>)| {
+                (*key, rows.start..rows.end.min(rows.start.saturating_add(depths[*key as usize])))
+            };
+            let heads =
+                |pick: &Pick<u32>| Pick { block: pick.block.clone(), ranges: pick.ranges.iter().map(head).collect() };
+            let found = self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None);
+            let matters = matters(&self.layout, &found.changes);
+            let (mut keep, mut is_settled) = (vec![false; found.keys.len()], true);
+            for (rows, depth) in found.by_key(self.key_count).zip(&mut depths) {
+                let live = rows.clone().take(*depth as usize).filter(|&row| matters.value(row)).take(count);
+                if live.map(|row| keep[row] = true).count() < count && rows.len() >= *depth as usize {
+                    (*depth, is_settled) = (depth.saturating_mul(8), false);
+                }
+            }
+            if is_settled {
+                return found.filter(&keep.into());
+            }
+        }
+    }
+
+    /// The sum of `picks`, with the rows that come to nothing still in it.
+    fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>) -> Found {
+        let (mut keys, mut changes) = unpack(&self.layout, picks, wanted);
+        if picks.len() > 1 || wanted.is_some() {
+            let sorting = order::sort(&keys, &changes.columns, &[], self.layout.rest());
+            (keys, changes) = add_up(&self.layout, &keys, &changes, sorting);
+        }
+        Found { changes, keys }
     }
 
     /// Each side gallops to the other, so sparse keys cost a search each and dense ones a step.
-    fn intersect(
-        &self,
-        mut keys: Range<usize>,
-        block: &Rows,
-        block_len: usize,
-        last: &mut (usize, usize),
-    ) -> (Vec<u32>, Vec<u32>) {
-        let (mut found_keys, mut found_rows) = (Vec::new(), Vec::new());
-        let compare = |key: usize, row: usize| self.rows.compare(key, block, row);
-        let mut row = 0;
-        while !keys.is_empty() && row < block_len {
-            let key = keys.start;
-            match compare(key, row) {
-                Ordering::Less => keys.start = gallop(key + 1..keys.end, |key| compare(key, row).is_lt()),
-                Ordering::Greater => row = gallop(row + 1..block_len, |row| compare(key, row).is_gt()),
-                Ordering::Equal => {
-                    let end = gallop(row + 1..block_len, |row| compare(key, row).is_eq());
-                    let before = if last.0 == key { last.1 } else { 0 };
-                    let taken = (end - row).min(self.depth - before);
-                    found_rows.extend(row as u32..(row + taken) as u32);
-                    found_keys.resize(found_rows.len(), key as u32);
-                    (*last, row, keys.start) = ((key, before + taken), end, key + 1);
+    fn search(&mut self, block: Block, entry: Option<&Entry>, keys: &Sorted, mut wanted: Range<usize>) {
+        let (partitions, mut ranges) = (keys.partitions(), Vec::new());
+        let ours = block.columns(self.layout.key());
+        let theirs = Columns::new(&keys.changes().columns, &Vec::from_iter((0..ours.0.len()).map(SortKey::ascending)));
+        for (partition, mut rows) in block.partitions_from(partitions.get(wanted.start).copied().unwrap_or_default()) {
+            wanted.start = gallop(wanted.clone(), |key| partitions[key] < partition);
+            if wanted.is_empty() {
+                break;
+            }
+            if entry.is_some_and(|entry| entry.gone.contains(&partition)) {
+                continue;
+            }
+            let mut here = wanted.start..gallop(wanted.clone(), |key| partitions[key] == partition);
+            while !rows.is_empty()
+                && let Some(key) = here.next()
+            {
+                let equal = ours.equal_range(rows.clone(), &theirs, key);
+                rows.start = equal.end;
+                if !equal.is_empty() {
+                    ranges.push((key as u32, equal.start as u32..equal.end as u32));
+                } else if !rows.is_empty() {
+                    here.start = gallop(here.clone(), |key| theirs.compare(key, &ours, rows.start).is_lt());
                 }
             }
         }
-        (found_keys, found_rows)
+        if !ranges.is_empty() {
+            self.picks.push(Pick { block: block.clone(), ranges });
+        }
     }
 }

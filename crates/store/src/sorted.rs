@@ -1,17 +1,16 @@
-//! A batch of an arrangement's rows: what is exchanged, appended, stored and read.
+//! A batch of an arrangement's rows: as operators make and read them. To be kept or sent, they are packed into a block.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, BooleanArray, Int64Array, RecordBatch, UInt16Array, UInt32Array};
+use arrow::array::{Array, BooleanArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
-use arrow::datatypes::{Int64Type, UInt16Type};
-use seamline_core::{Changes, Partition, ipc};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use seamline_core::{Changes, Partition};
 
 use crate::Layout;
 use crate::consolidate::{add_up, matters};
-use crate::order::{self, Key, Rows};
+use crate::order::{self, Rows};
 
 /// Changes in the order of some [`Layout`], with each row there once at most, and none that comes to nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -47,18 +46,13 @@ impl Sorted {
         }
     }
 
-    /// The distinct keys of any number of batches, in the layout [`Layout::of_key`]. Their weights mean nothing.
-    pub fn keys<'a>(layout: &Layout, parts: impl IntoIterator<Item = &'a Self>) -> Self {
-        let keys_of = |part: &Self| {
-            let rows = Rows::new(&part.partitions, &part.changes.columns, layout.key());
-            let firsts = UInt32Array::from_iter_values(rows.groups().map(|group| group.start as u32));
-            let keys =
-                Self { partitions: part.partitions.clone(), changes: part.changes.project(&layout.key_columns()) };
-            let mut keys = if firsts.len() == part.len() { keys } else { keys.take(&firsts) };
-            keys.changes.weights = vec![1; keys.len()].into();
-            keys
-        };
-        Self::merge(&layout.of_key(), &parts.into_iter().map(keys_of).collect::<Vec<_>>())
+    /// Its distinct keys, in the layout [`Layout::of_key`]. Their weights mean nothing.
+    pub fn keys(&self, layout: &Layout) -> Self {
+        let firsts = UInt32Array::from_iter_values(self.rows_by_key(layout).groups().map(|group| group.start as u32));
+        let keys = Self { partitions: self.partitions.clone(), changes: self.changes.project(&layout.key_columns()) };
+        let mut keys = if firsts.len() == self.len() { keys } else { keys.take(&firsts) };
+        keys.changes.weights = vec![1; keys.len()].into();
+        keys
     }
 
     /// The rows.
@@ -102,11 +96,6 @@ impl Sorted {
         Self { partitions: self.partitions.slice(rows.start, rows.len()), changes: self.changes.slice(rows) }
     }
 
-    /// The rows that lie in `range`, without a copy.
-    pub fn within(&self, layout: &Layout, range: &Range<Key>) -> Self {
-        self.slice(self.rows(layout).within(range))
-    }
-
     /// The rows for which `keep` is true.
     pub fn filter(&self, keep: &BooleanArray) -> Self {
         if keep.true_count() == self.len() {
@@ -116,25 +105,38 @@ impl Sorted {
         Self { partitions, changes: self.changes.filter(keep) }
     }
 
-    /// The rows dealt into `count` batches, by their partitions. Those of a partition without a batch are left out.
-    pub fn deal(&self, count: usize, batch_of: impl Fn(Partition) -> Option<usize>) -> Vec<Option<Self>> {
-        let (mut slices, mut start) = (vec![Vec::new(); count], 0);
-        while start < self.len() {
-            let batch = batch_of(self.partitions[start]);
-            let mut end = start;
-            while let Some(&partition) = self.partitions.get(end).filter(|&&next| batch_of(next) == batch) {
-                end = order::gallop(end..self.len(), |row| self.partitions[row] == partition);
+    /// The rows dealt into batches by their partitions, each with what `owner` says of those.
+    pub fn deal<T: Ord>(&self, owner: impl Fn(Partition) -> T) -> Vec<(T, Self)> {
+        let mut shares = BTreeMap::<T, Vec<Range<usize>>>::new();
+        for (partition, rows) in self.by_partition() {
+            let stretches = shares.entry(owner(partition)).or_default();
+            match stretches.last_mut().filter(|last| last.end == rows.start) {
+                Some(last) => last.end = rows.end,
+                None => stretches.push(rows),
             }
-            if let Some(batch) = batch {
-                slices[batch].push(self.slice(start..end));
-            }
-            start = end;
         }
-        slices.iter().map(|slices| (!slices.is_empty()).then(|| Self::concat(slices))).collect()
+        let batch =
+            |stretches: Vec<_>| Self::concat(&Vec::from_iter(stretches.into_iter().map(|rows| self.slice(rows))));
+        shares.into_iter().map(|(owner, stretches)| (owner, batch(stretches))).collect()
+    }
+
+    /// Rows that are known to be in order, and added up.
+    pub(crate) fn trusted(partitions: Vec<Partition>, changes: Changes) -> Self {
+        Self { partitions: partitions.into(), changes }
+    }
+
+    /// Each partition that has rows, with them.
+    pub(crate) fn by_partition(&self) -> impl Iterator<Item = (Partition, Range<usize>)> {
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let partition = *self.partitions.get(start)?;
+            let end = order::gallop(start..self.len(), |row| self.partitions[row] == partition);
+            Some((partition, std::mem::replace(&mut start, end)..end))
+        })
     }
 
     /// The rows at rising `indices`.
-    pub(crate) fn take(&self, indices: &UInt32Array) -> Self {
+    fn take(&self, indices: &UInt32Array) -> Self {
         let partitions = indices.values().iter().map(|&row| self.partitions[row as usize]).collect();
         Self { partitions, changes: self.changes.take(indices) }
     }
@@ -145,33 +147,5 @@ impl Sorted {
         }
         let partitions: Vec<&[Partition]> = parts.iter().map(Self::partitions).collect();
         Self { partitions: partitions.concat().into(), changes: Changes::concat(parts.iter().map(Self::changes)) }
-    }
-
-    /// The columns, then the weights, then the partitions.
-    pub(crate) fn to_batch(&self) -> RecordBatch {
-        let mut columns = self.changes.columns.clone();
-        columns.push(Arc::new(Int64Array::new(self.changes.weights.clone(), None)));
-        columns.push(Arc::new(UInt16Array::new(self.partitions.clone(), None)));
-        ipc::batch_of(columns, self.len())
-    }
-
-    pub(crate) fn from_batch(batch: &RecordBatch) -> Option<Self> {
-        let [columns @ .., weights, partitions] = batch.columns() else { return None };
-        let weights = weights.as_primitive_opt::<Int64Type>()?.values().clone();
-        let partitions = partitions.as_primitive_opt::<UInt16Type>()?.values().clone();
-        Some(Self { partitions, changes: Changes { columns: columns.to_vec(), weights } })
-    }
-}
-
-impl Serialize for Sorted {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        ipc::batch::serialize(&self.to_batch(), serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Sorted {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let batch = ipc::batch::deserialize(deserializer)?;
-        Self::from_batch(&batch).ok_or_else(|| serde::de::Error::custom("a batch without weights and partitions"))
     }
 }

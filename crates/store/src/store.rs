@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use seamline_core::{Extent, Result, SqlState};
 
 use crate::cache::Cache;
-use crate::{Bucket, Manifest, Sorted};
+use crate::{Block, Bucket, Manifest};
 
 /// Enough for the reads of the last few commits.
 const MANIFESTS_KEPT: usize = 8;
@@ -49,9 +49,9 @@ impl Store {
         Ok(manifest)
     }
 
-    pub(crate) async fn block(&self, extent: Extent) -> Result<Sorted> {
+    pub(crate) async fn block(&self, extent: Extent) -> Result<Block> {
         match self.cache.get(extent) {
-            Some(rows) => Ok(rows),
+            Some(block) => Ok(block),
             None => self.cache.put_block(extent, self.bucket.get(extent).await?),
         }
     }

@@ -1,45 +1,23 @@
 //! An arrangement as of one moment: a list of immutable runs, whose sum it is.
 //!
 //! A trace never changes, is cheap to copy, and can be sent to another worker. It is read in two ways: a range at a
-//! time ([`Trace::page`]), or by keys ([`Trace::lookup`]).
+//! time ([`Trace::page`]), or by keys ([`Trace::locate`]).
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_core::{ObjectName, Result};
+use seamline_core::ObjectName;
 use serde::{Deserialize, Serialize};
 
-use crate::run::{Block, Data, Run};
-use crate::{Key, Layout, Sorted, Store};
+use crate::page::Page;
+use crate::run::{Entry, Place, Run};
+use crate::{Block, Key, Layout, Sorted};
 
 /// One worker's part of an arrangement, as of one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Trace {
     pub(crate) layout: Arc<Layout>,
     pub(crate) runs: Vec<Arc<Run>>,
-}
-
-/// All the rows from the start of a range to some place in it.
-pub struct Page {
-    /// The rows, not yet added up: a row may be in several parts.
-    pub parts: Vec<Sorted>,
-    /// Where the page ends.
-    pub end: Key,
-}
-
-impl Page {
-    /// The rows in all parts.
-    pub fn rows(&self) -> usize {
-        self.parts.iter().map(Sorted::len).sum()
-    }
-
-    fn cut(&mut self, layout: &Layout, end: Key) {
-        self.parts.retain_mut(|part| {
-            *part = part.slice(0..part.rows(layout).count_below(&end));
-            !part.is_empty()
-        });
-        self.end = end;
-    }
 }
 
 impl Trace {
@@ -50,7 +28,7 @@ impl Trace {
 
     /// The trace after these changes.
     pub fn with(&self, changes: &Sorted) -> Self {
-        let added = (!changes.is_empty()).then(|| Arc::new(Run::in_memory(changes.clone())));
+        let added = (!changes.is_empty()).then(|| Arc::new(Run::in_memory(Block::pack(changes))));
         Self { layout: self.layout.clone(), runs: self.runs.iter().cloned().chain(added).collect() }
     }
 
@@ -61,7 +39,7 @@ impl Trace {
 
     /// The objects that its stored rows lie in.
     pub fn objects(&self) -> impl Iterator<Item = ObjectName> {
-        self.runs.iter().flat_map(|run| &run.blocks).filter_map(|block| Some(block.extent()?.object))
+        self.runs.iter().flat_map(|run| &run.entries).filter_map(|entry| Some(entry.extent()?.object))
     }
 
     /// About how many rows its runs hold, whatever their weights.
@@ -76,7 +54,7 @@ impl Trace {
 
     /// About how many of its rows make up `bytes`; one at least.
     pub fn rows_in(&self, bytes: usize) -> usize {
-        let stored_bytes: u64 = self.runs.iter().map(|run| run.size.bytes).sum();
+        let stored_bytes: u64 = self.runs.iter().map(|run| run.size.unpacked_bytes).sum();
         (bytes / stored_bytes.div_ceil(self.stored_rows().max(1)).max(1) as usize).max(1)
     }
 
@@ -88,41 +66,17 @@ impl Trace {
     /// All that another worker needs to read `range`: where its stored blocks lie, and a copy of its rows that are
     /// still in memory. Committed or not, nothing is left out.
     pub fn replica(&self, range: &Range<Key>) -> Self {
-        let narrow_block = |block: &Block| match &block.data {
-            Data::Memory(rows) => Block { data: Data::Memory(rows.within(&self.layout, range)), ..block.clone() },
-            Data::Stored(..) => block.clone(),
+        let narrow_entry = |entry: &Entry| match &entry.place {
+            Place::Memory(block) => {
+                let rows = Page::of_block(&self.layout, block, range).sorted(None);
+                Entry { place: Place::Memory(Block::pack(&rows)), ..entry.clone() }
+            }
+            Place::Stored(_) => entry.clone(),
         };
         let narrow = |run: &Arc<Run>| {
-            let blocks = run.blocks_within(range).iter().map(narrow_block).collect();
-            Arc::new(Run { blocks, size: run.size, highest: None, objects: Vec::new(), holds: Vec::new() })
+            let entries = run.entries_within(range).iter().map(narrow_entry).collect();
+            Arc::new(Run { entries, size: run.size, ..Run::default() })
         };
         Self { layout: self.layout.clone(), runs: self.runs.iter().map(narrow).collect() }
-    }
-
-    /// Reads from the start of `range`, until its end or until about `max_rows` rows. It always gets somewhere.
-    pub async fn page(&self, store: &Store, range: &Range<Key>, max_rows: usize) -> Result<Page> {
-        let (mut page, mut end) = (Page { parts: Vec::new(), end: range.end.clone() }, None::<Key>);
-        let (total_rows, runs) = (self.stored_rows().max(1) as f64, self.runs.len() as f64);
-        for run in &self.runs {
-            // Half by size, and half evenly, as a small run may be dense just here.
-            let share = (run.size.rows as f64 / total_rows + 1.0 / runs) / 2.0;
-            let count = ((max_rows as f64 * share) as usize).max(1);
-            let parts = run.first_rows(store, &self.layout, range, count + 1).await?;
-            if let Some(last) = parts.last().filter(|_| parts.iter().map(Sorted::len).sum::<usize>() > count) {
-                end = end.into_iter().chain([last.rows(&self.layout).key(last.len() - 1)]).min();
-            }
-            page.parts.extend(parts);
-        }
-        if let Some(end) = end {
-            page.cut(&self.layout, end);
-        }
-        // Each run gave a row at least, which is too many for a tight rate limit.
-        if page.rows() > max_rows {
-            let rows = Sorted::merge(&self.layout, &page.parts);
-            if rows.len() > max_rows.max(1) {
-                page.cut(&self.layout, rows.rows(&self.layout).key(max_rows.max(1)));
-            }
-        }
-        Ok(page)
     }
 }

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use object_store::memory::InMemory;
 use rand::prelude::*;
 use seamline_core::{Changes, Generation, RelationId, Result, SqlState, Upload};
-use seamline_store::{ArrangementId, Bucket, Key, Layout, Sizes, Sorted, State, Store, Trace};
+use seamline_store::{ArrangementId, Block, Bucket, Key, Layout, Sizes, Sorted, State, Store, Trace};
 use tokio::runtime::Handle;
 
 const ID: ArrangementId = ArrangementId { relation: RelationId(2), index: 0 };
@@ -49,15 +49,15 @@ fn churn(rng: &mut StdRng, state: &mut State, model: &mut Model) {
     let mut rows: Vec<_> = (0..60).map(|_| ((hot_or_not(rng), rng.random_range(0..1_000)), 1)).collect();
     rows.extend(model.iter().take(20).map(|(row, weight)| (*row, -weight)));
     add(model, sorted(&rows).changes());
-    state.append(ID, sorted(&rows));
+    state.append(ID, Block::pack(&sorted(&rows)));
 }
 
 async fn scan(store: &Store, trace: &Trace, page_rows: usize) -> Result<Model> {
     let (mut model, mut range) = (Model::new(), Key::everything());
     while !range.is_empty() {
         let page = trace.page(store, &range, page_rows).await?;
-        assert!(Sorted::merge(&layout(), &page.parts).len() <= page_rows);
-        page.parts.iter().for_each(|part| add(&mut model, part.changes()));
+        assert!(page.sorted(None).len() <= page_rows);
+        add(&mut model, &page.changes(None));
         range.start = page.end;
     }
     Ok(model)
@@ -78,7 +78,7 @@ async fn checkpoint(state: &mut State) -> Upload {
 async fn stored(folder: &Path) -> (Store, Upload, Model) {
     let store = reopen(folder, u64::MAX);
     let (mut state, mut model, rng) = (state_in(&store), Model::new(), &mut StdRng::seed_from_u64(0));
-    (0..30).for_each(|_| churn(rng, &mut state, &mut model));
+    (0..300).for_each(|_| churn(rng, &mut state, &mut model));
     let upload = checkpoint(&mut state).await;
     (store, upload, model)
 }
@@ -105,10 +105,10 @@ async fn pages_and_lookups_see_the_sum_of_all_appends() {
         assert_eq!(scan(&store, &trace, *[7, 300].choose(rng).unwrap()).await.unwrap(), model);
 
         let wanted = BTreeSet::from([0, rng.random_range(0..60), rng.random_range(0..60)]);
-        let keys = Sorted::keys(&layout(), [&sorted(&Vec::from_iter(wanted.iter().map(|&key| ((key, 0), 1))))]);
+        let keys = sorted(&Vec::from_iter(wanted.iter().map(|&key| ((key, 0), 1)))).keys(&layout());
         for count in [1, 5, usize::MAX] {
             let mut found = Model::new();
-            add(&mut found, &trace.lookup_first(&store, &keys, count).await.unwrap().changes);
+            add(&mut found, &trace.locate(&store, &keys).await.unwrap().first(count).changes);
             let first =
                 |&key: &i64| model.range((key, 0)..(key + 1, 0)).take(count).map(|(row, weight)| (*row, *weight));
             assert_eq!(found, wanted.iter().flat_map(first).collect());
@@ -144,15 +144,15 @@ async fn compaction_keeps_stored_rows_and_objects_in_line_with_live_rows() {
     let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
     let mut state = state_in(&store);
     let version = |value, weight| sorted(&Vec::from_iter((0..300).map(|key| ((key, value), weight))));
-    state.append(ID, version(0, 1));
+    state.append(ID, Block::pack(&version(0, 1)));
     for value in 1..100 {
-        state.append(ID, version(value - 1, -1));
-        state.append(ID, version(value, 1));
+        state.append(ID, Block::pack(&version(value - 1, -1)));
+        state.append(ID, Block::pack(&version(value, 1)));
         let upload = checkpoint(&mut state).await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert!(state.trace(ID).stored_rows() <= 600 && upload.held.len() <= 8);
     }
-    state.append(ID, version(99, -1));
+    state.append(ID, Block::pack(&version(99, -1)));
     checkpoint(&mut state).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert!(state.trace(ID).is_blank());

@@ -33,8 +33,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::pace::Pace;
 use self::scan::Scanned;
+use crate::exchange::Piece;
 use crate::operator::{Region, Update};
-use crate::output::Pieces;
 
 /// How far one partition's scan has come. It belongs to the partition, and moves with it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ struct ReadAhead {
 #[derive(Default)]
 pub(crate) struct Step {
     pub updates: Vec<Update>,
-    pub scanned: Pieces,
+    pub scanned: Vec<Piece>,
 }
 
 impl Backfill {

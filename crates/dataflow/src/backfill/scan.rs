@@ -7,13 +7,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_core::{Result, SqlState};
+use seamline_core::{Ownership, Result, SqlState};
 use seamline_store::{Key, Trace, persevere};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::exchange::Piece;
 use crate::graph::Flow;
-use crate::output::{Output, Pieces};
+use crate::output::Output;
 use crate::request::{Ask, Caller, Reply, Request};
 
 /// Wide rows are scanned fewer at a time.
@@ -26,7 +27,7 @@ pub(crate) struct Scan {
     /// They are scanned in order, each in one partition, until the rows run out.
     pub ranges: Vec<Range<Key>>,
     pub max_rows: usize,
-    pub partition_count: usize,
+    pub ownership: Arc<Ownership>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,7 +35,7 @@ pub(crate) struct Scanned {
     /// The start of each range that was reached, with the sum of its rows' weights.
     pub ranges: Vec<(Range<Key>, u64)>,
     /// The flow's output over them.
-    pub pieces: Pieces,
+    pub pieces: Vec<Piece>,
     pub bytes: u64,
 }
 
@@ -52,7 +53,7 @@ impl Scan {
     }
 
     pub async fn run(&self, host: &Host) -> Result<Scanned> {
-        let mut output = Output::new(host, &self.flow, self.partition_count);
+        let mut output = Output::new(host, &self.flow, &self.ownership);
         let page_rows = host.tuning.batch_rows.min(self.inputs[0].rows_in(PAGE_BYTES));
         let (mut ranges, mut rows_left) = (Vec::new(), self.max_rows);
         for range in &self.ranges {
@@ -71,7 +72,7 @@ impl Scan {
             }
         }
         let pieces = output.finish();
-        Ok(Scanned { ranges, bytes: pieces.iter().map(|(_, piece)| piece.bytes() as u64).sum(), pieces })
+        Ok(Scanned { ranges, bytes: pieces.iter().map(|piece| piece.block.bytes().len() as u64).sum(), pieces })
     }
 
     fn with_replicas(&self) -> Self {
@@ -79,6 +80,12 @@ impl Scan {
         let (first, last) = (self.ranges[0].start.partition(), self.ranges[self.ranges.len() - 1].start.partition());
         let partitions = Key::start_of(first)..Key::start_of(last + 1);
         let inputs = self.inputs.iter().map(|input| input.replica(&partitions)).collect();
-        Self { flow: self.flow.clone(), inputs, ranges: self.ranges.clone(), ..*self }
+        Self {
+            flow: self.flow.clone(),
+            inputs,
+            ranges: self.ranges.clone(),
+            max_rows: self.max_rows,
+            ownership: self.ownership.clone(),
+        }
     }
 }

@@ -70,8 +70,8 @@ struct Lowering<'a> {
 impl Lowering<'_> {
     fn lower(&mut self, plan: &Plan) -> Stream {
         match plan {
-            Plan::Unit => self.scan(RelationId::UNIT),
-            Plan::Scan { relation, columns } => self.scan(*relation).select(columns),
+            Plan::Unit => self.scan(RelationId::UNIT, &[]),
+            Plan::Scan { relation, columns } => self.scan(*relation, columns).select(columns),
             Plan::Filter(input, predicate) => self.lower(input).then(Step::Filter(predicate.into())),
             Plan::Project(input, exprs) => self.lower(input).project(exprs),
             Plan::Union(inputs) => {
@@ -97,14 +97,16 @@ impl Lowering<'_> {
     }
 
     /// However often a view names a relation, it scans it once.
-    fn scan(&mut self, relation: RelationId) -> Stream {
+    fn scan(&mut self, relation: RelationId, columns: &[usize]) -> Stream {
         let layout = (self.upstream)(relation).layout().clone();
         let (types, key) = (layout.types().to_vec(), Some(layout.key_columns()));
-        let scans = |flow: &Flow| matches!(flow.operator, Operator::Pass) && flow.inputs == [rows_of(relation)];
-        match self.flows.iter().position(scans) {
-            Some(flow) => Stream { branches: vec![(flow, Vec::new())], types, key },
-            None => self.flow(Operator::Pass, vec![rows_of(relation)], types, key),
+        for (index, flow) in self.flows.iter_mut().enumerate().filter(|(_, flow)| flow.inputs == [rows_of(relation)]) {
+            if let Operator::Pass(read) = &mut flow.operator {
+                read.extend(columns);
+                return Stream { branches: vec![(index, Vec::new())], types, key };
+            }
         }
+        self.flow(Operator::Pass(columns.to_vec()), vec![rows_of(relation)], types, key)
     }
 
     fn join(&mut self, mut left: Stream, right: Stream, on: &[(usize, usize)], join: Join) -> Stream {

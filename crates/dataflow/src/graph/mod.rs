@@ -88,7 +88,7 @@ impl Flow {
     /// The user's table or view that it scans, if it does. Such scans are the ones that are counted and rate-limited.
     pub fn upstream(&self) -> Option<RelationId> {
         let relation = self.inputs[0].relation;
-        (matches!(self.operator, Operator::Pass) && relation != RelationId::UNIT).then_some(relation)
+        (matches!(self.operator, Operator::Pass(_)) && relation != RelationId::UNIT).then_some(relation)
     }
 }
 

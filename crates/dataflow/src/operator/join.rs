@@ -95,7 +95,7 @@ impl Join {
         let host = output.host;
         let right = match self.condition {
             Some(_) => right.lookup(&host.store, keys).await?,
-            None => right.lookup_first(&host.store, keys, 1).await?,
+            None => right.locate(&host.store, keys).await?.first(1),
         };
         let mut matched = vec![false; left.keys.len()];
         for (left_rows, pairs) in pairs(left, &right, host.tuning.batch_rows) {

@@ -13,8 +13,9 @@ mod top_n;
 
 use std::ops::Range;
 
+use futures::future::try_join_all;
 use seamline_core::{Changes, Result};
-use seamline_store::{Key, Sorted, Store, Trace};
+use seamline_store::{Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::join::Join;
@@ -25,8 +26,8 @@ use crate::output::Output;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Operator {
-    /// Its one input, as it is.
-    Pass,
+    /// Its one input, as it is. Only these columns need be there.
+    Pass(Vec<usize>),
     Join(Join),
     Reduce(Reduce),
     TopN(TopN),
@@ -61,20 +62,18 @@ impl Operator {
     ) -> Result<Advance> {
         let (store, layout) = (&output.host.store, inputs[0].layout());
         let page = inputs[0].page(store, range, max_rows).await?;
-        let net_rows = page.parts.iter().map(|part| part.changes().net_rows()).sum();
-        let mut advance = Advance { rows_read: page.rows(), net_rows, end: page.end };
+        let mut advance = Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end.clone() };
         match self {
-            _ if page.parts.is_empty() => {}
+            _ if advance.rows_read == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
-            Self::Pass => page.parts.iter().for_each(|part| output.emit(part.changes())),
-            Self::Join(join) => join.probe(layout, &Sorted::merge(layout, &page.parts), &inputs[1], output).await?,
+            Self::Pass(columns) => output.emit(&page.changes(Some(columns))),
+            Self::Join(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
-                let keys = Sorted::keys(layout, &page.parts);
-                output.emit(&self.of_groups(store, inputs, &keys).await?);
+                let keys = page.keys();
+                output.emit(&self.of_groups(&keys, &locate(store, inputs, &keys).await?));
                 // The page may end inside a group, which has been emitted whole.
-                let after_last = keys.rows(&layout.of_key()).key(keys.len() - 1).successor();
                 if advance.end < range.end {
-                    advance.end = after_last;
+                    advance.end = keys.rows(&layout.of_key()).key(keys.len() - 1).successor();
                 }
             }
         }
@@ -88,26 +87,32 @@ impl Operator {
         let added_up =
             || Vec::from_iter(before.iter().zip(changes).map(|(input, parts)| Sorted::merge(input.layout(), parts)));
         match self {
-            Self::Pass => changes[0].iter().for_each(|part| output.emit(region.select(layout, part).changes())),
+            Self::Pass(_) => changes[0].iter().for_each(|part| output.emit(region.select(layout, part).changes())),
             Self::Join(join) => join.update(before, &added_up(), region, output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
                 let (changes, layout) = (added_up(), layout.of_key());
-                let keys = before.iter().zip(&changes).map(|(input, changes)| Sorted::keys(input.layout(), [changes]));
+                let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
-                let after: Vec<_> = before.iter().zip(&changes).map(|(input, changes)| input.with(changes)).collect();
-                output.emit(&self.of_groups(store, before, &keys).await?.negated());
-                output.emit(&self.of_groups(store, &after, &keys).await?);
+                let before = locate(store, before, &keys).await?;
+                let after: Vec<_> =
+                    before.iter().zip(&changes).map(|(input, changes)| input.with(&keys, changes)).collect();
+                output.emit(&self.of_groups(&keys, &before).negated());
+                output.emit(&self.of_groups(&keys, &after));
             }
         }
         Ok(())
     }
 
     /// The whole output for some keys, of an operator whose input can be cut only between keys.
-    async fn of_groups(&self, store: &Store, inputs: &[Trace], keys: &Sorted) -> Result<Changes> {
+    fn of_groups(&self, keys: &Sorted, inputs: &[Located]) -> Changes {
         match self {
-            Self::Reduce(reduce) => reduce.of_groups(store, inputs, keys).await,
-            Self::TopN(top_n) => top_n.of_groups(store, &inputs[0], keys).await,
-            Self::Pass | Self::Join(_) => unreachable!("its output is by rows"),
+            Self::Reduce(reduce) => reduce.of_groups(keys, inputs),
+            Self::TopN(top_n) => top_n.of_groups(keys, &inputs[0]),
+            Self::Pass(_) | Self::Join(_) => unreachable!("its output is by rows"),
         }
     }
+}
+
+async fn locate(store: &Store, inputs: &[Trace], keys: &Sorted) -> Result<Vec<Located>> {
+    try_join_all(inputs.iter().map(|input| input.locate(store, keys))).await
 }

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::Int64Array;
+use seamline_core::Changes;
 use seamline_core::plan::{Ranking, SortKey};
-use seamline_core::{Changes, Result};
-use seamline_store::{Rows, Sorted, Store, Trace};
+use seamline_store::{Located, Rows, Sorted};
 use serde::{Deserialize, Serialize};
 
 /// The rows of its input that rank `limit` or better in their key, each with its rank.
@@ -26,10 +26,10 @@ struct Ranked {
 }
 
 impl TopN {
-    pub(super) async fn of_groups(&self, store: &Store, input: &Trace, keys: &Sorted) -> Result<Changes> {
+    pub(super) fn of_groups(&self, keys: &Sorted, input: &Located) -> Changes {
         let mut depth = (self.limit as usize).saturating_add(1);
         loop {
-            let found = input.lookup_first(store, keys, depth).await?;
+            let found = input.first(depth);
             let partitions = found.partitions(keys);
             let order = Rows::new(&partitions, &found.changes.columns, &self.order);
             let mut ranked = Ranked::default();
@@ -41,7 +41,7 @@ impl TopN {
             if complete {
                 let mut columns = found.changes.take(&ranked.rows.into()).columns;
                 columns.push(Arc::new(Int64Array::from(ranked.ranks)));
-                return Ok(Changes { columns, weights: ranked.weights.into() });
+                return Changes { columns, weights: ranked.weights.into() };
             }
             depth = depth.saturating_mul(4);
         }

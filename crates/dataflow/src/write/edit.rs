@@ -8,11 +8,11 @@ use seamline_core::catalog::Relation;
 use seamline_core::expr::{Expr, Selection};
 use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Changes, Result, SqlState};
-use seamline_store::{ArrangementId, Key, Sorted, Trace, persevere};
+use seamline_store::{ArrangementId, Block, Key, Sorted, Trace, persevere};
 
 use super::put::one_for_each_key;
 use crate::Host;
-use crate::exchange::Exchange;
+use crate::exchange::{Exchange, Piece};
 use crate::scalar::{Scalar, truth};
 use crate::selection::Selector;
 
@@ -43,10 +43,14 @@ impl Editor<'_> {
             Ok(proposal) => (Ok(proposal.row_count), proposal),
             Err(error) => (Err(error), Proposal::default()),
         };
-        let new = proposal.new.iter().map(|rows| (self.id, sorted(rows))).collect();
+        let new = proposal
+            .new
+            .iter()
+            .flat_map(|rows| Piece::deal(self.id, &sorted(rows), &self.exchange.ownership))
+            .collect();
         let (mut verdict, new) = self.exchange.vote(vote, new).await?;
 
-        let new = new.into_iter().map(|(_, rows)| rows);
+        let new = new.into_iter().map(|piece| Block::merge(layout, &[piece.block]));
         let changes = Sorted::merge(
             layout,
             &proposal.old.iter().map(|rows| sorted(&rows.negated())).chain(new).collect::<Vec<_>>(),
@@ -81,7 +85,7 @@ impl Editor<'_> {
         let selector = Selector::new(selection, self.latest.layout(), self.partition_count());
         let (mut rows, mut next) = (Vec::new(), Some(Key::default()));
         while let Some(from) = next {
-            let page = selector.page(self.host, &self.latest, from).await?;
+            let page = selector.page(self.host, &self.latest, from, None).await?;
             rows.extend(page.rows);
             next = page.next;
         }
@@ -102,7 +106,7 @@ impl Editor<'_> {
         }
         let is_here = |&partition| self.exchange.ownership.owner(partition) == self.exchange.me;
         let proposed = proposed.filter(&proposed.partitions().iter().map(is_here).collect());
-        let existing = self.latest.lookup(&self.host.store, &Sorted::keys(layout, [&proposed])).await?;
+        let existing = self.latest.lookup(&self.host.store, &proposed.keys(layout)).await?;
         let is_free: BooleanArray = existing.by_key(proposed.len()).map(|rows| rows.is_empty()).collect();
         let inserted = proposed.changes().filter(&is_free);
         let Some(update) = on_conflict else { return Ok((Vec::new(), vec![inserted])) };
@@ -147,7 +151,7 @@ impl Editor<'_> {
     }
 
     async fn check_unique(&self, changes: &Sorted) -> Result<()> {
-        let keys = Sorted::keys(self.latest.layout(), [changes]);
+        let keys = changes.keys(self.latest.layout());
         let after = self.latest.with(changes).lookup(&self.host.store, &keys).await?;
         if after.by_key(keys.len()).any(|rows| after.changes.weights[rows].iter().sum::<i64>() > 1) {
             let message = format!("duplicate key value violates unique constraint \"{}_pkey\"", self.table.name);

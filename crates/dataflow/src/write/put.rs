@@ -19,7 +19,7 @@ pub(super) fn deal(layout: &Layout, rows: &Changes, exchange: &Exchange) -> Vec<
 pub(super) async fn resolve(store: &Store, table: &Trace, puts: &Changes, partition_count: usize) -> Result<Sorted> {
     let layout = table.layout();
     let last = one_for_each_key(layout, puts, partition_count, |rows| rows[rows.len() - 1]);
-    let keys = Sorted::keys(layout, [&last]);
+    let keys = last.keys(layout);
     let old = table.lookup(store, &keys).await?;
     let old = Sorted::in_partitions(layout, &old.partitions(&keys), &old.changes.negated());
     let new = last.filter(&last.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());

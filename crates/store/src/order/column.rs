@@ -1,4 +1,4 @@
-//! Every column type, seen as one of two: integers or byte strings.
+//! Every column type, packed or not, seen as one of two: integers or byte strings.
 
 use std::cmp::Ordering;
 
@@ -8,15 +8,22 @@ use arrow::datatypes::DataType;
 use arrow::downcast_primitive_array;
 use seamline_core::plan::SortKey;
 
+use crate::block::{Integers, Strings};
+
 /// A column in a given direction.
 pub(crate) struct Column<'a> {
-    values: Values<'a>,
+    pub values: Values<'a>,
+    /// How many bytes its integers need, or `None` for byte strings.
+    pub width: Option<usize>,
     pub nulls: Option<&'a NullBuffer>,
     pub descending: bool,
     pub nulls_first: bool,
 }
 
-enum Values<'a> {
+#[derive(Clone, Copy)]
+pub(crate) enum Values<'a> {
+    /// A column that wasn't read. All its rows are equal.
+    Unread,
     Bool(&'a BooleanBuffer),
     I16(&'a [i16]),
     I32(&'a [i32]),
@@ -24,20 +31,55 @@ enum Values<'a> {
     I128(&'a [i128]),
     F32(&'a [i32]),
     F64(&'a [i64]),
+    Packed(Integers<'a>),
+    /// The high ones, then the low ones.
+    PackedHalves(Integers<'a>, Integers<'a>),
     Text(&'a StringArray),
     Binary(&'a BinaryArray),
     LargeBinary(&'a LargeBinaryArray),
+    PackedStrings(Strings<'a>),
 }
 
 /// The integer that sorts where the float with these bits does. It is its own inverse.
-pub(super) fn float_order(bits: i64) -> i64 {
+pub(crate) fn float_order(bits: i64) -> i64 {
     bits ^ ((bits >> 63) & i64::MAX)
+}
+
+impl<'a> Values<'a> {
+    #[inline(always)]
+    pub fn integer(&self, row: usize) -> i128 {
+        match *self {
+            Self::Unread => 0,
+            Self::Bool(values) => values.value(row).into(),
+            Self::I16(values) => values[row].into(),
+            Self::I32(values) => values[row].into(),
+            Self::I64(values) => values[row].into(),
+            Self::I128(values) => values[row],
+            Self::F32(bits) => (float_order(i64::from(bits[row]) << 32) >> 32).into(),
+            Self::F64(bits) => float_order(bits[row]).into(),
+            Self::Packed(values) => values.get(row).into(),
+            Self::PackedHalves(high, low) => i128::from(high.get(row)) << 64 | i128::from(low.get(row) as u64),
+            _ => unreachable!("a byte string"),
+        }
+    }
+
+    #[inline(always)]
+    pub fn bytes(&self, row: usize) -> &'a [u8] {
+        match *self {
+            Self::Text(values) => values.value(row).as_bytes(),
+            Self::Binary(values) => values.value(row),
+            Self::LargeBinary(values) => values.value(row),
+            Self::PackedStrings(values) => values.get(row),
+            _ => unreachable!("an integer"),
+        }
+    }
 }
 
 impl<'a> Column<'a> {
     pub fn new(columns: &'a [ArrayRef], by: SortKey) -> Self {
         let array = columns[by.column].as_ref();
         let values = match array.data_type() {
+            DataType::Null => Values::Unread,
             DataType::Boolean => Values::Bool(array.as_boolean().values()),
             DataType::Utf8 => Values::Text(array.as_string()),
             DataType::Binary => Values::Binary(array.as_binary()),
@@ -58,20 +100,13 @@ impl<'a> Column<'a> {
                 }
             }
         };
-        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
-        Self { values, nulls, descending: by.descending, nulls_first: by.nulls_first }
+        Self::of(values, array.data_type(), array.nulls().filter(|nulls| nulls.null_count() > 0), by)
     }
 
-    /// How many bytes its integers need, or `None` for byte strings.
-    pub fn width(&self) -> Option<usize> {
-        match self.values {
-            Values::Bool(_) => Some(1),
-            Values::I16(_) => Some(2),
-            Values::I32(_) | Values::F32(_) => Some(4),
-            Values::I64(_) | Values::F64(_) => Some(8),
-            Values::I128(_) => Some(16),
-            Values::Text(_) | Values::Binary(_) | Values::LargeBinary(_) => None,
-        }
+    pub fn of(values: Values<'a>, data_type: &DataType, nulls: Option<&'a NullBuffer>, by: SortKey) -> Self {
+        let width =
+            data_type.primitive_width().or(matches!(data_type, DataType::Boolean | DataType::Null).then_some(1));
+        Self { values, width, nulls, descending: by.descending, nulls_first: by.nulls_first }
     }
 
     #[inline]
@@ -79,28 +114,27 @@ impl<'a> Column<'a> {
         self.nulls.is_some_and(|nulls| nulls.is_null(row))
     }
 
-    #[inline(always)]
-    pub fn integer(&self, row: usize) -> i128 {
+    #[inline]
+    pub fn bytes_or_empty(&self, row: usize) -> &'a [u8] {
+        if self.is_null(row) { &[] } else { self.values.bytes(row) }
+    }
+
+    /// The low 64 bits of these rows' integers.
+    pub fn low_halves(&self, rows: impl Iterator<Item = usize>) -> Vec<i64> {
+        // The common types get loops of their own.
         match self.values {
-            Values::Bool(values) => values.value(row).into(),
-            Values::I16(values) => values[row].into(),
-            Values::I32(values) => values[row].into(),
-            Values::I64(values) => values[row].into(),
-            Values::I128(values) => values[row],
-            Values::F32(bits) => (float_order(i64::from(bits[row]) << 32) >> 32).into(),
-            Values::F64(bits) => float_order(bits[row]).into(),
-            _ => unreachable!("a byte string"),
+            Values::I32(values) => rows.map(|row| values[row].into()).collect(),
+            Values::I64(values) => rows.map(|row| values[row]).collect(),
+            Values::I128(values) => rows.map(|row| values[row] as i64).collect(),
+            values => rows.map(|row| values.integer(row) as i64).collect(),
         }
     }
 
-    #[inline(always)]
-    pub fn bytes(&self, row: usize) -> &'a [u8] {
-        match self.values {
-            Values::Text(values) => values.value(row).as_bytes(),
-            Values::Binary(values) => values.value(row),
-            Values::LargeBinary(values) => values.value(row),
-            _ => unreachable!("an integer"),
-        }
+    /// Their high 64 bits, unless all fit in the low ones.
+    pub fn high_halves(&self, rows: impl Iterator<Item = usize> + Clone) -> Option<Vec<i64>> {
+        let Values::I128(values) = self.values else { return None };
+        let is_wide = rows.clone().any(|row| i64::try_from(values[row]).is_err());
+        is_wide.then(|| rows.map(|row| (values[row] >> 64) as i64).collect())
     }
 
     #[inline]
@@ -112,26 +146,33 @@ impl<'a> Column<'a> {
         let order = match (&self.values, &other.values) {
             (Values::I32(ours), Values::I32(theirs)) => ours[row].cmp(&theirs[other_row]),
             (Values::I64(ours), Values::I64(theirs)) => ours[row].cmp(&theirs[other_row]),
-            _ if self.width().is_some() => self.integer(row).cmp(&other.integer(other_row)),
-            _ => self.bytes(row).cmp(other.bytes(other_row)),
+            (ours, theirs) if self.width.is_some() => ours.integer(row).cmp(&theirs.integer(other_row)),
+            (ours, theirs) => ours.bytes(row).cmp(theirs.bytes(other_row)),
         };
         if self.descending { order.reverse() } else { order }
     }
 
     /// Folds each row into its hash. Hashes pick partitions, so this is part of the stored format.
     pub fn hash_into(&self, hashes: &mut [u64]) {
-        let width = self.width();
+        match (self.values, self.width) {
+            (Values::I32(values), _) => self.fold(hashes, |hash, row| mix(hash, values[row] as u64)),
+            (Values::I64(values), _) => self.fold(hashes, |hash, row| mix(hash, values[row] as u64)),
+            (Values::I128(values), _) => {
+                self.fold(hashes, |hash, row| mix(mix(hash, values[row] as u64), (values[row] >> 64) as u64))
+            }
+            (values, Some(_)) => self.fold(hashes, |hash, row| mix(hash, values.integer(row) as u64)),
+            (values, None) => self.fold(hashes, |hash, row| {
+                let (words, tail) = values.bytes(row).as_chunks();
+                let tail = tail.iter().fold(1, |word, &byte| word << 8 | u64::from(byte));
+                mix(words.iter().fold(hash, |hash, word| mix(hash, u64::from_le_bytes(*word))), tail)
+            }),
+        }
+    }
+
+    #[inline]
+    fn fold(&self, hashes: &mut [u64], with_value: impl Fn(u64, usize) -> u64) {
         for (row, hash) in hashes.iter_mut().enumerate() {
-            *hash = match width {
-                _ if self.is_null(row) => mix(*hash, 0x6e75_6c6c),
-                Some(16) => mix(mix(*hash, self.integer(row) as u64), (self.integer(row) >> 64) as u64),
-                Some(_) => mix(*hash, self.integer(row) as u64),
-                None => {
-                    let (words, tail) = self.bytes(row).as_chunks();
-                    let tail = tail.iter().fold(1, |word, &byte| word << 8 | u64::from(byte));
-                    mix(words.iter().fold(*hash, |hash, word| mix(hash, u64::from_le_bytes(*word))), tail)
-                }
-            };
+            *hash = if self.is_null(row) { mix(*hash, 0x6e75_6c6c) } else { with_value(*hash, row) };
         }
     }
 }

@@ -50,6 +50,11 @@ impl Key {
         self.0.first_chunk().map_or(0, |bytes| Partition::from_be_bytes(*bytes))
     }
 
+    /// Whether it is just before all rows of its partition.
+    pub fn is_start(&self) -> bool {
+        self.0.len() <= size_of::<Partition>()
+    }
+
     /// A range with short bounds that holds all from `first` to `last`.
     pub(crate) fn enclosing(mut first: Self, last: Self) -> Range<Self> {
         const BOUND_BYTES: usize = 64;
@@ -74,11 +79,11 @@ impl Key {
         }
         self.0.push(VALUE);
         let start = self.0.len();
-        if let Some(width) = column.width() {
-            self.0.extend(&column.integer(row).to_be_bytes()[16 - width..]);
+        if let Some(width) = column.width {
+            self.0.extend(&column.values.integer(row).to_be_bytes()[16 - width..]);
             self.0[start] ^= 0x80;
         } else {
-            for &byte in column.bytes(row) {
+            for &byte in column.values.bytes(row) {
                 self.0.push(byte);
                 if byte == 0 {
                     self.0.push(ESCAPE);

@@ -13,8 +13,8 @@ pub use key::Key;
 pub use rows::Rows;
 pub use sort::{Sorting, sort};
 
-pub(crate) use column::Column;
-pub(crate) use rows::gallop;
+pub(crate) use column::{Column, Values, float_order};
+pub(crate) use rows::{Columns, gallop};
 
 #[cfg(test)]
 mod tests;

@@ -7,38 +7,89 @@ use arrow::array::ArrayRef;
 use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
-use super::{Column, Key};
+use super::{Column, Key, Values};
 
-/// Sorted rows, seen through some leading columns of their order.
+/// Some leading columns of an order, to compare rows of one partition by.
+pub(crate) struct Columns<'a>(pub Vec<Column<'a>>);
+
+impl<'a> Columns<'a> {
+    pub fn new(columns: &'a [ArrayRef], order: &[SortKey]) -> Self {
+        Self(order.iter().map(|&by| Column::new(columns, by)).collect())
+    }
+
+    #[inline]
+    pub fn compare(&self, row: usize, other: &Self, other_row: usize) -> Ordering {
+        let mut orders = self.0.iter().zip(&other.0).map(|(ours, theirs)| ours.compare(row, theirs, other_row));
+        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    pub fn key(&self, partition: Partition, row: usize) -> Key {
+        let mut key = Key::default();
+        self.write_key(partition, row, &mut key);
+        key
+    }
+
+    /// The first of `rows`, which are sorted and of `partition`, that is not below `bound`.
+    pub fn first_from(&self, partition: Partition, rows: Range<usize>, bound: &Key) -> usize {
+        match partition.cmp(&bound.partition()) {
+            Ordering::Less => rows.end,
+            Ordering::Equal if !bound.is_start() && !rows.is_empty() => {
+                let mut key = Key::default();
+                let mut is_below = |row| {
+                    self.write_key(partition, row, &mut key);
+                    key < *bound
+                };
+                if is_below(rows.end - 1) { rows.end } else { bisect(rows, is_below) }
+            }
+            _ => rows.start,
+        }
+    }
+
+    /// Those of `rows`, which are sorted by key, that equal a row of `keys`; or else the empty range where they would be.
+    #[inline]
+    pub fn equal_range(&self, mut rows: Range<usize>, keys: &Self, key: usize) -> Range<usize> {
+        if let ([Column { values: Values::Packed(first), nulls: None, .. }, rest @ ..], [wanted, ..]) =
+            (&self.0[..], &keys.0[..])
+            && !wanted.is_null(key)
+            && let Ok(target) = i64::try_from(wanted.values.integer(key))
+        {
+            rows = first.equal_range(rows, target);
+            if rest.is_empty() {
+                return rows;
+            }
+        }
+        let start = gallop(rows.clone(), |row| self.compare(row, keys, key).is_lt());
+        start..gallop(start..rows.end, |row| self.compare(row, keys, key).is_eq())
+    }
+
+    fn write_key(&self, partition: Partition, row: usize, key: &mut Key) {
+        key.restart(partition);
+        self.0.iter().for_each(|column| key.push(column, row));
+    }
+}
+
+/// Sorted rows, seen through their partitions and some leading columns of their order.
 pub struct Rows<'a> {
     partitions: &'a [Partition],
-    columns: Vec<Column<'a>>,
+    columns: Columns<'a>,
 }
 
 impl<'a> Rows<'a> {
     /// The rows of `columns`, which are sorted by partition and then by `order`.
     pub fn new(partitions: &'a [Partition], columns: &'a [ArrayRef], order: &[SortKey]) -> Self {
-        Self { partitions, columns: order.iter().map(|&by| Column::new(columns, by)).collect() }
+        Self { partitions, columns: Columns::new(columns, order) }
     }
 
     /// Compares one of these rows with one of `other`, which is seen through columns of the same types.
     #[inline]
     pub fn compare(&self, row: usize, other: &Self, other_row: usize) -> Ordering {
-        let mut order = self.partitions[row].cmp(&other.partitions[other_row]);
-        for (ours, theirs) in self.columns.iter().zip(&other.columns) {
-            if order.is_ne() {
-                break;
-            }
-            order = ours.compare(row, theirs, other_row);
-        }
-        order
+        let by_partition = self.partitions[row].cmp(&other.partitions[other_row]);
+        by_partition.then_with(|| self.columns.compare(row, &other.columns, other_row))
     }
 
     /// The place of a row.
     pub fn key(&self, row: usize) -> Key {
-        let mut key = Key::default();
-        self.write_key(row, &mut key);
-        key
+        self.columns.key(self.partitions[row], row)
     }
 
     /// The rows that lie in `range`.
@@ -59,20 +110,11 @@ impl<'a> Rows<'a> {
         })
     }
 
-    pub(crate) fn count_below(&self, bound: &Key) -> usize {
+    fn count_below(&self, bound: &Key) -> usize {
         let partition = bound.partition();
         let start = self.partitions.partition_point(|&other| other < partition);
         let end = self.partitions.partition_point(|&other| other <= partition);
-        let mut key = Key::default();
-        bisect(start..end, |row| {
-            self.write_key(row, &mut key);
-            key < *bound
-        })
-    }
-
-    fn write_key(&self, row: usize, key: &mut Key) {
-        key.restart(self.partitions[row]);
-        self.columns.iter().for_each(|column| key.push(column, row));
+        self.columns.first_from(partition, start..end, bound)
     }
 }
 

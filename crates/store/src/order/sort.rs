@@ -2,7 +2,8 @@
 //!
 //! Each column is reduced to *digits*: small unsigned integers that sort as its values do. Digits are packed into one
 //! word for each row, and the words are sorted. Only rows that are still tied go on to further columns, so the columns
-//! after a unique key are never read. Merging is the same thing, as the sort of words exploits stretches in order.
+//! after a unique key are never read. Merging is the same thing: a few stretches of words are merged, and many are sorted
+//! by radix.
 
 use std::ops::Range;
 
@@ -66,14 +67,15 @@ impl Sorter {
             let digit = |&row: &u32| u64::from(column.is_null(row as usize) != column.nulls_first);
             self.add(|rows| Digits::new(rows.iter().map(digit).collect()));
         }
-        const SIGN: u64 = 1 << 63;
-        match column.width() {
-            None => self.add(|rows| Digits::of_strings(column, rows)),
-            Some(16) => {
-                self.add(|rows| Digits::of_integers(column, rows, |value| (value >> 64) as u64 ^ SIGN));
-                self.add(|rows| Digits::of_integers(column, rows, |value| value as u64));
+        if column.width.is_none() {
+            self.add(|rows| Digits::of_strings(column, rows));
+        } else if column.high_halves(self.tied.iter().map(|&row| row as usize)).is_none() {
+            self.add(|rows| Digits::of_integers(column, rows, column.low_halves(rows.iter().map(|&row| row as usize))));
+        } else {
+            for half in [|value: i128| (value >> 64) as i64, |value: i128| value as i64 ^ i64::MIN] {
+                let halves = |rows: &[u32]| rows.iter().map(|&row| half(column.values.integer(row as usize))).collect();
+                self.add(|rows| Digits::of_integers(column, rows, halves(rows)));
             }
-            Some(_) => self.add(|rows| Digits::of_integers(column, rows, |value| value as u64 ^ SIGN)),
         }
     }
 
@@ -101,21 +103,28 @@ impl Sorter {
             bits if bits + row_bits <= u64::BITS => self.refine_as(
                 |word, row| word << row_bits | u64::from(row),
                 |packed| (packed >> row_bits, (packed & ((1 << row_bits) - 1)) as u32),
+                |words| sort_words(words, row_bits..row_bits + bits),
             ),
             _ => self.refine_as(
                 |word, row| u128::from(word) << 32 | u128::from(row),
                 |packed| ((packed >> 32) as u64, packed as u32),
+                <[_]>::sort,
             ),
         }
     }
 
-    fn refine_as<T: Copy + Ord>(&mut self, pack: impl Fn(u64, u32) -> T, unpack: impl Fn(T) -> (u64, u32)) {
+    fn refine_as<T: Copy>(
+        &mut self,
+        pack: impl Fn(u64, u32) -> T,
+        unpack: impl Fn(T) -> (u64, u32),
+        sort: impl Fn(&mut [T]),
+    ) {
         let mut packed: Vec<T> = self.words.iter().zip(&self.tied).map(|(&word, &row)| pack(word, row)).collect();
         let mut unsorted = &mut packed[..];
         self.tied.clear();
         for tie in std::mem::take(&mut self.sorting.ties) {
             let sorted = unsorted.split_off_mut(..tie.len()).expect("a word for each tied row");
-            sorted.sort();
+            sort(sorted);
             let rows = &mut self.sorting.rows;
             rows[tie.clone()].iter_mut().zip(&*sorted).for_each(|(row, &packed)| *row = unpack(packed).1);
             let mut start = tie.start;
@@ -128,6 +137,43 @@ impl Sorter {
                 }
             }
         }
+    }
+}
+
+/// Sorts words that are already in order but for `bits`.
+#[inline]
+fn sort_words(words: &mut [u64], bits: Range<u32>) {
+    const FEW_WORDS: usize = 1024;
+    const FEW_STRETCHES: usize = 3;
+    if words.len() < FEW_WORDS {
+        words.sort_unstable();
+    } else if words.windows(2).filter(|pair| pair[0] > pair[1]).nth(FEW_STRETCHES - 1).is_none() {
+        words.sort();
+    } else {
+        radix_sort(words, bits);
+    }
+}
+
+fn radix_sort(words: &mut [u64], bits: Range<u32>) {
+    const MAX_RADIX_BITS: u32 = 11;
+    let passes = (bits.len() as u32).div_ceil(MAX_RADIX_BITS);
+    let radix_bits = (bits.len() as u32).div_ceil(passes);
+    let mut spare = vec![0; words.len()];
+    let (mut from, mut to) = (&mut *words, &mut spare[..]);
+    for shift in bits.step_by(radix_bits as usize) {
+        let bucket = |word: u64| (word >> shift & ((1 << radix_bits) - 1)) as usize % (1 << MAX_RADIX_BITS);
+        let mut places = [0u32; 1 << MAX_RADIX_BITS];
+        from.iter().for_each(|&word| places[bucket(word)] += 1);
+        places.iter_mut().fold(0, |before, place| before + std::mem::replace(place, before));
+        for &word in &*from {
+            let place = &mut places[bucket(word)];
+            to[*place as usize] = word;
+            *place += 1;
+        }
+        std::mem::swap(&mut from, &mut to);
+    }
+    if passes % 2 == 1 {
+        to.copy_from_slice(from);
     }
 }
 
@@ -144,16 +190,15 @@ impl Digits {
         Self { values, bits: u64::BITS - (max - min).leading_zeros() }
     }
 
-    fn of_integers(column: &Column, rows: &[u32], digit: impl Fn(i128) -> u64) -> Self {
-        let flip = if column.descending { u64::MAX } else { 0 };
-        let digit = |row: u32| digit(column.integer(row as usize)) ^ flip;
-        if column.nulls.is_none() {
-            return Self::new(rows.iter().map(|&row| digit(row)).collect());
+    fn of_integers(column: &Column, rows: &[u32], mut values: Vec<i64>) -> Self {
+        if column.nulls.is_some() {
+            // NULLs all borrow one real value, which keeps them tied and the range narrow.
+            let is_null = |row: &u32| column.is_null(*row as usize);
+            let borrowed = rows.iter().position(|row| !is_null(row)).map_or(0, |index| values[index]);
+            values.iter_mut().zip(rows).filter(|(_, row)| is_null(row)).for_each(|(value, _)| *value = borrowed);
         }
-        // NULLs all borrow one real value, which keeps them tied and the range narrow.
-        let is_value = |row: u32| !column.is_null(row as usize);
-        let borrowed = rows.iter().copied().find(|&row| is_value(row)).map_or(0, digit);
-        Self::new(rows.iter().map(|&row| if is_value(row) { digit(row) } else { borrowed }).collect())
+        let flip = if column.descending { i64::MAX } else { i64::MIN };
+        Self::new(values.into_iter().map(|value| (value ^ flip) as u64).collect())
     }
 
     /// Each string's rank among the distinct ones.
@@ -161,7 +206,7 @@ impl Digits {
         let mut ids = HashMap::default();
         let mut distinct = Vec::new();
         let id_of = |&row: &u32| {
-            let string = if column.is_null(row as usize) { &[] } else { column.bytes(row as usize) };
+            let string = column.bytes_or_empty(row as usize);
             *ids.entry(string).or_insert_with(|| {
                 distinct.push((string, distinct.len()));
                 distinct.len() as u64 - 1

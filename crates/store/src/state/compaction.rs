@@ -11,7 +11,7 @@ use std::sync::Arc;
 use seamline_core::{ObjectName, Result};
 
 use super::{Arrangement, Shared};
-use crate::run::{Block, Run};
+use crate::run::{Entry, Run};
 use crate::{Key, Store, Trace};
 
 const FAN_IN: usize = 4;
@@ -78,7 +78,7 @@ fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Vec<Arc<Run>>)> 
     let arrangements: Vec<_> = shared.arrangements.lock().values().cloned().collect();
     let mut live_bytes = BTreeMap::new();
     for arrangement in &arrangements {
-        for extent in arrangement.runs.lock().stored.iter().flat_map(|run| &run.blocks).filter_map(Block::extent) {
+        for extent in arrangement.runs.lock().stored.iter().flat_map(|run| &run.entries).filter_map(Entry::extent) {
             *live_bytes.entry(extent.object).or_default() += extent.len;
         }
     }
@@ -114,7 +114,7 @@ fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -
     // A small run can be all that keeps a large shared object alive.
     let strands = |run: &Arc<Run>| {
         let is_mostly_dead = |name, bytes: u64| live_bytes.get(name).is_some_and(|live| live * 4 < bytes);
-        run.objects.iter().any(|(name, bytes)| run.size.bytes < *bytes && is_mostly_dead(name, *bytes))
+        run.objects.iter().any(|(name, bytes)| is_mostly_dead(name, *bytes) && run.packed_bytes() < *bytes)
     };
     let stranding: Vec<_> = runs.iter().filter(|run| strands(run)).cloned().collect();
     due.extend((!stranding.is_empty()).then_some(stranding));

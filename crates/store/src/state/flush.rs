@@ -36,7 +36,7 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
             runs.memory.drain(..flushed.len());
             runs.flushing -= flushed.len();
             runs.stored.extend(stored);
-            shared.unflushed_bytes.fetch_sub(flushed.iter().map(|run| run.size.bytes).sum(), Ordering::Relaxed);
+            shared.unflushed_bytes.fetch_sub(flushed.iter().map(|run| run.packed_bytes()).sum(), Ordering::Relaxed);
         }
         if let Some(checkpoint) = checkpoint {
             write_manifest(&shared, checkpoint).await?;

@@ -25,12 +25,12 @@ use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 use self::writer::Objects;
 use crate::run::Run;
-use crate::{ArrangementId, Layout, Sorted, Store, Trace, joined};
+use crate::{ArrangementId, Block, Layout, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
 pub struct Sizes {
-    /// The unit of fetching and checking.
+    /// The unit of fetching and checking, before it is packed.
     pub block_bytes: usize,
     /// An object is closed once it has this much.
     pub object_bytes: usize,
@@ -42,7 +42,7 @@ pub struct Sizes {
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { block_bytes: 2 << 20, object_bytes: 32 << 20, flush_bytes: 64 << 20, small_merge_rows: 1 << 19 }
+        Self { block_bytes: 2 << 20, object_bytes: 32 << 20, flush_bytes: 32 << 20, small_merge_rows: 1 << 19 }
     }
 }
 
@@ -131,7 +131,7 @@ impl State {
         self.shared.arrangements.lock().retain(|id, arrangement| {
             if id.relation == relation {
                 let runs = arrangement.runs.lock();
-                let fresh_bytes = runs.memory[runs.flushing..].iter().map(|run| run.size.bytes).sum();
+                let fresh_bytes = runs.memory[runs.flushing..].iter().map(|run| run.packed_bytes()).sum();
                 self.fresh_bytes -= fresh_bytes;
                 self.shared.unflushed_bytes.fetch_sub(fresh_bytes, Ordering::Relaxed);
             }
@@ -147,11 +147,11 @@ impl State {
     }
 
     /// Adds changes to an arrangement.
-    pub fn append(&mut self, id: ArrangementId, changes: Sorted) {
-        if !changes.is_empty() {
+    pub fn append(&mut self, id: ArrangementId, changes: Block) {
+        if changes.rows() > 0 {
             let run = Run::in_memory(changes);
-            self.fresh_bytes += run.size.bytes;
-            self.shared.unflushed_bytes.fetch_add(run.size.bytes, Ordering::Relaxed);
+            self.fresh_bytes += run.packed_bytes();
+            self.shared.unflushed_bytes.fetch_add(run.packed_bytes(), Ordering::Relaxed);
             self.arrangement(id).runs.lock().memory.push(Arc::new(run));
         }
     }

@@ -6,12 +6,13 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
+use seamline_core::{Extent, Generation, ObjectName, Result, WorkerIndex};
 use tokio::task::JoinSet;
 
 use super::Sizes;
-use crate::run::{Block, Data, Hold, Run, Size, highest_key};
-use crate::{Key, Layout, Sorted, Store, Trace, block, joined, persevere};
+use crate::bucket::FORMAT;
+use crate::run::{Entry, Hold, Place, Run};
+use crate::{Block, Key, Layout, Sorted, Store, Trace, joined, persevere};
 
 /// A merge takes this many blocks' worth of rows at a time.
 const BLOCKS_IN_A_PAGE: usize = 4;
@@ -73,7 +74,7 @@ impl Objects {
         writer.wait_for_uploads(0).await?;
         let finish = |mut run: Run| {
             run.objects = run.holds.iter().map(|name| (**name, writer.lengths[&**name])).collect();
-            (!run.blocks.is_empty()).then(|| Arc::new(run))
+            (!run.entries.is_empty()).then(|| Arc::new(run))
         };
         Ok(runs.into_iter().map(finish).collect())
     }
@@ -88,13 +89,12 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     async fn merge(&mut self, trace: &Trace) -> Result<Run> {
-        let mut run =
-            Run { blocks: Vec::new(), size: Size::default(), highest: None, objects: Vec::new(), holds: Vec::new() };
+        let mut run = Run::default();
         let block_rows = trace.rows_in(self.objects.sizes.block_bytes);
         let mut range = Key::everything();
         while !range.is_empty() {
             let page = persevere(|| trace.page(&self.objects.store, &range, block_rows * BLOCKS_IN_A_PAGE)).await?;
-            let rows = Sorted::merge(&trace.layout, &page.parts);
+            let rows = page.sorted(None);
             let blocks = rows.len().div_ceil(block_rows);
             for index in 0..blocks {
                 let block = rows.slice(rows.len() * index / blocks..rows.len() * (index + 1) / blocks);
@@ -109,15 +109,17 @@ impl Writer<'_> {
     }
 
     fn append(&mut self, layout: &Layout, sorted: &Sorted, run: &mut Run) {
-        let (name, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), Vec::new()));
-        let extent = block::append(**name, bytes, sorted);
-        let rows = sorted.rows(layout);
+        let (object, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), FORMAT.to_vec()));
+        let (block, rows) = (Block::pack(sorted), sorted.rows(layout));
+        let (offset, len) = (bytes.len() as u64, block.bytes().len() as u64);
+        let place = Place::Stored(Extent { object: **object, offset, len, checksum: crc32fast::hash(block.bytes()) });
+        bytes.extend_from_slice(block.bytes());
         let bounds = Key::enclosing(rows.key(0), rows.key(sorted.len() - 1));
-        run.blocks.push(Block { bounds, data: Data::Stored(extent, BTreeSet::new()) });
-        run.size.add(sorted);
-        run.highest = run.highest.take().max(highest_key(layout, sorted));
-        if run.holds.last() != Some(name) {
-            run.holds.push(name.clone());
+        run.entries.push(Entry { bounds, place, gone: BTreeSet::new() });
+        run.size += block.size();
+        run.highest = run.highest.take().max(block.highest_key(layout));
+        if run.holds.last() != Some(object) {
+            run.holds.push(object.clone());
         }
         if bytes.len() >= self.objects.sizes.object_bytes {
             self.close_object();

@@ -1,0 +1,259 @@
+//! The one form in which an arrangement's rows are kept and sent: in the bucket, in memory and between workers.
+//!
+//! A block is sorted rows, column by column. Each column is bit-packed with no codec on top, so a mapped file is
+//! searched in place, and a read unpacks only the columns and rows that it wants.
+//!
+//! ```text
+//!   column 0 | column 1 | ... | weights | 8 spare bytes | footer | the footer's length
+//! ```
+
+mod integers;
+mod strings;
+mod unpack;
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use seamline_core::plan::SortKey;
+use seamline_core::{Partition, Result, SqlState};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+pub(crate) use self::integers::Integers;
+use self::integers::Plane;
+use self::strings::StringPlanes;
+pub(crate) use self::strings::Strings;
+pub(crate) use self::unpack::{Pick, unpack, unpack_sorted};
+use crate::order::{Column, Columns, Values};
+use crate::{Key, Layout, Sorted};
+
+/// The rows between two running totals of the weights.
+const TOTAL_EVERY: usize = 128;
+
+/// [`Sorted`] rows, packed. Copies share their bytes.
+#[derive(Clone)]
+pub struct Block(Arc<Contents>);
+
+struct Contents {
+    bytes: Bytes,
+    footer: Footer,
+    nulls: Vec<Option<NullBuffer>>,
+    running_totals: OnceLock<Vec<i64>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Footer {
+    size: Size,
+    /// Each partition that has rows, and where they end.
+    partitions: Vec<(Partition, usize)>,
+    columns: Vec<PackedColumn>,
+    weights: Plane,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackedColumn {
+    data_type: DataType,
+    /// Where the bitmap of the rows that have values starts, unless all have.
+    validity: Option<usize>,
+    encoding: Encoding,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Encoding {
+    /// Anything of a fixed width, as the integer that sorts as it does.
+    Integers(Plane),
+    /// Decimals beyond 64 bits.
+    Halves {
+        high: Plane,
+        low: Plane,
+    },
+    Strings(StringPlanes),
+}
+
+/// What some rows come to.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Size {
+    pub rows: u64,
+    pub unpacked_bytes: u64,
+    /// The sum of the weights.
+    pub net_rows: i64,
+    /// The rows with negative weights.
+    pub retractions: u64,
+}
+
+impl Block {
+    /// Packs the rows.
+    pub fn pack(sorted: &Sorted) -> Self {
+        let (changes, mut bytes) = (sorted.changes(), Vec::new());
+        let pack_column = |column| PackedColumn::pack(&changes.columns, column, &mut bytes);
+        let footer = Footer {
+            size: Size {
+                rows: sorted.len() as u64,
+                unpacked_bytes: sorted.bytes() as u64,
+                net_rows: changes.net_rows(),
+                retractions: changes.weights.iter().filter(|&&weight| weight < 0).count() as u64,
+            },
+            partitions: sorted.by_partition().map(|(partition, rows)| (partition, rows.end)).collect(),
+            columns: (0..changes.columns.len()).map(pack_column).collect(),
+            weights: Plane::pack(&changes.weights, None, &mut bytes),
+        };
+        bytes.extend([0; 8]);
+        let footer_start = bytes.len();
+        let mut bytes = postcard::to_extend(&footer, bytes).expect("writing to memory");
+        bytes.extend(((bytes.len() - footer_start) as u32).to_le_bytes());
+        bytes.shrink_to_fit();
+        Self::new(bytes.into(), footer)
+    }
+
+    /// The sum of some blocks.
+    pub fn merge(layout: &Layout, blocks: &[Self]) -> Sorted {
+        let whole = |block: &Self| {
+            let ranges = block.partitions().map(|(partition, rows)| (partition, rows.start as u32..rows.end as u32));
+            Pick { block: block.clone(), ranges: ranges.collect() }
+        };
+        unpack_sorted(layout, &blocks.iter().map(whole).collect::<Vec<_>>(), None)
+    }
+
+    /// The number of rows.
+    pub fn rows(&self) -> usize {
+        self.0.footer.size.rows as usize
+    }
+
+    /// Its packed form.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    /// The block whose packed form is `bytes`, which have passed a checksum or come from a peer.
+    pub(crate) fn open(bytes: Bytes) -> Result<Self> {
+        let footer = bytes.split_last_chunk().and_then(|(rest, len)| {
+            postcard::from_bytes(&rest[rest.len().checked_sub(u32::from_le_bytes(*len) as usize)?..]).ok()
+        });
+        Ok(Self::new(bytes.clone(), footer.ok_or_else(|| SqlState::CORRUPT.error("a block has no footer"))?))
+    }
+
+    pub(crate) fn size(&self) -> Size {
+        self.0.footer.size
+    }
+
+    /// Each partition that has rows, with them.
+    pub fn partitions(&self) -> impl Iterator<Item = (Partition, Range<usize>)> {
+        self.partitions_from(0)
+    }
+
+    /// The same, from `first` on.
+    pub(crate) fn partitions_from(&self, first: Partition) -> impl Iterator<Item = (Partition, Range<usize>)> {
+        let partitions = &self.0.footer.partitions;
+        let skipped = partitions.partition_point(|&(partition, _)| partition < first);
+        let mut start = skipped.checked_sub(1).map_or(0, |last| partitions[last].1);
+        partitions[skipped..].iter().map(move |&(partition, end)| (partition, std::mem::replace(&mut start, end)..end))
+    }
+
+    /// Its rows, to search and compare in place by some leading columns of their order.
+    pub(crate) fn columns(&self, order: &[SortKey]) -> Columns<'_> {
+        let column = |by: &SortKey| {
+            let (packed, nulls) = (&self.0.footer.columns[by.column], self.0.nulls[by.column].as_ref());
+            Column::of(self.values(by.column), &packed.data_type, nulls, *by)
+        };
+        Columns(order.iter().map(column).collect())
+    }
+
+    /// The highest key in any partition, as a place in partition 0.
+    pub(crate) fn highest_key(&self, layout: &Layout) -> Option<Key> {
+        let keys = self.columns(layout.key());
+        let last_rows = self.partitions().map(|(_, rows)| rows.end - 1);
+        last_rows.max_by(|&a, &b| keys.compare(a, &keys, b)).map(|row| keys.key(0, row))
+    }
+
+    /// The sum of some rows' weights, at a cost that doesn't grow with their number.
+    #[inline]
+    pub(crate) fn weight_of(&self, rows: Range<usize>) -> i64 {
+        let weights = self.weights();
+        let sum = |rows: Range<usize>| rows.map(|row| weights.get(row)).sum::<i64>();
+        match weights.constant() {
+            Some(weight) => weight * rows.len() as i64,
+            None if rows.len() <= TOTAL_EVERY => sum(rows),
+            None => {
+                let totals = self.0.running_totals.get_or_init(|| {
+                    let stretches = (0..self.rows() / TOTAL_EVERY).map(|n| sum(n * TOTAL_EVERY..(n + 1) * TOTAL_EVERY));
+                    let add = |total: &mut i64, weight| Some(std::mem::replace(total, *total + weight));
+                    stretches.chain([0]).scan(0, add).collect()
+                });
+                let before = |row: usize| totals[row / TOTAL_EVERY] + sum(row - row % TOTAL_EVERY..row);
+                before(rows.end) - before(rows.start)
+            }
+        }
+    }
+
+    fn new(bytes: Bytes, footer: Footer) -> Self {
+        let rows = footer.size.rows as usize;
+        let nulls_at = |start: usize| NullBuffer::new(BooleanBuffer::new(bytes.slice(start..).into(), 0, rows));
+        let nulls = footer.columns.iter().map(|column| column.validity.map(nulls_at)).collect();
+        Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new() }))
+    }
+
+    fn values(&self, column: usize) -> Values<'_> {
+        let bytes = &self.0.bytes;
+        match self.0.footer.columns[column].encoding {
+            Encoding::Integers(plane) => Values::Packed(plane.of(bytes)),
+            Encoding::Halves { high, low } => Values::PackedHalves(high.of(bytes), low.of(bytes)),
+            Encoding::Strings(planes) => Values::PackedStrings(planes.of(bytes)),
+        }
+    }
+
+    #[inline]
+    fn weights(&self) -> Integers<'_> {
+        self.0.footer.weights.of(&self.0.bytes)
+    }
+}
+
+impl PackedColumn {
+    fn pack(columns: &[arrow::array::ArrayRef], index: usize, out: &mut Vec<u8>) -> Self {
+        let (column, rows) = (Column::new(columns, SortKey::ascending(index)), 0..columns[index].len());
+        let validity = column.nulls.map(|nulls| {
+            let start = out.len();
+            out.extend_from_slice(&nulls.inner().sliced()[..rows.len().div_ceil(8)]);
+            start
+        });
+        let encoding = if column.width.is_none() {
+            Encoding::Strings(StringPlanes::pack(rows.map(|row| column.bytes_or_empty(row)), out))
+        } else {
+            let low = Plane::pack(&column.low_halves(rows.clone()), column.nulls, out);
+            match column.high_halves(rows) {
+                Some(high) => Encoding::Halves { high: Plane::pack(&high, column.nulls, out), low },
+                None => Encoding::Integers(low),
+            }
+        };
+        Self { data_type: columns[index].data_type().clone(), validity, encoding }
+    }
+}
+
+impl std::ops::AddAssign for Size {
+    fn add_assign(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.unpacked_bytes += other.unpacked_bytes;
+        self.net_rows += other.net_rows;
+        self.retractions += other.retractions;
+    }
+}
+
+impl Serialize for Block {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.bytes.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Block {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::open(Bytes::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
+
+impl fmt::Debug for Block {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Block").field(&self.size()).finish()
+    }
+}

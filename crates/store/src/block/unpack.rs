@@ -1,0 +1,131 @@
+//! From rows of many blocks to one batch, with no copy in between.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayData, ArrayRef, BooleanArray, GenericByteArray, NullArray, NullBufferBuilder, make_array};
+use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
+use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
+use seamline_core::{Changes, Partition};
+
+use super::{Block, Integers};
+use crate::order::{Values, float_order};
+use crate::{Layout, Sorted};
+
+/// Some rows of a block. Each range has a *lead*, which sorts before its rows' columns: their partition, say.
+#[derive(Clone)]
+pub(crate) struct Pick<L> {
+    pub block: Block,
+    pub ranges: Vec<(L, Range<u32>)>,
+}
+
+impl<L> Pick<L> {
+    pub fn rows(&self) -> impl Iterator<Item = Range<usize>> {
+        self.ranges.iter().map(|(_, rows)| rows.start as usize..rows.end as usize)
+    }
+}
+
+/// The picked rows one after another, and the lead of each. If only some columns are `wanted`, the others keep their
+/// places as arrays of the type `Null`.
+pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option<&[usize]>) -> (Vec<L>, Changes) {
+    let len = picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum();
+    let mut leads = Vec::with_capacity(len);
+    for (lead, rows) in picks.iter().flat_map(|pick| &pick.ranges) {
+        leads.resize(leads.len() + rows.len(), *lead);
+    }
+    let picked = Picked { picks, len };
+    let column = |(column, data_type)| match wanted {
+        Some(wanted) if !wanted.contains(&column) => Arc::new(NullArray::new(len)),
+        _ => picked.column(column, data_type),
+    };
+    let columns = layout.types().iter().enumerate().map(column).collect();
+    (leads, Changes { columns, weights: picked.integers(Block::weights, |weight| weight).into() })
+}
+
+/// The sum of the picked rows, as if they had no columns but those `wanted`.
+pub(crate) fn unpack_sorted(layout: &Layout, picks: &[Pick<Partition>], wanted: Option<&[usize]>) -> Sorted {
+    let (partitions, changes) = unpack(layout, picks, wanted);
+    match (picks, wanted) {
+        ([_], None) => Sorted::trusted(partitions, changes),
+        _ => Sorted::in_partitions(layout, &partitions, &changes),
+    }
+}
+
+struct Picked<'a, L> {
+    picks: &'a [Pick<L>],
+    len: usize,
+}
+
+impl<L> Picked<'_, L> {
+    fn column(&self, column: usize, data_type: &DataType) -> ArrayRef {
+        let nulls = self.nulls(column);
+        let values = match (data_type, data_type.primitive_width()) {
+            (DataType::Utf8, _) => return self.strings::<Utf8Type>(column, nulls),
+            (DataType::Binary, _) => return self.strings::<BinaryType>(column, nulls),
+            (DataType::LargeBinary, _) => return self.strings::<LargeBinaryType>(column, nulls),
+            (DataType::Boolean, _) => {
+                return Arc::new(BooleanArray::new(self.narrow(column, |v| v == 1).into(), nulls));
+            }
+            (DataType::Float32, _) => Buffer::from_vec(self.narrow(column, |v| (float_order(v << 32) >> 32) as i32)),
+            (DataType::Float64, _) => Buffer::from_vec(self.narrow(column, float_order)),
+            (_, Some(2)) => Buffer::from_vec(self.narrow(column, |value| value as i16)),
+            (_, Some(4)) => Buffer::from_vec(self.narrow(column, |value| value as i32)),
+            (_, Some(8)) => Buffer::from_vec(self.narrow(column, |value| value)),
+            _ => Buffer::from_vec(self.decimals(column)),
+        };
+        let data = ArrayData::builder(data_type.clone()).len(self.len).add_buffer(values).nulls(nulls);
+        make_array(data.build().expect("a value for each row"))
+    }
+
+    fn nulls(&self, column: usize) -> Option<NullBuffer> {
+        self.picks.iter().find(|pick| pick.block.0.nulls[column].is_some())?;
+        let mut builder = NullBufferBuilder::new(self.len);
+        for pick in self.picks {
+            match &pick.block.0.nulls[column] {
+                Some(nulls) => pick.rows().flatten().for_each(|row| builder.append(nulls.is_valid(row))),
+                None => builder.append_n_non_nulls(pick.rows().map(|rows| rows.len()).sum()),
+            }
+        }
+        builder.finish()
+    }
+
+    fn narrow<T: Clone>(&self, column: usize, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
+        self.integers(
+            |block| match block.values(column) {
+                Values::Packed(integers) => integers,
+                _ => panic!("a block of another layout"),
+            },
+            convert,
+        )
+    }
+
+    fn integers<T: Clone>(&self, of: impl Fn(&Block) -> Integers, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
+        let mut values = Vec::with_capacity(self.len);
+        for pick in self.picks {
+            let integers = of(&pick.block);
+            pick.rows().for_each(|rows| integers.unpack(rows, convert, &mut values));
+        }
+        values
+    }
+
+    fn decimals(&self, column: usize) -> Vec<i128> {
+        let mut values = Vec::with_capacity(self.len);
+        for pick in self.picks {
+            match pick.block.values(column) {
+                Values::Packed(integers) => pick.rows().for_each(|rows| integers.unpack(rows, i128::from, &mut values)),
+                halves => values.extend(pick.rows().flatten().map(|row| halves.integer(row))),
+            }
+        }
+        values
+    }
+
+    fn strings<T: ByteArrayType>(&self, column: usize, nulls: Option<NullBuffer>) -> ArrayRef {
+        let (mut offsets, mut bytes) = (Vec::with_capacity(self.len + 1), Vec::new());
+        offsets.push(T::Offset::usize_as(0));
+        for pick in self.picks {
+            let Values::PackedStrings(strings) = pick.block.values(column) else { panic!("a block of another layout") };
+            pick.rows().for_each(|rows| strings.unpack(rows, &mut bytes, |end| offsets.push(T::Offset::usize_as(end))));
+        }
+        Arc::new(GenericByteArray::<T>::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))
+    }
+}
