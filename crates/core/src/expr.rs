@@ -25,6 +25,8 @@ pub enum Expr {
         arguments: Vec<usize>,
         /// The type of its result.
         returns: DataType,
+        /// Whether there may be arguments on which it fails.
+        can_fail: bool,
     },
 }
 
@@ -35,6 +37,21 @@ impl Expr {
             Self::Column(column) => std::slice::from_ref(column),
             Self::Call { arguments, .. } => arguments,
         }
+    }
+
+    /// Whether there may be rows on which it fails.
+    pub fn can_fail(&self) -> bool {
+        matches!(self, Self::Call { can_fail: true, .. })
+    }
+
+    /// The same expression, over rows whose columns have moved to other places.
+    pub fn moved(&self, place: impl Fn(usize) -> usize) -> Self {
+        let mut moved = self.clone();
+        match &mut moved {
+            Self::Column(column) => *column = place(*column),
+            Self::Call { arguments, .. } => arguments.iter_mut().for_each(|column| *column = place(*column)),
+        }
+        moved
     }
 }
 

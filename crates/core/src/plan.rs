@@ -67,6 +67,20 @@ pub enum Plan {
 }
 
 impl Plan {
+    /// How many columns it has.
+    pub fn width(&self) -> usize {
+        match self {
+            Self::Unit => 0,
+            Self::Scan { columns, .. } => columns.len(),
+            Self::Filter(input, _) => input.width(),
+            Self::Project(_, exprs) => exprs.len(),
+            Self::Union(inputs) => inputs[0].width(),
+            Self::Aggregate { keys, aggregates, .. } => keys.len() + aggregates.len(),
+            Self::Join { left, right, .. } => left.width() + right.width(),
+            Self::TopN { input, .. } => input.width() + 1,
+        }
+    }
+
     /// The tables and views that it reads, each once.
     pub fn upstream(&self) -> Vec<RelationId> {
         let inputs: Vec<&Plan> = match self {

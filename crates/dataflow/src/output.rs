@@ -122,6 +122,16 @@ impl<'a> Output<'a> {
 }
 
 impl Measure {
+    pub fn column(self) -> usize {
+        let (Self::Count(column) | Self::Sum(column)) = self;
+        column
+    }
+
+    /// The same measure of another column.
+    pub fn over(self, column: usize) -> Self {
+        if matches!(self, Self::Count(_)) { Self::Count(column) } else { Self::Sum(column) }
+    }
+
     pub fn data_type(self, input: &[DataType]) -> DataType {
         match self {
             Self::Count(_) => DataType::Int64,
@@ -130,8 +140,7 @@ impl Measure {
     }
 
     fn of(self, changes: &Changes) -> ArrayRef {
-        let (Self::Count(column) | Self::Sum(column)) = self;
-        let column = changes.columns[column].as_ref();
+        let column = changes.columns[self.column()].as_ref();
         let weights = match column.nulls() {
             Some(nulls) => changes.weights.iter().zip(nulls).map(|(weight, valid)| weight * i64::from(valid)).collect(),
             None => changes.weights.clone(),
@@ -144,6 +153,18 @@ impl Measure {
             (_, DataType::Binary) => weigh_terms(column, &weights),
             _ => weigh::<Decimal128Type>(column, &weights),
         }
+    }
+}
+
+/// A column of sums, with each row multiplied by its factor.
+pub(crate) fn multiply(sums: &dyn Array, factors: &[i64]) -> ArrayRef {
+    match sums.data_type() {
+        DataType::Int64 => {
+            let counts = sums.as_primitive::<Int64Type>().values().iter().zip(factors);
+            Arc::new(Int64Array::from_iter_values(counts.map(|(count, factor)| count.wrapping_mul(*factor))))
+        }
+        DataType::Binary => weigh_terms(sums, factors),
+        _ => weigh::<Decimal128Type>(sums, factors),
     }
 }
 

@@ -36,7 +36,7 @@ impl Scalar {
             Expr::Column(index) => Ok(rows.columns[*index].clone()),
             // Not even a constant fails on no rows.
             Expr::Call { returns, .. } if rows.is_empty() => Ok(new_null_array(returns, 0)),
-            Expr::Call { code, arguments, returns } => {
+            Expr::Call { code, arguments, returns, .. } => {
                 let function = self.function.get_or_init(|| compiler.compile(code)).as_ref().map_err(Error::clone)?;
                 let values = function.call(&rows.project(arguments).to_batch())?;
                 if values.data_type() != returns || values.len() != rows.len() {

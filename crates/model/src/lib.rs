@@ -40,7 +40,12 @@ impl Op {
     /// A call of it on these columns.
     pub fn of(self, arguments: &[usize]) -> Expr {
         let returns = if matches!(self, Self::Less) { DataType::Boolean } else { DataType::Int64 };
-        Expr::Call { code: postcard::to_stdvec(&self).unwrap().into(), arguments: arguments.to_vec(), returns }
+        Expr::Call {
+            code: postcard::to_stdvec(&self).unwrap().into(),
+            arguments: arguments.to_vec(),
+            returns,
+            can_fail: matches!(self, Self::Divide),
+        }
     }
 
     fn apply(self, arguments: &[Value]) -> Result<Value> {
@@ -89,20 +94,6 @@ pub fn batch_of(rows: &[Row], width: usize) -> RecordBatch {
     ipc::batch_of((0..width).map(column).collect(), rows.len())
 }
 
-/// How many columns `plan` gives.
-pub fn width(plan: &Plan) -> usize {
-    match plan {
-        Plan::Unit => 0,
-        Plan::Scan { columns, .. } => columns.len(),
-        Plan::Filter(input, _) => width(input),
-        Plan::Project(_, exprs) => exprs.len(),
-        Plan::Union(inputs) => width(&inputs[0]),
-        Plan::Aggregate { keys, aggregates, .. } => keys.len() + aggregates.len(),
-        Plan::Join { left, right, .. } => width(left) + width(right),
-        Plan::TopN { input, .. } => width(input) + 1,
-    }
-}
-
 /// The rows of `plan`, given those of the relations that it scans.
 pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) -> Result<Vec<Row>> {
     let input = |plan| recompute(plan, rows_in);
@@ -141,7 +132,7 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
                     rows.extend((holds == Some(1)).then_some(pair));
                 }
                 if *kind == JoinKind::Left && rows.len() == before {
-                    rows.push([left, vec![None; width(right)]].concat());
+                    rows.push([left, vec![None; right.width()]].concat());
                 }
             }
         }

@@ -5,7 +5,7 @@ use seamline_core::RelationId;
 use seamline_core::expr::Expr;
 use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, Ranking, SortKey};
 
-use crate::{Op, width};
+use crate::Op;
 
 /// An operator that a plan may have.
 #[derive(Clone, Copy)]
@@ -85,12 +85,15 @@ impl Planner<'_> {
             }
         };
         // The last column is the one that the operator made. Sums are decimals, so it is cast.
-        let last = width(&plan) - 1;
+        let last = plan.width() - 1;
         let first = match &plan {
             Plan::Aggregate { keys, .. } if keys.is_empty() => Op::Integer.of(&[0]),
             _ => Expr::Column(0),
         };
-        let middle = Op::Integer.of(&self.columns(1..=1, last + 1));
+        let middle = match (&plan, self.columns(1..=1, last + 1)[0]) {
+            (Plan::Join { .. }, 0) => Op::Add.of(&[1, last]),
+            (_, column) => Op::Integer.of(&[column]),
+        };
         Plan::Project(Box::new(plan), vec![first, middle, Op::Integer.of(&[last])])
     }
 

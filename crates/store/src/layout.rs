@@ -86,7 +86,8 @@ impl Layout {
         place.describe(self.key().iter().map(|by| &self.types[by.column]))
     }
 
-    pub(crate) fn first_sum(&self) -> usize {
+    /// The index of the first sum, or else the number of columns.
+    pub fn first_sum(&self) -> usize {
         self.order.iter().map(|by| by.column + 1).max().unwrap_or(0)
     }
 }

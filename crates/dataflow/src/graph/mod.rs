@@ -1,16 +1,17 @@
 //! What a table or a view is made of: arrangements, and the flows between them.
 //!
 //! ```text
-//! SELECT lane, min(price) FROM loads WHERE open GROUP BY lane
+//! SELECT lane, sum(weight), min(price) FROM loads WHERE open GROUP BY lane
 //!
 //!             stage 0                                             stage 1
-//!   [loads] --Pass--+-- filter, count --> [lane]         --+--Reduce--> [rows]
-//!                   +-- filter ---------> [lane, price]  --+
+//!   [loads] --Pass--+-- filter, measure --> [lane; sums]   --+--Reduce--> [rows]
+//!                   +-- filter -----------> [lane, price]  --+
 //! ```
 //!
 //! All state is in arrangements, and operators keep none of their own. A graph is not stored: every node derives the
 //! same one from the catalog, so a change to [`lower`] is a change of the stored format.
 
+mod aggregate;
 mod lower;
 
 use std::collections::BTreeMap;

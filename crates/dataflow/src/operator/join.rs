@@ -15,7 +15,7 @@ use seamline_store::{Found, Layout, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::Region;
-use crate::output::Output;
+use crate::output::{Output, multiply};
 use crate::scalar::{Scalar, truth};
 
 /// The columns of its first input, then those of its second.
@@ -24,6 +24,12 @@ pub(crate) struct Join {
     pub kind: JoinKind,
     /// What a match needs beyond equal keys.
     pub condition: Option<Scalar>,
+}
+
+/// Left rows, found by their keys. Their sums, if they have any, are multiplied whenever their weights are.
+struct Left<'a> {
+    layout: &'a Layout,
+    rows: Found,
 }
 
 impl Join {
@@ -35,10 +41,11 @@ impl Join {
         right: &Trace,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        let (keys, left) = Found::of(layout, left);
+        let (keys, rows) = Found::of(layout, left);
+        let left = Left { layout, rows };
         let matched = self.emit_matches(&left, &right.lookup(&output.host.store, &keys).await?, output).await;
         if self.kind == JoinKind::Left {
-            emit_padded(&left.changes, |row| i64::from(!matched[row]), right.layout(), output);
+            left.emit_padded(matched.iter().map(|&matched| i64::from(!matched)), right.layout(), output);
         }
         Ok(())
     }
@@ -50,34 +57,30 @@ impl Join {
         region: &Region,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        let (left_layout, right_layout) = (before[0].layout(), before[1].layout());
+        let (layout, right_layout) = (before[0].layout(), before[1].layout());
         let right_after = before[1].with(&changes[1]);
-        self.probe(left_layout, &region.select(left_layout, &changes[0]), &right_after, output).await?;
+        self.probe(layout, &region.select(layout, &changes[0]), &right_after, output).await?;
 
         let (keys, right_changes) = Found::of(right_layout, &changes[1]);
-        let left = before[0].lookup(&output.host.store, &keys).await?;
-        let partitions = left.partitions(&keys);
+        let rows = before[0].lookup(&output.host.store, &keys).await?;
+        let partitions = rows.partitions(&keys);
         let in_region =
-            region.contains(&Rows::new(&partitions, &left.changes.columns, left_layout.order()), partitions.len());
-        let left = left.filter(&in_region);
+            region.contains(&Rows::new(&partitions, &rows.changes.columns, layout.order()), partitions.len());
+        let left = Left { layout, rows: rows.filter(&in_region) };
         self.emit_matches(&left, &right_changes, output).await;
-        if self.kind == JoinKind::Left && !left.keys.is_empty() {
+        if self.kind == JoinKind::Left && !left.rows.keys.is_empty() {
             let was_matched = self.has_match(&left, &keys, &before[1], output).await?;
             let is_matched = self.has_match(&left, &keys, &right_after, output).await?;
-            emit_padded(
-                &left.changes,
-                |row| i64::from(was_matched[row]) - i64::from(is_matched[row]),
-                right_layout,
-                output,
-            );
+            let signs = was_matched.iter().zip(is_matched).map(|(&was, is)| i64::from(was) - i64::from(is));
+            left.emit_padded(signs, right_layout, output);
         }
         Ok(())
     }
 
     /// Emits the matching pairs, and says which left rows are in any.
-    async fn emit_matches(&self, left: &Found, right: &Found, output: &mut Output<'_>) -> Vec<bool> {
-        let mut matched = vec![false; left.keys.len()];
-        for (left_rows, mut pairs) in pairs(left, right, output.host.tuning.batch_rows) {
+    async fn emit_matches(&self, left: &Left<'_>, right: &Found, output: &mut Output<'_>) -> Vec<bool> {
+        let mut matched = vec![false; left.rows.keys.len()];
+        for (left_rows, mut pairs) in left.pairs(right, output.host.tuning.batch_rows) {
             let holds = self.condition.as_ref().map(|condition| truth(&output.evaluate(condition, &pairs)));
             mark(&mut matched, &left_rows, holds.as_ref());
             if let Some(holds) = holds {
@@ -91,48 +94,72 @@ impl Join {
     }
 
     /// Says which left rows have a match in `right`. A condition's errors were counted when its pairs were emitted.
-    async fn has_match(&self, left: &Found, keys: &Sorted, right: &Trace, output: &Output<'_>) -> Result<Vec<bool>> {
-        let host = output.host;
-        let right = match self.condition {
-            Some(_) => right.lookup(&host.store, keys).await?,
-            None => right.locate(&host.store, keys).await?.first(1),
+    async fn has_match(&self, left: &Left<'_>, keys: &Sorted, right: &Trace, output: &Output<'_>) -> Result<Vec<bool>> {
+        let (host, right) = (output.host, right.locate(&output.host.store, keys).await?);
+        let Some(condition) = &self.condition else {
+            let weights = right.weights();
+            return Ok(left.rows.keys.iter().map(|&key| weights[key as usize] > 0).collect());
         };
-        let mut matched = vec![false; left.keys.len()];
-        for (left_rows, pairs) in pairs(left, &right, host.tuning.batch_rows) {
-            let holds = |condition: &Scalar| truth(&condition.evaluate_each(&*host.compiler, &pairs, &mut |_, _| ()));
-            mark(&mut matched, &left_rows, self.condition.as_ref().map(holds).as_ref());
+        let (mut matched, right) = (vec![false; left.rows.keys.len()], right.all(None));
+        for (left_rows, pairs) in left.pairs(&right, host.tuning.batch_rows) {
+            mark(
+                &mut matched,
+                &left_rows,
+                Some(&truth(&condition.evaluate_each(&*host.compiler, &pairs, &mut |_, _| ()))),
+            );
         }
         Ok(matched)
     }
 }
 
-/// All pairs with equal keys, a batch at a time, with the left row of each.
-fn pairs(left: &Found, right: &Found, batch_rows: usize) -> impl Iterator<Item = (UInt32Array, Changes)> {
-    let by_key: Vec<_> = right.by_key(left.keys.last().map_or(0, |&key| key as usize + 1)).collect();
-    let mut indices = (0u32..).zip(&left.keys).flat_map(move |(left_row, &key)| {
-        by_key[key as usize].clone().map(move |right_row| (left_row, right_row as u32))
-    });
-    std::iter::from_fn(move || {
-        let (left_rows, right_rows): (Vec<_>, Vec<_>) = indices.by_ref().take(batch_rows).unzip();
-        let left_rows = Some(UInt32Array::from(left_rows)).filter(|rows| !rows.is_empty())?;
-        let (left, right) = (left.changes.take(&left_rows), right.changes.take(&right_rows.into()));
-        let weights = left.weights.iter().zip(&right.weights).map(|(left, right)| left.wrapping_mul(*right)).collect();
-        Some((left_rows, Changes { columns: [left.columns, right.columns].concat(), weights }))
-    })
+impl Left<'_> {
+    /// All pairs with equal keys, a batch at a time, with the left row of each.
+    fn pairs(&self, right: &Found, batch_rows: usize) -> impl Iterator<Item = (UInt32Array, Changes)> {
+        let keys = &self.rows.keys;
+        let by_key: Vec<_> = right.by_key(keys.last().map_or(0, |&key| key as usize + 1)).collect();
+        // The left row that is next, and how many of its pairs have been made.
+        let (mut row, mut paired) = (0, 0);
+        std::iter::from_fn(move || {
+            let (mut left_rows, mut right_rows) = (Vec::new(), Vec::new());
+            while row < keys.len() && right_rows.len() < batch_rows {
+                let matches = &by_key[keys[row] as usize];
+                let count = (matches.len() - paired).min(batch_rows - right_rows.len());
+                for right_row in matches.start + paired..matches.start + paired + count {
+                    left_rows.push(row as u32);
+                    right_rows.push(right_row as u32);
+                }
+                (row, paired) = if paired + count == matches.len() { (row + 1, 0) } else { (row, paired + count) };
+            }
+            let left_rows = Some(UInt32Array::from(left_rows)).filter(|rows| !rows.is_empty())?;
+            let right = right.changes.take(&right_rows.into());
+            let mut pairs = self.times(&left_rows, &right.weights);
+            pairs.columns.extend(right.columns);
+            Some((left_rows, pairs))
+        })
+    }
+
+    /// Emits each row beside NULLs, times its sign, which may be 0.
+    fn emit_padded(&self, signs: impl Iterator<Item = i64>, right: &Layout, output: &mut Output<'_>) {
+        let (rows, signs): (Vec<u32>, Vec<i64>) = (0..).zip(signs).filter(|(_, sign)| *sign != 0).unzip();
+        let mut padded = self.times(&rows.into(), &signs);
+        padded.columns.extend(right.types().iter().map(|data_type| new_null_array(data_type, signs.len())));
+        output.emit(&padded);
+    }
+
+    /// Some of the rows, each multiplied by a factor.
+    fn times(&self, rows: &UInt32Array, factors: &[i64]) -> Changes {
+        let mut rows = self.rows.changes.take(rows);
+        if factors.iter().any(|&factor| factor != 1) {
+            rows.weights =
+                rows.weights.iter().zip(factors).map(|(weight, factor)| weight.wrapping_mul(*factor)).collect();
+            rows.columns[self.layout.first_sum()..].iter_mut().for_each(|sums| *sums = multiply(sums, factors));
+        }
+        rows
+    }
 }
 
 fn mark(matched: &mut [bool], left_rows: &UInt32Array, holds: Option<&BooleanArray>) {
     for (pair, &row) in left_rows.values().iter().enumerate() {
         matched[row as usize] |= holds.is_none_or(|holds| holds.value(pair));
     }
-}
-
-/// Emits each left row beside NULLs, with its weight times `sign`, which may be 0.
-fn emit_padded(left: &Changes, sign: impl Fn(usize) -> i64, right: &Layout, output: &mut Output<'_>) {
-    let weights: Vec<i64> = left.weights.iter().enumerate().map(|(row, weight)| weight * sign(row)).collect();
-    let changed: BooleanArray = weights.iter().map(|&weight| weight != 0).collect();
-    let mut padded = Changes { columns: left.columns.clone(), weights: weights.into() }.filter(&changed);
-    let rows = padded.len();
-    padded.columns.extend(right.types().iter().map(|data_type| new_null_array(data_type, rows)));
-    output.emit(&padded);
 }

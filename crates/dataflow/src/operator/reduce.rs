@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, Int64Array, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take;
-use arrow::datatypes::Int64Type;
+use arrow::datatypes::{DataType, Int64Type};
 use seamline_core::Changes;
 use seamline_store::{Located, Sorted};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,15 @@ pub(crate) enum Reading {
     Sum { sum: usize, count: usize },
     /// This column of the first, or NULL.
     Value(usize),
+}
+
+impl Reading {
+    pub fn data_type(self, input: &[DataType]) -> DataType {
+        match self {
+            Self::Weight | Self::Count(_) => DataType::Int64,
+            Self::Sum { sum: column, .. } | Self::Value(column) => input[column].clone(),
+        }
+    }
 }
 
 impl Reduce {

@@ -125,7 +125,7 @@ impl Cluster {
 
     pub fn create_view(&mut self, plan: Plan, rate_limit: Option<u64>, placement: Placement) -> RelationId {
         let view = View { sql: String::new(), plan: Arc::new(plan), state: ViewState::Queued, rate_limit, placement };
-        self.create(model::width(&view.plan), Kind::View(view))
+        self.create(view.plan.width(), Kind::View(view))
     }
 
     pub fn define(&mut self, definition: Definition) {

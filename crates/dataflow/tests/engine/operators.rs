@@ -30,6 +30,12 @@ fn left_joins() {
 }
 
 #[test]
+fn aggregates_of_joins() {
+    let shapes = [Shape::Aggregate, Shape::Join(JoinKind::Inner), Shape::Join(JoinKind::Left)];
+    for_seeds(150, |seed| async move { random_history(seed, &shapes, 2).await });
+}
+
+#[test]
 fn top_n() {
     for_seeds(40, |seed| random_history(seed, &[Shape::TopN], 1));
 }

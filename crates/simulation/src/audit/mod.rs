@@ -20,7 +20,7 @@ use seamline_core::Epoch;
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
 use seamline_store::log::{CommitLog, Entry, Memory};
-use seamline_store::{Bucket, Key, Sorted, Store, Trace};
+use seamline_store::{Cut, Bucket, Key, Sorted, Store, Trace};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::commits::Committed;
@@ -121,8 +121,8 @@ impl Audit {
 
 /// The sum of a trace's runs.
 fn contents(store: &Store, trace: &Trace) -> seamline_core::Result<Sorted> {
-    let page = at_once(trace.page(store, &Key::everything(), usize::MAX / 2))?;
-    Ok(Sorted::merge(trace.layout(), &page.parts))
+    let page = at_once(trace.page(store, &Key::everything(), usize::MAX / 2, Cut::Anywhere))?;
+    Ok(page.sorted(None))
 }
 
 /// The result of work that never really waits. It takes no virtual time, and lets no task run meanwhile.

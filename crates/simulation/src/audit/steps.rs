@@ -6,7 +6,7 @@ use std::sync::Arc;
 use seamline_core::cluster::PartitionScan;
 use seamline_core::{Epoch, Generation, Result};
 use seamline_dataflow::{Dataflow, Witness};
-use seamline_store::{ArrangementId, Layout, Sorted};
+use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
 use super::{Audit, at_once, contents};
 use crate::marks::Mark;
@@ -65,8 +65,9 @@ impl Audit {
             let blank = || Account { layout: trace.layout().clone(), held: Vec::new(), due: Vec::new() };
             accounts.entry(*id).or_insert_with(blank).held.push(contents(&self.host.store, trace)?);
         }
-        for (id, rows) in at_once(witness.due(&self.host))? {
-            accounts.get_mut(&id).expect("an arrangement of an unfinished view").due.push(rows);
+        for (id, block) in at_once(witness.due(&self.host))? {
+            let account = accounts.get_mut(&id).expect("an arrangement of an unfinished view");
+            account.due.push(Block::merge(&account.layout, &[block]));
         }
         Ok(())
     }

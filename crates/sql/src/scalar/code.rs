@@ -47,6 +47,7 @@ impl Scalar {
             code: postcard::to_stdvec(&closed).expect("writing to memory").into(),
             arguments: ids.into_iter().map(position).collect(),
             returns: self.ty.data_type(),
+            can_fail: self.can_fail(),
         }
     }
 

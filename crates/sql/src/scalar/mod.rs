@@ -322,6 +322,10 @@ impl Scalar {
             Node::Call(Strings(function), _) => {
                 matches!(function, self::Strings::Like | self::Strings::Lower | self::Strings::Length)
             }
+            Node::Call(Calendar(self::Calendar::Truncate), arguments) => {
+                matches!(arguments[0].as_literal(), Some(Some("day" | "hour" | "minute" | "second")))
+            }
+            Node::Call(Sums(sums), _) => *sums == self::Sums::ToTerms,
             Node::Call(function, _) => {
                 matches!(function, And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key)
             }

@@ -145,7 +145,7 @@ impl Memory {
 fn evaluate(rows: &RecordBatch, expr: &Expr) -> Result<ArrayRef> {
     match expr {
         Expr::Column(index) => Ok(rows.column(*index).clone()),
-        Expr::Call { code, arguments, returns } => {
+        Expr::Call { code, arguments, returns, .. } => {
             let values = SqlCompiler.compile(code)?.call(&rows.project(arguments)?)?;
             assert_eq!(values.data_type(), returns);
             Ok(values)

@@ -1,0 +1,183 @@
+//! Lowering `GROUP BY`: each aggregate is read from some arrangement of the groups, and as few are kept as will do.
+
+use seamline_core::RelationId;
+use seamline_core::expr::Expr;
+use seamline_core::plan::{Aggregate, JoinKind, Plan, SortKey};
+use seamline_store::{ArrangementId, Layout};
+
+use super::lower::{Lowering, Stream};
+use super::rows_of;
+use crate::operator::{Operator, Reading, Reduce};
+use crate::output::{Measure, Step};
+
+/// A way to arrange rows by group. Every group is in each, as NULLs are kept.
+#[derive(Clone, Copy, PartialEq)]
+enum Tally {
+    /// One row for each group, with sums.
+    Totals,
+    /// The same, of a column's distinct values.
+    DistinctTotals(usize),
+    /// A column's values in order, NULLs last.
+    Values { column: usize, descending: bool },
+}
+
+/// The tallies that some aggregates need, each with its sums, and how the aggregates are read from them.
+struct Tallies {
+    tallies: Vec<(Tally, Vec<Measure>)>,
+    readings: Vec<(usize, Reading)>,
+}
+
+impl Tallies {
+    fn of(aggregates: &[Aggregate], key_len: usize) -> Self {
+        let tally_of = |aggregate: &Aggregate| match *aggregate {
+            Aggregate::CountRows => None,
+            Aggregate::Count(of) | Aggregate::Sum(of) if of.distinct => Some(Tally::DistinctTotals(of.column)),
+            Aggregate::Count(_) | Aggregate::Sum(_) => Some(Tally::Totals),
+            Aggregate::Min(column) => Some(Tally::Values { column, descending: false }),
+            Aggregate::Max(column) => Some(Tally::Values { column, descending: true }),
+        };
+        // Rows are counted by their weights, in any tally that has them all.
+        let has_all_rows = |tally: &Tally| !matches!(tally, Tally::DistinctTotals(_));
+        let counter = aggregates.iter().filter_map(tally_of).find(has_all_rows).unwrap_or(Tally::Totals);
+
+        let mut this = Self { tallies: Vec::new(), readings: Vec::new() };
+        for aggregate in aggregates {
+            let tally = tally_of(aggregate).unwrap_or(counter);
+            let index = intern(&mut this.tallies, (tally, Vec::new()), |other| other.0 == tally);
+            let mut sum = |measure| key_len + intern(&mut this.tallies[index].1, measure, |other| *other == measure);
+            let reading = match *aggregate {
+                Aggregate::CountRows => Reading::Weight,
+                Aggregate::Count(of) => Reading::Count(sum(Measure::Count(of.column))),
+                Aggregate::Sum(of) => {
+                    Reading::Sum { sum: sum(Measure::Sum(of.column)), count: sum(Measure::Count(of.column)) }
+                }
+                Aggregate::Min(_) | Aggregate::Max(_) => Reading::Value(key_len),
+            };
+            this.readings.push((index, reading));
+        }
+        if this.tallies.is_empty() {
+            this.tallies.push((Tally::Totals, Vec::new()));
+        }
+        this
+    }
+}
+
+impl Lowering<'_> {
+    pub(super) fn aggregate(&mut self, input: &Plan, keys: &[usize], aggregates: &[Aggregate]) -> Stream {
+        let Tallies { tallies, readings } = Tallies::of(aggregates, keys.len());
+        if let [(Tally::Totals, measures)] = &tallies[..]
+            && let Some(totals) = self.totals_through_join(input, keys, measures)
+        {
+            return self.reduce(vec![totals], readings);
+        }
+        let input = self.lower(input);
+        let inputs = tallies.into_iter().map(|(tally, measures)| self.tally(&input, keys, tally, measures)).collect();
+        self.reduce(inputs, readings)
+    }
+
+    fn tally(&mut self, input: &Stream, keys: &[usize], tally: Tally, measures: Vec<Measure>) -> ArrangementId {
+        let group: Vec<usize> = (0..keys.len()).collect();
+        match tally {
+            Tally::Totals => self.totals(input, keys, &group, measures),
+            Tally::DistinctTotals(column) => {
+                let values = self.tally(input, &[keys, &[column]].concat(), Tally::Totals, Vec::new());
+                let distinct = self.reduce(vec![values], Vec::new());
+                self.totals(
+                    &distinct,
+                    &group,
+                    &group,
+                    measures.iter().map(|measure| measure.over(keys.len())).collect(),
+                )
+            }
+            Tally::Values { column, descending } => {
+                let values = input.clone().select(&[keys, &[column]].concat());
+                let by_value = SortKey { descending, ..SortKey::ascending(keys.len()) };
+                self.arrange(&values, Layout::new(values.types.clone(), &group, &[by_value]))
+            }
+        }
+    }
+
+    /// An arrangement of the columns `kept`, keyed by those of them in `key`, whose sums are `measures`.
+    fn totals(&mut self, input: &Stream, kept: &[usize], key: &[usize], measures: Vec<Measure>) -> ArrangementId {
+        let layout = Layout::new(kept.iter().map(|&column| input.types[column].clone()).collect(), key, &[]);
+        let layout = layout.with_sums(measures.iter().map(|measure| measure.data_type(&input.types)));
+        self.arrange(&input.clone().then(Step::Measure(kept.to_vec(), measures)), layout)
+    }
+
+    fn reduce(&mut self, mut inputs: Vec<ArrangementId>, mut readings: Vec<(usize, Reading)>) -> Stream {
+        let mut types = self.layout(inputs[0]).of_key().types().to_vec();
+        let key: Vec<usize> = (0..types.len()).collect();
+        types.extend(readings.iter().map(|(input, reading)| reading.data_type(self.layout(inputs[*input]).types())));
+        // The first input says which groups exist. Without a key, the one group always does.
+        if key.is_empty() {
+            inputs.insert(0, rows_of(RelationId::UNIT));
+            readings.iter_mut().for_each(|(input, _)| *input += 1);
+        }
+        self.flow(Operator::Reduce(Reduce { readings }), inputs, types, Some(key))
+    }
+
+    /// If all that is summed comes from one side of a join, that side is summed *before* the join, which then carries
+    /// the sums along as it does weights. Many facts joined to a small table become one row for each key and group, so
+    /// a change to the small table costs that many rows, and not one for each fact.
+    fn totals_through_join(&mut self, input: &Plan, keys: &[usize], measures: &[Measure]) -> Option<ArrangementId> {
+        let (join, exprs) = match input {
+            Plan::Project(join, exprs) => (&**join, exprs.clone()),
+            join => (join, (0..join.width()).map(Expr::Column).collect()),
+        };
+        let Plan::Join { left, right, kind, on, condition } = join else { return None };
+        let (left_width, right_width) = (left.width(), right.width());
+        let sides = [(left, 0..left_width), (right, left_width..left_width + right_width)];
+        // Evaluated early, an expression also meets rows that have no match, whose errors would be nobody's business.
+        let is_within =
+            |expr: &Expr, side: usize| !expr.can_fail() && expr.columns().iter().all(|c| sides[side].1.contains(c));
+        let is_summed = |&side: &usize| measures.iter().all(|measure| is_within(&exprs[measure.column()], side));
+        let side = (0..if *kind == JoinKind::Inner { 2 } else { 1 }).find(is_summed)?;
+        let ((summed, summed_columns), (other, other_columns)) = (&sides[side], &sides[1 - side]);
+        // An expression that goes unused could still fail.
+        let is_used = |column| keys.contains(&column) || measures.iter().any(|measure| measure.column() == column);
+        if exprs.iter().enumerate().any(|(column, expr)| expr.can_fail() && !is_used(column)) {
+            return None;
+        }
+
+        // The summed side keeps its join key, the group's keys that it can compute, and the columns that others need.
+        let on: Vec<_> =
+            on.iter().map(|&(left, right)| if side == 0 { (left, right) } else { (right, left) }).collect();
+        let mut early: Vec<_> = on.iter().map(|(column, _)| Expr::Column(column + summed_columns.start)).collect();
+        let (key_exprs, join_key) = (Vec::from_iter(keys.iter().map(|&key| &exprs[key])), Vec::from_iter(0..on.len()));
+        let late = key_exprs.iter().copied().filter(|expr| !is_within(expr, side)).chain(condition);
+        let needed =
+            late.flat_map(Expr::columns).filter(|column| summed_columns.contains(column)).copied().map(Expr::Column);
+        for expr in needed.chain(key_exprs.iter().copied().filter(|expr| is_within(expr, side)).cloned()) {
+            intern(&mut early, expr.clone(), |other| *other == expr);
+        }
+        let operands = measures.iter().map(|measure| &exprs[measure.column()]);
+        let projection: Vec<_> =
+            early.iter().chain(operands).map(|expr| expr.moved(|c| c - summed_columns.start)).collect();
+        let mut rows = self.lower(summed).project(&projection);
+        if *kind == JoinKind::Inner {
+            rows = rows.then(Step::NotNull(join_key.clone()));
+        }
+        let moved_measures = measures.iter().zip(early.len()..).map(|(measure, column)| measure.over(column)).collect();
+        let totals = self.totals(&rows, &Vec::from_iter(0..early.len()), &join_key, moved_measures);
+
+        let sums = early.len()..early.len() + measures.len();
+        let place = |expr: &Expr| early.iter().position(|other| other == expr);
+        let joined =
+            |column: usize| place(&Expr::Column(column)).unwrap_or_else(|| column - other_columns.start + sums.end);
+        let (other, other_key) = (self.lower(other), Vec::from_iter(on.iter().map(|(_, column)| *column)));
+        let pairs = self.probe(totals, other, &other_key, *kind, condition.as_ref().map(|test| test.moved(joined)));
+        let groups = key_exprs.iter().map(|expr| place(expr).map_or_else(|| expr.moved(joined), Expr::Column));
+        let groups = pairs.project(&groups.chain(sums.clone().map(Expr::Column)).collect::<Vec<_>>());
+        let (key_types, sum_types) = groups.types.split_at(keys.len());
+        let layout = Layout::new(key_types.to_vec(), &Vec::from_iter(0..keys.len()), &[]).with_sums(sum_types.to_vec());
+        Some(self.arrange(&groups, layout))
+    }
+}
+
+/// The index of the first of `items` that `is_same`; `item` is added if there is none.
+fn intern<T>(items: &mut Vec<T>, item: T, is_same: impl Fn(&T) -> bool) -> usize {
+    items.iter().position(is_same).unwrap_or_else(|| {
+        items.push(item);
+        items.len() - 1
+    })
+}
