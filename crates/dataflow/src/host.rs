@@ -36,11 +36,13 @@ pub struct Tuning {
     pub read_ahead_rows: usize,
     /// The most rows that an operator takes or gives at a time.
     pub batch_rows: usize,
+    /// How many rows of a flow's output are sorted together. More make fewer runs, and fewer stay in the CPU's cache.
+    pub sort_rows: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { sizes: Sizes::default(), read_ahead_rows: 1 << 19, batch_rows: 1 << 16 }
+        Self { sizes: Sizes::default(), read_ahead_rows: 1 << 20, batch_rows: 1 << 17, sort_rows: 1 << 16 }
     }
 }
 

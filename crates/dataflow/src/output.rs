@@ -42,16 +42,26 @@ pub(crate) struct Output<'a> {
     pub host: &'a Host,
     flow: &'a Flow,
     ownership: &'a Ownership,
-    /// For each sink, the rows that have yet to be sorted, and their number.
-    unsorted: Vec<(Vec<Changes>, usize)>,
+    /// One for each sink.
+    buffers: Vec<Buffer>,
     errors: BTreeMap<(String, String), i64>,
     pieces: Vec<Piece>,
 }
 
+/// A sink's rows that are not yet in pieces.
+#[derive(Clone, Default)]
+struct Buffer {
+    unsorted: Vec<Changes>,
+    /// Batches that shrank as they were added up, as an aggregate's do. They will shrink more together.
+    shrunk: Vec<Changes>,
+    /// Once one hasn't shrunk, adding up first is not tried again.
+    is_diverse: bool,
+}
+
 impl<'a> Output<'a> {
     pub fn new(host: &'a Host, flow: &'a Flow, ownership: &'a Ownership) -> Self {
-        let unsorted = vec![(Vec::new(), 0); flow.sinks.len()];
-        Self { host, flow, ownership, unsorted, errors: BTreeMap::new(), pieces: Vec::new() }
+        let buffers = vec![Buffer::default(); flow.sinks.len()];
+        Self { host, flow, ownership, buffers, errors: BTreeMap::new(), pieces: Vec::new() }
     }
 
     pub fn emit(&mut self, changes: &Changes) {
@@ -60,12 +70,10 @@ impl<'a> Output<'a> {
         }
         for (index, sink) in self.flow.sinks.iter().enumerate() {
             let changes = sink.steps.iter().fold(changes.clone(), |changes, step| self.apply(step, changes));
-            let (parts, rows) = &mut self.unsorted[index];
-            *rows += changes.len();
-            parts.push(changes);
-            // Sorting adds up equal rows, so an aggregate's output stays small however much is emitted.
-            if *rows >= self.host.tuning.read_ahead_rows {
-                self.sort(index);
+            let unsorted = &mut self.buffers[index].unsorted;
+            unsorted.extend((!changes.is_empty()).then_some(changes));
+            if unsorted.iter().map(Changes::len).sum::<usize>() >= self.host.tuning.sort_rows {
+                self.sort(index, false);
             }
         }
     }
@@ -78,12 +86,13 @@ impl<'a> Output<'a> {
     }
 
     pub fn finish(mut self) -> Vec<Piece> {
-        (0..self.flow.sinks.len()).for_each(|sink| self.sort(sink));
+        (0..self.flow.sinks.len()).for_each(|sink| self.sort(sink, true));
         if !self.errors.is_empty() {
             let states = StringArray::from_iter_values(self.errors.keys().map(|(state, _)| state));
             let messages = StringArray::from_iter_values(self.errors.keys().map(|(_, message)| message));
             let weights = self.errors.values().copied().collect();
-            self.push(&self.flow.errors, &Changes { columns: vec![Arc::new(states), Arc::new(messages)], weights });
+            let errors = Changes { columns: vec![Arc::new(states), Arc::new(messages)], weights };
+            self.push(&self.flow.errors, &errors);
         }
         self.pieces
     }
@@ -108,10 +117,22 @@ impl<'a> Output<'a> {
         Changes { columns, weights: changes.weights }
     }
 
-    fn sort(&mut self, sink: usize) {
-        let (parts, rows) = std::mem::take(&mut self.unsorted[sink]);
-        if rows > 0 {
-            self.push(&self.flow.sinks[sink].target, &Changes::concat(&parts));
+    fn sort(&mut self, sink: usize, is_last: bool) {
+        let (target, buffer) = (&self.flow.sinks[sink].target, &mut self.buffers[sink]);
+        if !(is_last || buffer.is_diverse) {
+            let changes = Changes::concat(&std::mem::take(&mut buffer.unsorted));
+            let sum = Sorted::add_up(&target.layout, &changes);
+            buffer.is_diverse = sum.len() * 3 > changes.len() * 2;
+            buffer.shrunk.push(sum);
+            if !buffer.is_diverse
+                && buffer.shrunk.iter().map(Changes::len).sum::<usize>() < self.host.tuning.read_ahead_rows
+            {
+                return;
+            }
+        }
+        let parts = [std::mem::take(&mut buffer.shrunk), std::mem::take(&mut buffer.unsorted)].concat();
+        if !parts.is_empty() {
+            self.push(target, &Changes::concat(&parts));
         }
     }
 

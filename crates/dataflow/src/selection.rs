@@ -4,7 +4,7 @@ use arrow::array::UInt32Array;
 use arrow::compute::take;
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::{Changes, Result};
-use seamline_store::{Block, Key, Layout, Sorted, Trace};
+use seamline_store::{Block, Cut, Key, Layout, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -46,7 +46,7 @@ impl Selector {
             }
             None => {
                 let range = from..Key::everything().end;
-                let page = trace.page(&host.store, &range, trace.rows_in(PAGE_BYTES)).await?;
+                let page = trace.page(&host.store, &range, trace.rows_in(PAGE_BYTES), Cut::Anywhere).await?;
                 let wanted = wanted.as_deref();
                 let rows = if page.may_cancel() { page.sorted(wanted).changes().clone() } else { page.changes(wanted) };
                 (rows, (page.end < range.end).then_some(page.end))

@@ -35,7 +35,7 @@ pub use layout::Layout;
 pub use lookup::{Found, Located};
 pub use manifest::{ArrangementId, Manifest};
 pub use order::{Key, Rows, Sorting, sort};
-pub use page::Page;
+pub use page::{Cut, Page};
 pub use sorted::Sorted;
 pub use state::{Sizes, State};
 pub use store::Store;

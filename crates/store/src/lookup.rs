@@ -25,9 +25,10 @@ pub struct Found {
 impl Found {
     /// The keys of `sorted`, and its rows as if they had been looked up by them.
     pub fn of(layout: &Layout, sorted: &Sorted) -> (Sorted, Self) {
-        let rows = sorted.rows_by_key(layout);
-        let keys = (0..).zip(rows.groups()).flat_map(|(key, rows)| rows.map(move |_| key)).collect();
-        (sorted.keys(layout), Self { changes: sorted.changes().clone(), keys })
+        let (firsts, mut keys) = (sorted.rows_by_key(layout).firsts(), vec![0; sorted.len()]);
+        firsts.iter().skip(1).for_each(|&first| keys[first as usize] = 1);
+        (1..keys.len()).for_each(|row| keys[row] += keys[row - 1]);
+        (sorted.keys_at(layout, &firsts.into()), Self { changes: sorted.changes().clone(), keys })
     }
 
     /// The partition of each row, given the keys that were looked up.
@@ -37,11 +38,12 @@ impl Found {
 
     /// For each of `key_count` keys in turn, its rows.
     pub fn by_key(&self, key_count: usize) -> impl Iterator<Item = Range<usize>> {
-        let mut start = 0;
-        (0..key_count as u32).map(move |key| {
-            let end = gallop(start..self.keys.len(), |row| self.keys[row] == key);
-            std::mem::replace(&mut start, end)..end
-        })
+        let mut ends = vec![0; key_count];
+        (1..)
+            .zip(&self.keys)
+            .filter(|(_, key)| (**key as usize) < key_count)
+            .for_each(|(end, &key)| ends[key as usize] = end);
+        ends.into_iter().scan(0, |start, end: usize| Some(std::mem::replace(start, end.max(*start))..*start))
     }
 
     /// The rows for which `keep` is true.
@@ -59,10 +61,10 @@ impl Found {
 /// Where the rows of some keys lie.
 #[derive(Clone)]
 pub struct Located {
-    layout: Arc<Layout>,
-    key_count: usize,
+    pub(crate) layout: Arc<Layout>,
+    pub(crate) key_count: usize,
     /// Each range is led by the index of its key.
-    picks: Vec<Pick<u32>>,
+    pub(crate) picks: Vec<Pick<u32>>,
 }
 
 impl Trace {
@@ -74,7 +76,7 @@ impl Trace {
     /// Where those rows lie.
     pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
         let mut located = Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new() };
-        let places = keys.rows(&self.layout.of_key());
+        let (places, probes) = (keys.rows(&self.layout.of_key()), Probes::new(keys));
         for run in self.runs.iter().filter(|_| !keys.is_empty()) {
             let (mut wanted, mut entries) = (0..keys.len(), &run.entries[..]);
             while let Some(entry) = entries.split_off_first() {
@@ -85,7 +87,7 @@ impl Trace {
                     within = wanted.start..gallop(wanted.clone(), |key| places.key(key) < entry.bounds.end);
                 }
                 if !within.is_empty() {
-                    located.search(entry.load(store).await?, Some(entry), keys, within);
+                    located.search(entry.load(store).await?, Some(entry), &probes, within);
                 } else if let Some(next) = wanted.clone().next().map(|key| places.key(key)) {
                     entries = &entries[entries.partition_point(|entry| entry.bounds.end <= next)..];
                 } else {
@@ -98,10 +100,20 @@ impl Trace {
 }
 
 impl Located {
+    /// The keys of `sorted`, and where its rows lie.
+    pub(crate) fn of(layout: &Arc<Layout>, sorted: &Sorted) -> (Sorted, Self) {
+        let firsts = sorted.rows_by_key(layout).firsts();
+        let ends = firsts.iter().skip(1).copied().chain([sorted.len() as u32]);
+        let ranges = (0..).zip(firsts.iter().zip(ends).map(|(&first, end)| first..end)).collect();
+        let picks = vec![Pick { block: Block::pack(sorted), ranges }];
+        let located = Self { layout: layout.clone(), key_count: firsts.len(), picks };
+        (sorted.keys_at(layout, &firsts.into()), located)
+    }
+
     /// Where the same `keys` lie after these changes.
     pub fn with(&self, keys: &Sorted, changes: &Sorted) -> Self {
         let mut located = self.clone();
-        located.search(Block::pack(changes), None, keys, 0..keys.len());
+        located.search(Block::pack(changes), None, &Probes::new(keys), 0..keys.len());
         located
     }
 
@@ -137,6 +149,9 @@ impl Located {
             let heads =
                 |pick: &Pick<u32>| Pick { block: pick.block.clone(), ranges: pick.ranges.iter().map(head).collect() };
             let found = self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None);
+            if self.picks.len() == 1 && !may_cancel {
+                return found;
+            }
             let matters = matters(&self.layout, &found.changes);
             let (mut keep, mut is_settled) = (vec![false; found.keys.len()], true);
             for (rows, depth) in found.by_key(self.key_count).zip(&mut depths) {
@@ -161,12 +176,10 @@ impl Located {
         Found { changes, keys }
     }
 
-    /// Each side gallops to the other, so sparse keys cost a search each and dense ones a step.
-    fn search(&mut self, block: Block, entry: Option<&Entry>, keys: &Sorted, mut wanted: Range<usize>) {
-        let (partitions, mut ranges) = (keys.partitions(), Vec::new());
+    fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, mut wanted: Range<usize>) {
+        let (partitions, mut ranges) = (probes.partitions, Vec::new());
         let ours = block.columns(self.layout.key());
-        let theirs = Columns::new(&keys.changes().columns, &Vec::from_iter((0..ours.0.len()).map(SortKey::ascending)));
-        for (partition, mut rows) in block.partitions_from(partitions.get(wanted.start).copied().unwrap_or_default()) {
+        for (partition, rows) in block.partitions_from(partitions.get(wanted.start).copied().unwrap_or_default()) {
             wanted.start = gallop(wanted.clone(), |key| partitions[key] < partition);
             if wanted.is_empty() {
                 break;
@@ -174,21 +187,62 @@ impl Located {
             if entry.is_some_and(|entry| entry.gone.contains(&partition)) {
                 continue;
             }
-            let mut here = wanted.start..gallop(wanted.clone(), |key| partitions[key] == partition);
-            while !rows.is_empty()
-                && let Some(key) = here.next()
-            {
-                let equal = ours.equal_range(rows.clone(), &theirs, key);
-                rows.start = equal.end;
-                if !equal.is_empty() {
-                    ranges.push((key as u32, equal.start as u32..equal.end as u32));
-                } else if !rows.is_empty() {
-                    here.start = gallop(here.clone(), |key| theirs.compare(key, &ours, rows.start).is_lt());
-                }
+            let keys = wanted.start..gallop(wanted.clone(), |key| partitions[key] == partition);
+            wanted.start = keys.end;
+            if let (Some(ours), Some(theirs)) = (ours.as_integers(), &probes.integers) {
+                let equal = |rows, key: usize| ours.equal_range(rows, theirs[key]);
+                intersect(keys, rows, equal, |key, row| theirs[key] < ours.get(row), &mut ranges);
+            } else {
+                let equal = |rows, key| ours.equal_range(rows, &probes.columns, key);
+                intersect(keys, rows, equal, |key, row| probes.columns.compare(key, &ours, row).is_lt(), &mut ranges);
             }
         }
         if !ranges.is_empty() {
             self.picks.push(Pick { block: block.clone(), ranges });
+        }
+    }
+}
+
+/// The keys that are looked for.
+struct Probes<'a> {
+    partitions: &'a [Partition],
+    columns: Columns<'a>,
+    /// If they are plain integers.
+    integers: Option<Vec<i64>>,
+}
+
+impl<'a> Probes<'a> {
+    fn new(keys: &'a Sorted) -> Self {
+        let arrays = &keys.changes().columns;
+        let columns = Columns::new(arrays, &Vec::from_iter((0..arrays.len()).map(SortKey::ascending)));
+        let integers = match &columns.0[..] {
+            [only] if only.nulls.is_none() && only.width.is_some_and(|width| width <= 8) => {
+                Some(only.low_halves(0..keys.len()))
+            }
+            _ => None,
+        };
+        Self { partitions: keys.partitions(), columns, integers }
+    }
+}
+
+/// Each side gallops to the other, so sparse keys cost a search each and dense ones a step.
+#[inline]
+fn intersect(
+    mut keys: Range<usize>,
+    mut rows: Range<usize>,
+    equal_range: impl Fn(Range<usize>, usize) -> Range<usize>,
+    key_is_below: impl Fn(usize, usize) -> bool,
+    found: &mut Vec<(u32, Range<u32>)>,
+) {
+    while !rows.is_empty()
+        && let Some(key) = keys.next()
+    {
+        let equal = equal_range(rows.clone(), key);
+        rows.start = equal.end;
+        if !equal.is_empty() {
+            found.push((key as u32, equal.start as u32..equal.end as u32));
+        } else if !rows.is_empty() {
+            keys.start = gallop(keys.clone(), |key| key_is_below(key, rows.start));
         }
     }
 }

@@ -8,39 +8,50 @@ use std::sync::Arc;
 use seamline_core::{Changes, Partition, Result};
 
 use crate::block::{Pick, unpack, unpack_sorted};
-use crate::{Block, Key, Layout, Sorted, Store, Trace};
+use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
 /// All the rows from the start of a range to some place in it.
 pub struct Page {
     layout: Arc<Layout>,
     picks: Vec<Pick<Partition>>,
+    cut: Cut,
+    start: Key,
     /// Where the page ends.
     pub end: Key,
 }
 
+/// Where a page may end.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cut {
+    /// Between any two rows.
+    Anywhere,
+    /// Only between keys. A page is then either small enough, or just one key.
+    BetweenKeys,
+}
+
 impl Trace {
     /// Finds the rows from the start of `range`, until its end or until about `max_rows`. It always gets somewhere.
-    pub async fn page(&self, store: &Store, range: &Range<Key>, max_rows: usize) -> Result<Page> {
-        let mut page = Page { layout: self.layout.clone(), picks: Vec::new(), end: range.end.clone() };
+    pub async fn page(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {
+        let mut page = Page::new(&self.layout, range, cut);
         let (total_rows, runs) = (self.stored_rows().max(1) as f64, self.runs.len() as f64);
         for run in &self.runs {
             // Mostly by size, and a little evenly, as a small run may be dense just here.
-            let share = 0.9 * run.size.rows as f64 / total_rows + 0.1 / runs;
+            let share = 0.8 * run.size.rows as f64 / total_rows + 0.2 / runs;
             let mut allowed = ((max_rows as f64 * share) as usize).max(1);
-            for entry in run.entries_within(&(range.start.clone()..page.end.clone())) {
-                if page.add(entry.load(store).await?, &entry.gone, &range.start, &mut allowed) {
+            for entry in run.entries_within(range) {
+                if entry.bounds.start >= page.end || page.add(entry.load(store).await?, &entry.gone, &mut allowed) {
                     break;
                 }
             }
         }
         if page.end < range.end {
-            page.cut(page.end.clone());
+            page.end_at(page.end.clone());
         }
         // Each run gave a row at least, which is too many for a tight rate limit.
-        if page.rows() > max_rows {
+        if page.rows() > max_rows && cut == Cut::Anywhere {
             let rows = page.sorted(None);
             if rows.len() > max_rows.max(1) {
-                page.cut(rows.rows(&self.layout).key(max_rows.max(1)));
+                page.end_at(rows.rows(&self.layout).key(max_rows.max(1)));
             }
         }
         Ok(page)
@@ -73,46 +84,56 @@ impl Page {
         unpack_sorted(&self.layout, &self.picks, wanted)
     }
 
-    /// The distinct keys, in the layout [`Layout::of_key`], with those whose rows cancel. A large group costs a search.
-    pub fn keys(&self) -> Sorted {
-        let firsts = |pick: &Pick<Partition>| {
-            let (keys, mut ranges) = (pick.block.columns(self.layout.key()), Vec::new());
-            for ((partition, _), mut rows) in pick.ranges.iter().zip(pick.rows()) {
-                while !rows.is_empty() {
-                    ranges.push((*partition, rows.start as u32..rows.start as u32 + 1));
-                    rows.start = keys.equal_range(rows.clone(), &keys, rows.start).end;
-                }
-            }
-            Pick { block: pick.block.clone(), ranges }
+    /// The keys of a page that is cut between them, in the layout [`Layout::of_key`], and where their rows lie. A key
+    /// whose rows cancel may be among them.
+    pub fn by_key(&self) -> (Sorted, Located) {
+        assert!(self.cut == Cut::BetweenKeys, "part of a key");
+        let Some(first) = self.picks.first().filter(|_| self.end == self.start.clone().successor()) else {
+            return Located::of(&self.layout, &self.sorted(None));
         };
-        let (key, firsts) = (self.layout.key_columns(), Vec::from_iter(self.picks.iter().map(firsts)));
-        let (partitions, rows) = unpack(&self.layout, &firsts, Some(&key));
-        let keys = Changes { weights: vec![1; rows.len()].into(), ..rows.project(&key) };
-        Sorted::in_partitions(&self.layout.of_key(), &partitions, &keys)
+        // It is one key, with too many rows to unpack.
+        let (partition, rows) = first.ranges[0].clone();
+        let first = Pick { block: first.block.clone(), ranges: vec![(partition, rows.start..rows.start + 1)] };
+        let of_the_key = |pick: &Pick<Partition>| Pick {
+            block: pick.block.clone(),
+            ranges: pick.ranges.iter().map(|(_, rows)| (0, rows.clone())).collect(),
+        };
+        let located =
+            Located { layout: self.layout.clone(), key_count: 1, picks: self.picks.iter().map(of_the_key).collect() };
+        (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
     }
 
     pub(crate) fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
-        let mut page = Self { layout: layout.clone(), picks: Vec::new(), end: range.end.clone() };
-        page.add(block.clone(), &BTreeSet::new(), &range.start, &mut { usize::MAX });
+        let mut page = Self::new(layout, range, Cut::Anywhere);
+        page.add(block.clone(), &BTreeSet::new(), &mut { usize::MAX });
         page
     }
 
-    /// Picks a block's rows from `start` on. If they are more than `allowed`, the page ends there, and this says so.
-    fn add(&mut self, block: Block, gone: &BTreeSet<Partition>, start: &Key, allowed: &mut usize) -> bool {
-        let (columns, mut ranges, mut is_full) = (block.columns(self.layout.order()), Vec::new(), false);
+    fn new(layout: &Arc<Layout>, range: &Range<Key>, cut: Cut) -> Self {
+        Self { layout: layout.clone(), picks: Vec::new(), cut, start: range.start.clone(), end: range.end.clone() }
+    }
+
+    /// Picks a block's rows. If they are more than `allowed`, the page ends there, and this says so.
+    fn add(&mut self, block: Block, gone: &BTreeSet<Partition>, allowed: &mut usize) -> bool {
+        let columns = block.columns(if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() });
+        let (mut ranges, mut is_full) = (Vec::new(), false);
         for (partition, rows) in
-            block.partitions_from(start.partition()).filter(|(partition, _)| !gone.contains(partition))
+            block.partitions_from(self.start.partition()).filter(|(partition, _)| !gone.contains(partition))
         {
             if is_full || partition > self.end.partition() {
                 break;
             }
-            let first = columns.first_from(partition, rows.clone(), start);
+            let first = columns.first_from(partition, rows.clone(), &self.start);
             let mut end = columns.first_from(partition, first..rows.end, &self.end);
             if end - first > *allowed {
-                end = first + *allowed;
-                (self.end, is_full) = (columns.key(partition, end), true);
+                // Between partitions is the cheapest place for the other runs to find.
+                let is_later = partition > self.start.partition();
+                let bound = if is_later { Key::start_of(partition) } else { columns.key(partition, first + *allowed) };
+                is_full = bound > self.start;
+                self.end = if is_full { bound } else { bound.successor() };
+                end = columns.first_from(partition, first..end, &self.end);
             }
-            *allowed -= end - first;
+            *allowed = allowed.saturating_sub(end - first);
             ranges.extend((first < end).then_some((partition, first as u32..end as u32)));
         }
         if !ranges.is_empty() {
@@ -121,7 +142,7 @@ impl Page {
         is_full
     }
 
-    fn cut(&mut self, end: Key) {
+    fn end_at(&mut self, end: Key) {
         self.picks.retain_mut(|Pick { block, ranges }| {
             let columns = block.columns(self.layout.order());
             ranges.retain_mut(|(partition, rows)| {

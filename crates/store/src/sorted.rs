@@ -33,6 +33,11 @@ impl Sorted {
         Self { partitions: partitions.into(), changes }.filter(&matters)
     }
 
+    /// Adds up any changes, at less cost than if they were also partitioned.
+    pub fn add_up(layout: &Layout, changes: &Changes) -> Changes {
+        Self::in_partitions(layout, &vec![0; changes.len()], changes).changes
+    }
+
     /// The sum of any number of batches.
     pub fn merge(layout: &Layout, parts: &[Self]) -> Self {
         let mut parts: Vec<_> = parts.iter().filter(|part| !part.is_empty()).cloned().collect();
@@ -48,9 +53,13 @@ impl Sorted {
 
     /// Its distinct keys, in the layout [`Layout::of_key`]. Their weights mean nothing.
     pub fn keys(&self, layout: &Layout) -> Self {
-        let firsts = UInt32Array::from_iter_values(self.rows_by_key(layout).groups().map(|group| group.start as u32));
+        self.keys_at(layout, &self.rows_by_key(layout).firsts().into())
+    }
+
+    /// The keys of the rows at `firsts`.
+    pub(crate) fn keys_at(&self, layout: &Layout, firsts: &UInt32Array) -> Self {
         let keys = Self { partitions: self.partitions.clone(), changes: self.changes.project(&layout.key_columns()) };
-        let mut keys = if firsts.len() == self.len() { keys } else { keys.take(&firsts) };
+        let mut keys = if firsts.len() == self.len() { keys } else { keys.take(firsts) };
         keys.changes.weights = vec![1; keys.len()].into();
         keys
     }

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use object_store::memory::InMemory;
 use rand::prelude::*;
 use seamline_core::{Changes, Generation, RelationId, Result, SqlState, Upload};
-use seamline_store::{ArrangementId, Block, Bucket, Key, Layout, Sizes, Sorted, State, Store, Trace};
+use seamline_store::{ArrangementId, Block, Bucket, Cut, Key, Layout, Sizes, Sorted, State, Store, Trace};
 use tokio::runtime::Handle;
 
 const ID: ArrangementId = ArrangementId { relation: RelationId(2), index: 0 };
@@ -24,7 +24,7 @@ fn layout() -> Layout {
 }
 
 fn state_in(store: &Store) -> State {
-    let sizes = Sizes { block_bytes: 500, object_bytes: 20_000, flush_bytes: 5_000, small_merge_rows: 500 };
+    let sizes = Sizes { block_bytes: 500, object_bytes: 5_000, flush_bytes: 5_000, small_merge_rows: 500 };
     let mut state = State::new(store.clone(), (Generation(1), 0), sizes, &Handle::current(), &Handle::current());
     state.create(ID, Arc::new(layout()));
     state
@@ -55,7 +55,7 @@ fn churn(rng: &mut StdRng, state: &mut State, model: &mut Model) {
 async fn scan(store: &Store, trace: &Trace, page_rows: usize) -> Result<Model> {
     let (mut model, mut range) = (Model::new(), Key::everything());
     while !range.is_empty() {
-        let page = trace.page(store, &range, page_rows).await?;
+        let page = trace.page(store, &range, page_rows, Cut::Anywhere).await?;
         assert!(page.sorted(None).len() <= page_rows);
         add(&mut model, &page.changes(None));
         range.start = page.end;
@@ -181,6 +181,6 @@ async fn a_cache_smaller_than_the_data_stays_small_and_right() {
     drop(store);
     let cached_files = || std::fs::read_dir(folder.path().join("cache")).unwrap().count();
     assert!(cached_files() > 2);
-    assert_eq!(committed(&reopen(folder.path(), 10_000), &upload).await.unwrap(), model);
+    assert_eq!(committed(&reopen(folder.path(), 2_500), &upload).await.unwrap(), model);
     assert!(cached_files() <= 2);
 }

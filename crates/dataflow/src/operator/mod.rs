@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use futures::future::try_join_all;
 use seamline_core::{Changes, Result};
-use seamline_store::{Key, Located, Sorted, Store, Trace};
+use seamline_store::{Cut, Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::join::Join;
@@ -61,23 +61,20 @@ impl Operator {
         output: &mut Output<'_>,
     ) -> Result<Advance> {
         let (store, layout) = (&output.host.store, inputs[0].layout());
-        let page = inputs[0].page(store, range, max_rows).await?;
-        let mut advance = Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end.clone() };
+        let is_by_rows = matches!(self, Self::Pass(_) | Self::Join(_));
+        let page =
+            inputs[0].page(store, range, max_rows, if is_by_rows { Cut::Anywhere } else { Cut::BetweenKeys }).await?;
         match self {
-            _ if advance.rows_read == 0 => {}
+            _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
             Self::Pass(columns) => output.emit(&page.changes(Some(columns))),
             Self::Join(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
-                let keys = page.keys();
-                output.emit(&self.of_groups(&keys, &locate(store, inputs, &keys).await?));
-                // The page may end inside a group, which has been emitted whole.
-                if advance.end < range.end {
-                    advance.end = keys.rows(&layout.of_key()).key(keys.len() - 1).successor();
-                }
+                let (keys, first) = page.by_key();
+                output.emit(&self.of_groups(&keys, &[vec![first], locate(store, &inputs[1..], &keys).await?].concat()));
             }
         }
-        Ok(advance)
+        Ok(Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end })
     }
 
     /// Emits the difference that the update makes to its output.

@@ -63,7 +63,12 @@ impl Cluster {
             flush_bytes: pick(&[1_000, 1 << 20]) as u64,
             small_merge_rows: 50,
         };
-        let tuning = Tuning { sizes, read_ahead_rows: pick(&[3, 10, 100]), batch_rows: pick(&[2, 7, 100]) };
+        let tuning = Tuning {
+            sizes,
+            read_ahead_rows: pick(&[3, 10, 100]),
+            batch_rows: pick(&[2, 7, 100]),
+            sort_rows: pick(&[2, 20]),
+        };
         let objects = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
         let mut cluster = Self {
             rng,

@@ -13,7 +13,7 @@ use tracing_subscriber::EnvFilter;
 /// Planning recurses as deep as a statement nests. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
-const PURGE_DELAY_MS: libc::c_long = 250;
+const PURGE_DELAY_MS: libc::c_long = 1000;
 const LOWEST_PRIORITY: libc::c_int = 19;
 
 /// A set of threads with one job.

@@ -1,11 +1,11 @@
-//! Integers as a base and fixed-width offsets from it, so that any one is read in place with a single load.
+//! Integers as fixed-width offsets on a grid, so that any one is read in place with a single load.
 
 use std::ops::Range;
 
 use arrow::buffer::NullBuffer;
 use serde::{Deserialize, Serialize};
 
-use crate::order::gallop;
+use crate::order::{Grid, gallop};
 
 /// A load of eight bytes holds this many bits, wherever in a byte they start.
 const MAX_UNALIGNED_BITS: u32 = 56;
@@ -14,6 +14,7 @@ const MAX_UNALIGNED_BITS: u32 = 56;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Plane {
     base: i64,
+    step: u64,
     bits: u32,
     start: usize,
 }
@@ -21,17 +22,24 @@ pub(super) struct Plane {
 impl Plane {
     /// Appends `values`. Those that are NULL may come back as anything.
     pub fn pack(values: &[i64], nulls: Option<&NullBuffer>, out: &mut Vec<u8>) -> Self {
-        let widen = |(min, max): (i64, i64), value: i64| (min.min(value), max.max(value));
-        let (base, max) = match nulls {
-            None => values.iter().copied().fold((i64::MAX, i64::MIN), widen),
-            Some(nulls) => nulls.valid_indices().map(|row| values[row]).fold((i64::MAX, i64::MIN), widen),
+        let grid = match nulls {
+            None => Grid::of(values.iter().copied()),
+            Some(nulls) => Grid::of((0..values.len()).filter(|&row| nulls.is_valid(row)).map(|row| values[row])),
         };
-        let bits = if base < max { u64::BITS - max.abs_diff(base).leading_zeros() } else { 0 };
-        let plane = Self { base, bits: if bits > MAX_UNALIGNED_BITS { u64::BITS } else { bits }, start: out.len() };
-        let offsets = values.iter().map(|value| value.wrapping_sub(base) as u64 & plane.mask());
+        let bits = if grid.bits > MAX_UNALIGNED_BITS { u64::BITS } else { grid.bits };
+        let plane = Self { base: grid.base, step: grid.step, bits, start: out.len() };
+        let offsets = values.iter().map(|&value| grid.offset(value) & plane.mask());
         match plane.bits {
             0 => {}
-            u64::BITS => out.extend(offsets.flat_map(u64::to_le_bytes)),
+            u64::BITS => {
+                out.resize(plane.start + values.len() * 8, 0);
+                out[plane.start..]
+                    .as_chunks_mut()
+                    .0
+                    .iter_mut()
+                    .zip(offsets)
+                    .for_each(|(to, offset)| *to = offset.to_le_bytes());
+            }
             bits => {
                 let end = plane.start + (values.len() * bits as usize).div_ceil(8);
                 out.resize(end + 8, 0);
@@ -53,7 +61,13 @@ impl Plane {
 
     /// `block` must go on for eight bytes after the plane.
     pub fn of(self, block: &[u8]) -> Integers<'_> {
-        Integers { base: self.base, bits: self.bits as usize, mask: self.mask(), bytes: &block[self.start..] }
+        Integers {
+            base: self.base,
+            step: self.step,
+            bits: self.bits as usize,
+            mask: self.mask(),
+            bytes: &block[self.start..],
+        }
     }
 
     fn mask(self) -> u64 {
@@ -65,6 +79,7 @@ impl Plane {
 #[derive(Clone, Copy)]
 pub(crate) struct Integers<'a> {
     base: i64,
+    step: u64,
     bits: usize,
     mask: u64,
     bytes: &'a [u8],
@@ -75,7 +90,7 @@ impl Integers<'_> {
     pub fn get(self, row: usize) -> i64 {
         let bit = row * self.bits;
         let word = u64::from_le_bytes(self.bytes[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
-        self.base.wrapping_add((word >> (bit % 8) & self.mask) as i64)
+        self.base.wrapping_add((word >> (bit % 8) & self.mask).wrapping_mul(self.step) as i64)
     }
 
     /// Their one value, if they are all the same.
@@ -122,5 +137,36 @@ impl Integers<'_> {
             }
         }
         gallop(rows, is_below)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn every_width_comes_back_and_is_found_however_its_values_are_spread() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        for (bits, is_even) in (0..=64).flat_map(|bits| [(bits, true), (bits, false)]) {
+            let step = *[1, 1, 100, 86_400_000_000].choose(rng).unwrap();
+            let mut draw = || {
+                let shift = if is_even { 64 - bits } else { rng.random_range(64 - bits..=64) };
+                let step = if rng.random_bool(0.999) { step } else { 1 };
+                i64::MIN.wrapping_add(rng.random::<u64>().unbounded_shr(shift).wrapping_mul(step) as i64)
+            };
+            let mut values: Vec<_> = (0..300).map(|_| draw()).collect();
+            values.sort();
+            let mut bytes = vec![7];
+            let plane = Plane::pack(&values, None, &mut bytes);
+            bytes.extend([0xff; 8]);
+            let integers = plane.of(&bytes);
+            assert_eq!(Vec::from_iter((0..values.len()).map(|row| integers.get(row))), values);
+            for target in values.iter().copied().chain((0..100).map(|_| draw())) {
+                let expected = values.partition_point(|&v| v < target)..values.partition_point(|&v| v <= target);
+                assert_eq!(integers.equal_range(0..values.len(), target), expected);
+            }
+        }
     }
 }

@@ -219,7 +219,7 @@ impl PackedColumn {
             start
         });
         let encoding = if column.width.is_none() {
-            Encoding::Strings(StringPlanes::pack(rows.map(|row| column.bytes_or_empty(row)), out))
+            Encoding::Strings(StringPlanes::pack(&column, rows, out))
         } else {
             let low = Plane::pack(&column.low_halves(rows.clone()), column.nulls, out);
             match column.high_halves(rows) {

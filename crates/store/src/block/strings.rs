@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::integers::{Integers, Plane};
+use crate::order::{Column, Dictionary};
+
+const SHORT: usize = 16;
 
 /// So many distinct strings are always worth a dictionary; more, only while most rows repeat one.
 const SMALL_DICTIONARY: usize = 256;
@@ -19,32 +21,20 @@ pub(super) struct StringPlanes {
 }
 
 impl StringPlanes {
-    pub fn pack<'a>(strings: impl Iterator<Item = &'a [u8]> + Clone, out: &mut Vec<u8>) -> Self {
-        match dictionary(strings.clone()) {
-            Some((entries, codes)) => {
-                Self { offsets: append(entries.into_iter(), out), codes: Some(Plane::pack(&codes, None, out)) }
+    pub fn pack(column: &Column, rows: Range<usize>, out: &mut Vec<u8>) -> Self {
+        let (mut dictionary, mut codes) = (Dictionary::default(), Vec::with_capacity(rows.len()));
+        for row in rows.clone() {
+            codes.push(dictionary.code(column.bytes_or_empty(row)).into());
+            if dictionary.entries.len() > SMALL_DICTIONARY && dictionary.entries.len() * 2 > codes.len() {
+                return Self { offsets: append(rows.map(|row| column.bytes_or_empty(row)), out), codes: None };
             }
-            None => Self { offsets: append(strings, out), codes: None },
         }
+        Self { offsets: append(dictionary.entries.into_iter(), out), codes: Some(Plane::pack(&codes, None, out)) }
     }
 
     pub fn of(self, block: &[u8]) -> Strings<'_> {
         Strings { offsets: self.offsets.of(block), codes: self.codes.map(|codes| codes.of(block)), block }
     }
-}
-
-fn dictionary<'a>(strings: impl Iterator<Item = &'a [u8]>) -> Option<(Vec<&'a [u8]>, Vec<i64>)> {
-    let (mut known, mut entries, mut codes) = (HashMap::default(), Vec::new(), Vec::new());
-    for string in strings {
-        codes.push(*known.entry(string).or_insert_with(|| {
-            entries.push(string);
-            entries.len() as i64 - 1
-        }));
-        if entries.len() > SMALL_DICTIONARY && entries.len() * 2 > codes.len() {
-            return None;
-        }
-    }
-    Some((entries, codes))
 }
 
 fn append<'a>(strings: impl Iterator<Item = &'a [u8]>, out: &mut Vec<u8>) -> Plane {
@@ -78,16 +68,22 @@ impl<'a> Strings<'a> {
             rows.for_each(|row| ended(bytes.len() + self.offsets.get(row + 1) as usize - start));
             return bytes.extend_from_slice(&self.block[start..end]);
         }
-        for place in rows.map(|row| self.place(row)) {
-            let end = bytes.len() + place.len();
-            // A copy of a fixed size is one instruction, and one of the string's own size is a call.
-            match self.block[place.start..].first_chunk::<16>() {
-                Some(chunk) if place.len() <= chunk.len() => bytes.extend_from_slice(chunk),
-                _ => bytes.extend_from_slice(&self.block[place]),
+        let mut end = bytes.len();
+        for (place, rows_left) in rows.clone().map(|row| (self.place(row), rows.end - row)) {
+            if bytes.len() < end + place.len() + SHORT {
+                bytes.resize(end + place.len() + SHORT * rows_left.min(64), 0);
             }
-            bytes.truncate(end);
+            // A copy of a fixed size is one instruction, and one of the string's own size is a call.
+            match self.block[place.start..].first_chunk() {
+                Some(&chunk) if place.len() <= SHORT => {
+                    *bytes[end..].first_chunk_mut::<SHORT>().expect("room") = chunk;
+                }
+                _ => copy_long(&self.block[place.clone()], &mut bytes[end..]),
+            }
+            end += place.len();
             ended(end);
         }
+        bytes.truncate(end);
     }
 
     #[inline]
@@ -95,4 +91,10 @@ impl<'a> Strings<'a> {
         let entry = self.codes.map_or(row, |codes| codes.get(row) as usize);
         self.offsets.get(entry) as usize..self.offsets.get(entry + 1) as usize
     }
+}
+
+/// Apart, so that the compiler doesn't fold the copy of a fixed size into it.
+#[inline(never)]
+fn copy_long(string: &[u8], to: &mut [u8]) {
+    to[..string.len()].copy_from_slice(string);
 }

@@ -8,6 +8,7 @@ use arrow::datatypes::DataType;
 use arrow::downcast_primitive_array;
 use seamline_core::plan::SortKey;
 
+use super::dictionary::ends;
 use crate::block::{Integers, Strings};
 
 /// A column in a given direction.
@@ -152,6 +153,23 @@ impl<'a> Column<'a> {
         if self.descending { order.reverse() } else { order }
     }
 
+    /// Marks each row that differs from the one before it.
+    pub fn mark_changes(&self, changed: &mut [bool]) {
+        fn mark<T: PartialEq>(changed: &mut [bool], values: &[T]) {
+            changed
+                .iter_mut()
+                .skip(1)
+                .zip(values.windows(2))
+                .for_each(|(changed, pair)| *changed |= pair[0] != pair[1]);
+        }
+        match (self.values, self.nulls) {
+            (Values::I32(values), None) => mark(changed, values),
+            (Values::I64(values), None) => mark(changed, values),
+            _ => (1..changed.len())
+                .for_each(|row| changed[row] = changed[row] || self.compare(row - 1, self, row).is_ne()),
+        }
+    }
+
     /// Folds each row into its hash. Hashes pick partitions, so this is part of the stored format.
     pub fn hash_into(&self, hashes: &mut [u64]) {
         match (self.values, self.width) {
@@ -162,9 +180,15 @@ impl<'a> Column<'a> {
             }
             (values, Some(_)) => self.fold(hashes, |hash, row| mix(hash, values.integer(row) as u64)),
             (values, None) => self.fold(hashes, |hash, row| {
-                let (words, tail) = values.bytes(row).as_chunks();
-                let tail = tail.iter().fold(1, |word, &byte| word << 8 | u64::from(byte));
-                mix(words.iter().fold(hash, |hash, word| mix(hash, u64::from_le_bytes(*word))), tail)
+                let mut rest = values.bytes(row);
+                let mut hash = hash ^ (rest.len() as u64).rotate_right(8);
+                loop {
+                    if let Some((front, back)) = ends(rest) {
+                        return mix(hash ^ back.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32), front);
+                    }
+                    let (word, tail) = rest.split_first_chunk().expect("a long string");
+                    (hash, rest) = (mix(hash, u64::from_le_bytes(*word)), tail);
+                }
             }),
         }
     }

@@ -80,7 +80,8 @@ impl Key {
         self.0.push(VALUE);
         let start = self.0.len();
         if let Some(width) = column.width {
-            self.0.extend(&column.values.integer(row).to_be_bytes()[16 - width..]);
+            self.0.extend((column.values.integer(row) << (8 * (16 - width))).to_be_bytes());
+            self.0.truncate(start + width);
             self.0[start] ^= 0x80;
         } else {
             for &byte in column.values.bytes(row) {

@@ -5,6 +5,8 @@
 //! therefore can't disagree about which side of it a row is on.
 
 mod column;
+mod dictionary;
+mod grid;
 mod key;
 mod rows;
 mod sort;
@@ -14,7 +16,9 @@ pub use rows::Rows;
 pub use sort::{Sorting, sort};
 
 pub(crate) use column::{Column, Values, float_order};
-pub(crate) use rows::{Columns, gallop};
+pub(crate) use dictionary::Dictionary;
+pub(crate) use grid::Grid;
+pub(crate) use rows::{Columns, gallop, indices_of};
 
 #[cfg(test)]
 mod tests;

@@ -8,6 +8,7 @@ use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
 use super::{Column, Key, Values};
+use crate::block::Integers;
 
 /// Some leading columns of an order, to compare rows of one partition by.
 pub(crate) struct Columns<'a>(pub Vec<Column<'a>>);
@@ -62,6 +63,14 @@ impl<'a> Columns<'a> {
         start..gallop(start..rows.end, |row| self.compare(row, keys, key).is_eq())
     }
 
+    /// Its values, if it is one packed column of integers without NULLs. Such keys get loops of their own.
+    pub fn as_integers(&self) -> Option<Integers<'a>> {
+        match self.0[..] {
+            [Column { values: Values::Packed(integers), nulls: None, .. }] => Some(integers),
+            _ => None,
+        }
+    }
+
     fn write_key(&self, partition: Partition, row: usize, key: &mut Key) {
         key.restart(partition);
         self.0.iter().for_each(|column| key.push(column, row));
@@ -98,16 +107,13 @@ impl<'a> Rows<'a> {
         start..self.count_below(&range.end).max(start)
     }
 
-    /// The stretches of rows that compare equal.
-    pub fn groups(&self) -> impl Iterator<Item = Range<usize>> {
-        let mut start = 0;
-        std::iter::from_fn(move || {
-            let rest = start + 1..self.partitions.len();
-            (start < rest.end).then(|| {
-                let end = gallop(rest, |row| self.compare(start, self, row).is_eq());
-                std::mem::replace(&mut start, end)..end
-            })
-        })
+    /// The first row of each stretch that compares equal.
+    pub fn firsts(&self) -> Vec<u32> {
+        let mut changed: Vec<_> =
+            std::iter::once(true).chain(self.partitions.windows(2).map(|pair| pair[0] != pair[1])).collect();
+        changed.truncate(self.partitions.len());
+        self.columns.0.iter().for_each(|column| column.mark_changes(&mut changed));
+        indices_of(&changed)
     }
 
     fn count_below(&self, bound: &Key) -> usize {
@@ -116,6 +122,17 @@ impl<'a> Rows<'a> {
         let end = self.partitions.partition_point(|&other| other <= partition);
         self.columns.first_from(partition, start..end, bound)
     }
+}
+
+/// The indices of the marks that are set. No branch depends on them, as they can't be predicted.
+pub(crate) fn indices_of(marks: &[bool]) -> Vec<u32> {
+    let (mut indices, mut count) = (vec![0; marks.len()], 0);
+    for (index, &mark) in (0..).zip(marks) {
+        indices[count] = index;
+        count += usize::from(mark);
+    }
+    indices.truncate(count);
+    indices
 }
 
 /// The first index at which `holds` fails, if it holds on just a prefix. It costs the logarithm of that prefix.

@@ -4,43 +4,46 @@ use arrow::array::*;
 use arrow::compute::SortOptions;
 use arrow::row::{RowConverter, SortField};
 use rand::prelude::*;
+use seamline_core::Changes;
 use seamline_core::plan::SortKey;
 
 use super::*;
+use crate::{Block, Layout, Sorted};
 
-const ROWS: usize = 60;
-
-fn random_column(rng: &mut StdRng) -> ArrayRef {
-    fn draw<T: Copy>(rng: &mut StdRng, values: &[T]) -> Vec<Option<T>> {
+fn random_column(rng: &mut StdRng, len: usize) -> ArrayRef {
+    fn draw<T: Copy>(rng: &mut StdRng, len: usize, values: &[T]) -> Vec<Option<T>> {
         let nulls = *[0.0, 0.3].choose(rng).unwrap();
-        (0..ROWS + 1).map(|_| (!rng.random_bool(nulls)).then(|| *values.choose(rng).unwrap())).collect()
+        (0..len + 1).map(|_| (!rng.random_bool(nulls)).then(|| *values.choose(rng).unwrap())).collect()
     }
     let floats = [f64::NEG_INFINITY, -1.5, -0.0, 0.0, 1e-30, 2.0, f64::INFINITY, f64::NAN];
     let bytes: [&[u8]; 7] = [b"", b"\0", b"\0\0", b"\0\x01", b"\x01", b"\xff", b"\xff\xff"];
-    let column: ArrayRef = match rng.random_range(0..11) {
-        0 => Arc::new(BooleanArray::from(draw(rng, &[false, true]))),
-        1 => Arc::new(Int16Array::from(draw(rng, &[i16::MIN, -1, 0, 1, i16::MAX]))),
-        2 => Arc::new(Int32Array::from(draw(rng, &[i32::MIN, -1, 0, 256, i32::MAX]))),
-        3 => Arc::new(Int64Array::from(draw(rng, &[i64::MIN, -1, 0, 1, i64::MAX]))),
-        4 => Arc::new(TimestampMicrosecondArray::from(draw(rng, &[5, 6, 7]))),
-        5 => Arc::new(Decimal128Array::from(draw(rng, &[i128::MIN, -(1 << 64), -1, 0, 1 << 63, 1 << 64]))),
-        6 => Arc::new(Float32Array::from(draw(rng, &floats.map(|float| float as f32)))),
-        7 => Arc::new(Float64Array::from(draw(rng, &floats))),
-        8 => Arc::new(StringArray::from(draw(rng, &["", "a", "a long string", "a long string too", "é"]))),
-        9 => Arc::new(BinaryArray::from(draw(rng, &bytes))),
-        _ => Arc::new(LargeBinaryArray::from(draw(rng, &bytes))),
+    let column: ArrayRef = match rng.random_range(0..12) {
+        0 => Arc::new(BooleanArray::from(draw(rng, len, &[false, true]))),
+        1 => Arc::new(Int16Array::from(draw(rng, len, &[i16::MIN, -1, 0, 1, i16::MAX]))),
+        2 => Arc::new(Int32Array::from(draw(rng, len, &[i32::MIN, -1, 0, 256, i32::MAX]))),
+        3 => Arc::new(Int64Array::from(draw(rng, len, &[i64::MIN, -1, 0, 1, i64::MAX]))),
+        4 => Arc::new(TimestampMicrosecondArray::from(draw(rng, len, &[5, 6, 7]))),
+        5 => Arc::new(Decimal128Array::from(draw(rng, len, &[i128::MIN, -(1 << 64), -1, 0, 1 << 63, 1 << 64]))),
+        6 => Arc::new(Float32Array::from(draw(rng, len, &floats.map(|float| float as f32)))),
+        7 => Arc::new(Float64Array::from(draw(rng, len, &floats))),
+        8 => Arc::new(StringArray::from(draw(rng, len, &["", "a", "a long string", "a long string too", "é"]))),
+        9 => Arc::new(BinaryArray::from(draw(rng, len, &bytes))),
+        10 => Arc::new(Int64Array::from(draw(rng, len, &Vec::from_iter((0..500).map(|value| value * 9_973))))),
+        _ => Arc::new(LargeBinaryArray::from(draw(rng, len, &bytes))),
     };
-    column.slice(1, ROWS)
+    column.slice(1, len)
 }
 
 #[test]
-fn comparing_sorting_and_keys_all_agree_with_arrow_for_every_type_direction_and_null() {
+fn comparing_sorting_packing_and_keys_all_agree_with_arrow_for_every_type_direction_and_null() {
     for seed in 0..500 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let columns: Vec<_> = (0..3).map(|_| random_column(rng)).collect();
+        // Few words are sorted by comparing, and many by radix.
+        let len = *[1, 60, 3_000].choose(rng).unwrap();
+        let columns: Vec<_> = (0..3).map(|_| random_column(rng, len)).collect();
         let order: Vec<_> =
             (0..3).map(|column| SortKey { column, descending: rng.random(), nulls_first: rng.random() }).collect();
-        let partitions: Vec<u16> = (0..ROWS).map(|_| *[1, 256].choose(rng).unwrap()).collect();
+        let partitions: Vec<u16> = (0..len).map(|_| *[1, 256].choose(rng).unwrap()).collect();
 
         let field = |by: &SortKey| {
             let options = SortOptions::new(by.descending, by.nulls_first);
@@ -51,13 +54,22 @@ fn comparing_sorting_and_keys_all_agree_with_arrow_for_every_type_direction_and_
         let place = |row: usize| (partitions[row], reference.row(row));
 
         let rows = Rows::new(&partitions, &columns, &order);
-        let keys: Vec<_> = (0..ROWS).map(|row| rows.key(row)).collect();
-        for (a, b) in (0..ROWS).flat_map(|a| (0..ROWS).map(move |b| (a, b))) {
+        let keys: Vec<_> = (0..len).map(|row| rows.key(row)).collect();
+        let block = Block::pack(&Sorted::trusted(
+            vec![0; len],
+            Changes { columns: columns.clone(), weights: vec![1; len].into() },
+        ));
+        let layout = Layout::new(columns.iter().map(|column| column.data_type().clone()).collect(), &[], &order);
+        assert_eq!(Block::merge(&layout, std::slice::from_ref(&block)).changes().columns, columns, "seed {seed}");
+        let packed = block.columns(&order);
+        for (a, b) in (0..len.min(60)).flat_map(|a| (0..len.min(60)).map(move |b| (a, b))) {
+            assert_eq!(packed.key(partitions[a], a), keys[a], "seed {seed}");
+            assert_eq!(packed.compare(a, &packed, b), reference.row(a).cmp(&reference.row(b)), "seed {seed}");
             assert_eq!(rows.compare(a, &rows, b), place(a).cmp(&place(b)), "seed {seed}");
             assert_eq!(keys[a].cmp(&keys[b]), place(a).cmp(&place(b)), "seed {seed}");
         }
 
-        let mut expected: Vec<u32> = (0..ROWS as u32).collect();
+        let mut expected: Vec<u32> = (0..len as u32).collect();
         expected.sort_by_key(|&row| place(row as usize));
         let expected: Vec<_> = expected.chunk_by(|&a, &b| place(a as usize) == place(b as usize)).collect();
         let (key, rest) = order.split_at(rng.random_range(0..=3));

@@ -12,10 +12,8 @@ use tokio::task::JoinSet;
 use super::Sizes;
 use crate::bucket::FORMAT;
 use crate::run::{Entry, Hold, Place, Run};
-use crate::{Block, Key, Layout, Sorted, Store, Trace, joined, persevere};
+use crate::{Block, Cut, Key, Layout, Sorted, Store, Trace, joined, persevere};
 
-/// A merge takes this many blocks' worth of rows at a time.
-const BLOCKS_IN_A_PAGE: usize = 4;
 const UPLOADS_AT_ONCE: usize = 4;
 
 /// The objects of one worker in one generation: their names, and which are still needed.
@@ -93,12 +91,10 @@ impl Writer<'_> {
         let block_rows = trace.rows_in(self.objects.sizes.block_bytes);
         let mut range = Key::everything();
         while !range.is_empty() {
-            let page = persevere(|| trace.page(&self.objects.store, &range, block_rows * BLOCKS_IN_A_PAGE)).await?;
+            let page = persevere(|| trace.page(&self.objects.store, &range, block_rows, Cut::Anywhere)).await?;
             let rows = page.sorted(None);
-            let blocks = rows.len().div_ceil(block_rows);
-            for index in 0..blocks {
-                let block = rows.slice(rows.len() * index / blocks..rows.len() * (index + 1) / blocks);
-                self.append(&trace.layout, &block, &mut run);
+            if !rows.is_empty() {
+                self.append(&trace.layout, &rows, &mut run);
             }
             range.start = page.end;
             self.wait_for_uploads(UPLOADS_AT_ONCE).await?;
