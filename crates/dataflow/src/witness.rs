@@ -39,7 +39,13 @@ impl Witness {
                     ranges.push(std::mem::replace(&mut rest.start, uncovered.end)..uncovered.start);
                 }
                 ranges.push(rest);
-                witness.covered.push(Scan { flow, inputs, ranges, max_rows: usize::MAX, ownership: exchange.ownership.clone() });
+                witness.covered.push(Scan {
+                    flow,
+                    inputs,
+                    ranges,
+                    max_rows: usize::MAX,
+                    ownership: exchange.ownership.clone(),
+                });
             }
         }
         witness

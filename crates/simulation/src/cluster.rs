@@ -44,7 +44,8 @@ impl Shape {
             flush_bytes: dice::pick(&[1_000, 1 << 20]),
             small_merge_rows: 30,
         };
-        let tuning = Tuning { sizes, read_ahead_rows: dice::pick(&[3, 10, 100]), batch_rows: dice::pick(&[2, 7, 100]) };
+        let (read_ahead_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
+        let tuning = Tuning { sizes, read_ahead_rows, batch_rows, sort_rows: batch_rows };
         // The least memory lets one write at a time into an epoch.
         let memory_bytes = dice::pick(&[2 << 10, 1 << 20, 1 << 30]);
         Self { settings, coordinators: dice::within(1..4), tuning, memory_bytes, one_slot_queues: dice::chance(0.3) }

@@ -20,7 +20,7 @@ use seamline_core::Epoch;
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
 use seamline_store::log::{CommitLog, Entry, Memory};
-use seamline_store::{Cut, Bucket, Key, Sorted, Store, Trace};
+use seamline_store::{Bucket, Cut, Key, Sorted, Store, Trace};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::commits::Committed;

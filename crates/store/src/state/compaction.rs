@@ -12,7 +12,7 @@ use seamline_core::{ObjectName, Result};
 
 use super::{Arrangement, Shared};
 use crate::run::{Entry, Run};
-use crate::{Key, Store, Trace};
+use crate::{Cut, Key, Store, Trace};
 
 const FAN_IN: usize = 4;
 /// How much of a run is checked at a time.
@@ -68,7 +68,7 @@ async fn set_damaged_aside(store: &Store, merges: Vec<(Arc<Arrangement>, Vec<Arc
 async fn read_through(store: &Store, trace: &Trace) -> Result<()> {
     let mut range = Key::everything();
     while !range.is_empty() {
-        range.start = trace.page(store, &range, trace.rows_in(PAGE_BYTES)).await?.end;
+        range.start = trace.page(store, &range, trace.rows_in(PAGE_BYTES), Cut::Anywhere).await?.end;
         tokio::task::yield_now().await;
     }
     Ok(())
