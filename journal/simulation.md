@@ -40,10 +40,10 @@ It takes about 3 minutes, nearly all of it compiling, and is not part of `./test
 | live changes are filtered by the new position | the invariant |
 | a read-ahead is an epoch newer than its step assumes | the invariant |
 | a batch is acknowledged before its commit | the acknowledgement isn't in the log |
-| a leader that loses writes the next entry anyway | a commit by a deposed leader |
+| a leader that loses writes the next entry anyway | an entry that doesn't follow from the last |
 | garbage collection ignores readers | a pinned object is deleted |
 | a leader deletes without asking the log | a deletion by a deposed leader |
-| the leader heeds reports of an older generation | the leader's own assertion |
+| the leader heeds reports of an older generation | a commit with wrong rows |
 
 Two of the first eight are the nearest that this design can come. A replica is sent whole with each read-ahead, so it
 can't be used too early, only sent incomplete; and as views never trail, no read-ahead can be newer than a whole step.
@@ -88,3 +88,17 @@ The test of 500 seeds fails if any counter named here stays at zero.
 Races between threads, as tasks interleave only where they wait. SQL, the gateways, and the real etcd, S3 and folder log.
 Types other than integers. Memory, and a full disk. A worker that is cut off from the bucket alone stalls commits until
 that heals, so the fault that never ends is never that one.
+
+## Results
+
+`nice target/debug/simulate 0..20000 --jobs 12`, a dev build, on a busy machine:
+
+| run | failures |
+| --- | --- |
+| first | 13: nine of a worker that can't be reached, three of a false gap, and the check that was wrong about seed 10939 |
+| second | 1: the healthy worker that was thrown out |
+| third, at `d7758e3` | **none**, in 7 min 36 s |
+
+The third checked 1.68 million epochs of unfinished views, 1.39 million commits and 607,000 reads, through 86,000 crashes,
+32,000 takeovers and 61,000 recoveries mid-backfill. All 13 mistakes were caught, the most elusive by seed 259.
+No seed has yet shown a wrong row or a lost write. A seed's story changes with the code, so each bug also has a direct test.
