@@ -5,10 +5,10 @@ The files are in the page cache, and each time is the median of three tries. Run
 
 import json
 import re
+import shutil
 import statistics
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from os import sched_getaffinity
 from pathlib import Path
 
@@ -19,15 +19,11 @@ TRIES = 3
 
 
 def convert(data):
-    """Replaces each Arrow file of an export with a Parquet file."""
-
-    def one(path):
-        with pa.memory_map(str(path)) as file, duckdb.connect(config={"threads": 1}) as db:
-            db.from_arrow(pa.ipc.open_file(file).read_all()).write_parquet(str(path.with_suffix(".parquet")))
-        path.unlink()
-
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(one, list(data.glob("*/*.arrow"))))
+    """Replaces each table's folder of Arrow files with one Parquet file, which DuckDB reads faster than many."""
+    for folder in [path for path in data.iterdir() if path.is_dir()]:
+        parts = [pa.ipc.open_file(pa.memory_map(str(path))).read_all() for path in sorted(folder.iterdir())]
+        duckdb.from_arrow(pa.concat_tables(parts)).write_parquet(f"{folder}.parquet")
+        shutil.rmtree(folder)
 
 
 def views(data):
@@ -40,9 +36,9 @@ def connect(data):
     db = duckdb.connect(config={"threads": len(sched_getaffinity(0))})
     db.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'; SET enable_progress_bar = false")
     # A view's rows have no order, so DuckDB needn't keep one either.
-    db.execute("SET preserve_insertion_order = false")
-    for folder in {file.parent for file in data.glob("*/*.parquet")}:
-        db.execute(f"CREATE VIEW {folder.name} AS FROM '{folder}/*.parquet'")
+    db.execute("SET preserve_insertion_order = false; SET parquet_metadata_cache = true")
+    for file in data.glob("*.parquet"):
+        db.execute(f"CREATE VIEW {file.stem} AS FROM '{file}'")
     return db
 
 
