@@ -28,6 +28,20 @@ The cost is small tables, since every row of every read is kept: 146 MB of histo
 
 In the runs before those fixes, about 750 faults, it found no wrong row, lost write, early acknowledgement or undocumented error.
 
+## After the fixes
+
+The seeds that had failed were run again, with the original checks. Dev builds, on a busy 32-core machine; the last three
+rows are of a later commit (`3fb8130`). None had a violation or an untested promise.
+
+| run | faults | minutes | lone kills | to the next commit: median, worst | worst staleness |
+| --- | --- | --- | --- | --- | --- |
+| folder, seed 2 | 200 | 9.5 | 38 | 0.6 s, 3.4 s | 2.3 s |
+| etcd and SeaweedFS, seed 3 | 100 | 6.8 | 26 | 0.6 s, 3.4 s | 0.9 s |
+| folder, seed 6: 60,000 keys, 15,000 changes a second, 1,024 partitions, 50 ms barriers, a 4 MiB cache | 60 | 4.1 | 9 | 0.8 s, 4.0 s | 1.4 s |
+| folder, seed 5 | 200 | 10.1 | 42 | 0.6 s, 3.3 s | 2.5 s |
+| folder, seed 7: 5 workers, 7 partitions, early commit off | 80 | 6.6 | 13 | 0.6 s, 3.2 s | 3.6 s |
+| etcd and SeaweedFS, seed 3780696574 | 101 | 6.6 | 22 | 0.6 s, 3.4 s | 0.6 s |
+
 ## Wrong guesses
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and
