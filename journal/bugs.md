@@ -74,3 +74,16 @@
   that was cut off may find that its epoch has been collected.
 - **Not fixed.** A plain `INSERT` or a stream's batch is applied by all its keys' owners without a vote, so it can't fail
   alone. If it needs damaged rows the generation ends, each time that it is sent. A vote would cost every epoch one more exchange.
+
+## One worker without the store stalls all commits
+
+- **Symptom.** Nothing committed for as long as the bucket refused one worker's requests.
+- **Found by** faults on ten real machines: a clock set an hour off made that worker's signatures invalid.
+- **Cause.** A worker tries the store until it answers, which is right in an outage. Its heartbeats went on, so it stayed a member.
+- **Fix.** Each worker probes the store every second. One that has lacked it for 3 s, while another has had it, is left out until
+  it has it again. Judging by a late upload would not do: a worker that can't read its state keeps all the others from uploading.
+  A first version sent one request for each probe, and the simulation showed it leaving out workers whose store was only flaky.
+  The simulation also demanded that no outage of the bucket cause a recovery, which is this very bug when only one worker has it.
+  It now allows one after a worker has been without the bucket for 3 s while another had it, and in exchange demands that
+  commits resume when a worker loses the bucket for good. The probe is a read, so a worker that is refused only writes still stalls commits.
+  Test: `test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_again`.

@@ -4,12 +4,13 @@ import contextlib
 import os
 import shutil
 import signal
+import threading
 import time
 
 import pytest
 
 from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, until
-from harness.bucket import Bucket
+from harness.bucket import Bucket, Relay
 from shop import CUSTOMERS, PLANS, WITNESSES, orders
 
 #: Longer than it takes a node to give up on another.
@@ -149,6 +150,23 @@ def test_commits_stall_in_an_outage_and_resume_by_themselves(bucket, cluster, or
             assert not flush.done()
         flush.result(PATIENCE_S)
         check_that_commits_go_on(oracle)
+
+
+@pytest.mark.parametrize("bucket", ["etcd"], indirect=True)
+def test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_again(bucket, cluster, oracle):
+    with midway(oracle), Relay(bucket.port) as relay:
+        worker = cluster.node("worker-1")
+        cluster.stop(worker, signal.SIGTERM)
+        cluster.environment["AWS_ENDPOINT"] = relay.endpoint
+        cluster.revive(worker)
+
+        mended = threading.Event()
+        relay.delay = lambda *_: mended.wait()
+        in_background(check_that_commits_go_on, oracle).result(PATIENCE_S)
+        assert cluster.shares() == {"worker-0": 6, "worker-2": 6}
+        assert "store" in cluster.value("SELECT error FROM seamline.nodes WHERE name = 'worker-1'")
+        mended.set()
+        until(lambda: len(cluster.shares()) == 3, "the worker is back")
 
 
 def test_a_rolling_restart_loses_nothing(cluster, oracle):

@@ -17,11 +17,43 @@ def free_ports(count):
         return [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
 
 
-class Bucket:
-    def __init__(self):
+class Relay:
+    """Passes requests on to the server at `port`."""
+
+    def __init__(self, port=None):
+        self.port = port
         #: Called with the method and path of each request, which waits until it returns.
         self.delay = lambda method, path: None
 
+    def __enter__(self):
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.endpoint = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
+        in_background(self._accept)
+        return self
+
+    def __exit__(self, *_):
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+
+    def _accept(self):
+        while True:
+            client, _ = self.listener.accept()
+            server = socket.create_connection(("127.0.0.1", self.port))
+            in_background(self._relay, client, server)
+            in_background(self._relay, server, client)
+
+    def _relay(self, source, sink):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 20):
+                # A client waits for each response, so a request always begins a read.
+                if data.startswith((b"GET /", b"HEAD /", b"PUT /")):
+                    self.delay(*data[:1000].decode("latin-1").split(" ")[:2])
+                sink.sendall(data)
+        sink.shutdown(socket.SHUT_WR)
+
+
+class Bucket(Relay):
     def __enter__(self):
         self.folder = Path(tempfile.mkdtemp(prefix="seamline-bucket-"))
         names = [f"{part}.{port}" for part in ("s3", "master", "volume", "filer") for port in ("port", "port.grpc")]
@@ -36,13 +68,10 @@ class Bucket:
         self.servers = [spawn(server, self.folder / "log", signal.SIGKILL, cwd=self.folder) for server in (weed, etcd)]
         until(lambda: self._put("bucket"), "the bucket is made")
         until(lambda: self._put("bucket/probe", b"-" * 10_000), "the bucket takes objects")
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        in_background(self._accept)
-        return self
+        return super().__enter__()
 
     def __exit__(self, *_):
-        self.listener.shutdown(socket.SHUT_RDWR)
-        self.listener.close()
+        super().__exit__()
         for server in self.servers:
             server.kill()
             server.wait()
@@ -50,8 +79,7 @@ class Bucket:
 
     def flags(self):
         """What a cluster needs in order to use it."""
-        endpoint = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
-        environment = {"AWS_ENDPOINT": endpoint, "AWS_SKIP_SIGNATURE": "true"}
+        environment = {"AWS_ENDPOINT": self.endpoint, "AWS_SKIP_SIGNATURE": "true"}
         meta = f"etcd://127.0.0.1:{self.etcd_port}/cluster"
         return {"store": "s3://bucket/cluster", "meta": meta, "environment": environment}
 
@@ -60,20 +88,3 @@ class Bucket:
             return urllib.request.urlopen(
                 urllib.request.Request(f"http://127.0.0.1:{self.port}/{path}", body, method="PUT")
             )
-
-    def _accept(self):
-        while True:
-            client, _ = self.listener.accept()
-            server = socket.create_connection(("127.0.0.1", self.port))
-            in_background(self._relay, client, server)
-            in_background(self._relay, server, client)
-
-    def _relay(self, source, sink):
-        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 20):
-                # A client waits for each response, so a request always begins a read.
-                if data.startswith((b"GET /", b"PUT /")):
-                    self.delay(*data[:1000].decode("latin-1").split(" ")[:2])
-                sink.sendall(data)
-        sink.shutdown(socket.SHUT_WR)

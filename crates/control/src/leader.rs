@@ -122,6 +122,12 @@ impl Leader {
 
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
+        let stranded = self.roster.exclude_stranded(now);
+        if let Phase::Running(run) = &mut self.phase
+            && stranded.iter().any(|link| run.links.contains(link))
+        {
+            run.abandon();
+        }
         let candidates = self.roster.candidates(now);
         if let Phase::Running(run) = &mut self.phase
             && run.links != candidates
@@ -180,6 +186,7 @@ impl Leader {
         match message {
             ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Trouble(trouble) => node.trouble = trouble,
+            ToLeader::Probed(answered) => node.lacks_store = !answered,
             ToLeader::Drain => node.draining = true,
             ToLeader::Command(ticket, command) => self.commands.push((now, (link, ticket), command)),
             ToLeader::Status(ticket) => {

@@ -36,6 +36,8 @@ pub enum ToLeader {
     Reads(Reads),
     /// What has lately gone wrong in its use of the store, if anything.
     Trouble(Option<String>),
+    /// Whether the store has answered its last probe.
+    Probed(bool),
     /// News of its part in a generation. That of any other than the present one is ignored, but for `Unreachable`.
     Progress(Generation, Progress),
     /// A client's command.

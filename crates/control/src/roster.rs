@@ -14,10 +14,16 @@ const ABSENCE: Duration = Duration::from_secs(20);
 /// How long a worker that its peers can't reach is left out, before it is tried again.
 const EXCLUSION: Duration = Duration::from_secs(15);
 
+/// How long a worker may lack the store while another has it. An outage for all begins and ends for each in less.
+const STRANDING: Duration = Duration::from_secs(3);
+
 pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
     pub(crate) trouble: Option<String>,
+    pub(crate) lacks_store: bool,
+    /// Since when it has lacked the store while another worker has had it.
+    stranded_since: Option<Duration>,
     pub(crate) draining: bool,
     pub(crate) excluded_until: Duration,
     first_generation: Option<Generation>,
@@ -41,7 +47,20 @@ impl Roster {
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction) {
         self.absent.remove(&introduction.name);
         let (reads, trouble, draining, excluded_until, first_generation) = Default::default();
-        self.nodes.insert(link, Node { introduction, reads, trouble, draining, excluded_until, first_generation });
+        let (lacks_store, stranded_since) = (false, None);
+        self.nodes.insert(
+            link,
+            Node {
+                introduction,
+                reads,
+                trouble,
+                lacks_store,
+                stranded_since,
+                draining,
+                excluded_until,
+                first_generation,
+            },
+        );
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
@@ -71,6 +90,21 @@ impl Roster {
         {
             node.excluded_until = now + EXCLUSION;
         }
+    }
+
+    /// Leaves out the workers that are stranded without the store, for as long as they are, and returns their links.
+    pub(crate) fn exclude_stranded(&mut self, now: Duration) -> Vec<LinkId> {
+        let is_fit = |node: &Node| !node.lacks_store && !node.draining && node.excluded_until <= now;
+        let another_has_it = self.links(Role::Worker).iter().any(|link| is_fit(&self.nodes[link]));
+        let mut stranded = Vec::new();
+        for (link, node) in &mut self.nodes {
+            node.stranded_since = (node.lacks_store && another_has_it).then(|| node.stranded_since.unwrap_or(now));
+            if node.stranded_since.is_some_and(|since| now >= since + STRANDING) {
+                node.excluded_until = node.excluded_until.max(now + STRANDING);
+                stranded.push(*link);
+            }
+        }
+        stranded
     }
 
     pub(crate) fn links(&self, role: Role) -> Vec<LinkId> {

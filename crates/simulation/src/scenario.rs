@@ -47,7 +47,7 @@ pub fn run() {
     scenario.storm(&mut nemesis);
     scenario.calm();
     if nemesis.is_gentle() {
-        assert_eq!(Mark::GenerationReplaced.count(), 0, "the cluster recovered without cause");
+        assert!(Mark::GenerationReplaced.count() == 0 || Mark::WorkerStranded.count() > 0, "a recovery without cause");
         // A leader that can't store a catalog lets a standby try.
         assert!(Mark::LeaderReplaced.count() == 0 || Mark::CatalogNotStored.count() > 0, "a takeover without cause");
         Mark::DroppedWithoutRecovery.hit_if(Mark::DroppedMidBackfill.count() > 0);

@@ -20,6 +20,9 @@ use tokio::time::Instant;
 pub(crate) const FORMAT: &[u8; 8] = b"SEAM0002";
 
 const FOLDER: &str = "objects";
+/// A path at which there is nothing.
+const PROBE: &str = "probe";
+const PROBES: u32 = 10;
 
 /// How long a failure is shown to operators.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
@@ -71,6 +74,25 @@ impl Bucket {
     pub fn trouble(&self) -> Option<String> {
         let (at, error) = self.last_failure.lock().clone()?;
         (at.elapsed() < TROUBLE_SHOWN_FOR).then_some(error.message)
+    }
+
+    /// Whether the store answers any of several requests, spread over `patience`. One that is merely flaky does.
+    pub async fn answers(&self, patience: Duration) -> bool {
+        let probe = async |number| {
+            tokio::time::sleep(patience * number / PROBES).await;
+            match self.objects.head(&PROBE.into()).await {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        };
+        let probes = futures::future::select_ok((0..PROBES).map(|number| Box::pin(probe(number))));
+        let error = match tokio::time::timeout(patience, probes).await {
+            Ok(Ok(_)) => return true,
+            Ok(Err(error)) => unavailable(error),
+            Err(_) => unavailable("it doesn't answer"),
+        };
+        self.noted(error);
+        false
     }
 
     /// The names of all objects.

@@ -107,3 +107,16 @@ fn a_lost_workers_reads_hold_garbage_back_for_a_while() {
     story.wait(10_000);
     assert_eq!(story.leader.reads(story.clock()).floor, Epoch(9));
 }
+
+#[test]
+fn a_worker_that_lacks_the_store_is_left_out_until_it_has_it_unless_all_lack_it() {
+    let mut story = Story::running(true);
+    story.stall(UPLOADS).say("a", ToLeader::Probed(false)).wait(2000).say("b", ToLeader::Probed(false)).wait(10_000);
+    story.say("a", ToLeader::Probed(true)).wait(3000);
+    let starts = |story: &Story| {
+        Vec::from_iter(story.trace.iter().filter_map(|line| line.strip_prefix("start ")?.get(..6))).join(" ")
+    };
+    assert_eq!(starts(&story), "");
+    assert_eq!(starts(story.wait(100).resume().wait(60_000)), "aaaaaa");
+    assert_eq!(starts(story.skip().say("b", ToLeader::Probed(true)).wait(3100)), "aaabbb");
+}

@@ -21,6 +21,8 @@ use crate::network::{Link, Purpose, Sender, unavailable};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 const UPKEEP_EVERY: Duration = Duration::from_millis(500);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Carries questions to the leader.
 pub(super) struct Line {
@@ -65,6 +67,19 @@ impl Shared {
             }
             last_trouble = Some(trouble);
             sleep(RECONNECT_AFTER).await;
+        }
+    }
+
+    /// A worker without the store would stall every commit, however well it hears the leader.
+    pub(super) async fn probe_store(self: Arc<Self>) {
+        loop {
+            let answered = self.host.store.bucket().answers(PROBE_PATIENCE).await;
+            if let Ok(line) = self.leader() {
+                line.sender.post(&ToLeader::Probed(answered));
+            }
+            if answered {
+                sleep(PROBE_EVERY).await;
+            }
         }
     }
 

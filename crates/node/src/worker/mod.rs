@@ -77,6 +77,7 @@ impl Worker {
             released: CancellationToken::new(),
         });
         shared.environment.runtime.spawn(shared.clone().follow());
+        shared.environment.runtime.spawn(shared.clone().probe_store());
         shared.environment.runtime.spawn(shared.clone().listen());
         Self(shared)
     }

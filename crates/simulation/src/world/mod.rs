@@ -127,7 +127,7 @@ impl World {
         self.troubles.lock().iter().any(|(other, _)| *other == trouble)
     }
 
-    fn ails(&self, service: Service, from: Name, ailment: Ailment) -> bool {
+    pub fn ails(&self, service: Service, from: Name, ailment: Ailment) -> bool {
         [None, Some(from)].into_iter().any(|from| self.has(Trouble::Ailing(service, from, ailment)))
     }
 
