@@ -98,6 +98,7 @@ that heals, so the fault that never ends is never that one.
 | first | 13: nine of a worker that can't be reached, three of a false gap, and the check that was wrong about seed 10939 |
 | second | 1: the healthy worker that was thrown out |
 | third, at `d7758e3` | **none**, in 7 min 36 s |
+| fourth, at `be690ad`, with packed blocks and a new sort | **none**, in two parts of 3,000 and 17,000 seeds |
 
 The third checked 1.68 million epochs of unfinished views, 1.39 million commits and 607,000 reads, through 86,000 crashes,
 32,000 takeovers and 61,000 recoveries mid-backfill. All 13 mistakes were caught, the most elusive by seed 259.
