@@ -6,6 +6,7 @@
 
 pub mod message;
 
+mod admission;
 mod balance;
 mod builds;
 mod commands;

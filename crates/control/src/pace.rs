@@ -3,6 +3,7 @@
 //! Timed barriers alone count towards the regular commit. Others can be had for the asking, so without early commits
 //! nothing that a client does changes when commits happen.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use seamline_core::Epoch;
@@ -10,7 +11,7 @@ use seamline_core::Epoch;
 use crate::Settings;
 
 /// One epoch runs while the next one's barrier is on its way.
-const MAX_IN_FLIGHT: u64 = 2;
+const MAX_IN_FLIGHT: usize = 2;
 
 pub(crate) struct Pace {
     settings: Settings,
@@ -18,6 +19,11 @@ pub(crate) struct Pace {
     sent: Epoch,
     /// The last epoch that all workers have run.
     finished: Epoch,
+    /// When it did, and when each barrier after that was sent.
+    finished_at: Duration,
+    in_flight: VecDeque<Duration>,
+    /// Whether the next barrier must wait until the workers have run all before it.
+    single_file: bool,
     next_timed: Duration,
     /// Whether the next barrier should go as soon as the workers are idle.
     hurried: bool,
@@ -37,6 +43,9 @@ impl Pace {
         Self {
             sent: start,
             finished: start,
+            finished_at: now,
+            in_flight: VecDeque::new(),
+            single_file: false,
             next_timed: now + settings.barrier_interval,
             hurried: false,
             last_commit: (start, now),
@@ -52,9 +61,18 @@ impl Pace {
         self.sent
     }
 
-    pub(crate) fn finish(&mut self, epoch: Epoch) {
+    /// Returns the time since the last epoch was finished, and how much of it this one took.
+    pub(crate) fn finish(&mut self, epoch: Epoch, now: Duration) -> (Duration, Duration) {
         assert_eq!(epoch, self.finished.next(), "epochs finish in order");
         self.finished = epoch;
+        let before = std::mem::replace(&mut self.finished_at, now);
+        (now - before, now - before.max(self.in_flight.pop_front().expect("its barrier")))
+    }
+
+    /// Whether no epoch is running. If one is, it will be so when that has finished.
+    pub(crate) fn settle(&mut self) -> bool {
+        self.single_file = true;
+        self.in_flight.is_empty()
     }
 
     /// Does nothing if the barrier that follows `after` has already gone.
@@ -72,7 +90,7 @@ impl Pace {
 
     /// When the timer will call for a barrier, unless that has to wait for the workers anyway.
     pub(crate) fn deadline(&self) -> Option<Duration> {
-        (self.sent.0 - self.finished.0 < MAX_IN_FLIGHT).then_some(self.next_timed)
+        (self.in_flight.len() < if self.single_file { 1 } else { MAX_IN_FLIGHT }).then_some(self.next_timed)
     }
 
     /// The barrier to send now, if any, and whether it commits. It can't while another commit is in flight.
@@ -90,7 +108,8 @@ impl Pace {
             let on_time = now < self.next_timed + barrier_interval / 2;
             self.next_timed = if on_time { self.next_timed } else { now } + barrier_interval;
         }
-        (self.sent, self.hurried) = (self.sent.next(), false);
+        (self.sent, self.hurried, self.single_file) = (self.sent.next(), false, false);
+        self.in_flight.push_back(now);
 
         let due =
             self.timed_since_commit >= commit_every || now >= self.last_commit.1 + barrier_interval * commit_every;

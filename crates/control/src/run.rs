@@ -13,6 +13,7 @@ use seamline_core::{
     Barrier, Catalog, Epoch, EpochReport, Member, RelationId, Result, RowsScanned, SqlState, Upload, WorkerIndex,
 };
 
+use crate::admission::Lap;
 use crate::builds::{self, Builds};
 use crate::message::{FromLeader, Start, Ticket};
 use crate::pace::Pace;
@@ -150,7 +151,7 @@ impl Run {
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
             self.pace.hurry(self.pace.sent());
-            definitions = builds::startable(&self.catalog);
+            definitions = builds::dequeue(&self.catalog);
         }
     }
 
@@ -178,12 +179,30 @@ impl Run {
         if reports.len() < self.links.len() {
             return;
         }
-        let steps = builds.observe(now, &self.catalog, reports);
-        self.reports.remove(&epoch);
-        self.pace.finish(epoch);
-        if steps.iter().any(|step| matches!(step, Definition::SetState(_, ViewState::Ready { .. }))) {
+        let reports = self.reports.remove(&epoch).expect("just added to");
+        let (elapsed, took) = self.pace.finish(epoch, now);
+        let lap = Lap { now, elapsed, took, changes: reports.iter().map(|report| report.row_count).sum() };
+
+        // The commit in flight may have lost the state of a view that its catalog was still building.
+        if let Some(Committing { catalog, contents, .. }) = self.committing.as_mut().filter(|it| epoch <= it.epoch) {
+            for &(view, _) in &reports[0].cut_off {
+                if builds::backfilling(catalog, view).is_some() {
+                    catalog.apply(&Definition::SetState(view, ViewState::Queued));
+                    contents.catalog_changed = true;
+                }
+            }
+        }
+
+        let mut steps = builds.observe(lap, &self.catalog, &reports);
+        // An epoch that is still running could cut the view off.
+        steps.retain(|step| !matches!(step, Definition::SetState(_, ViewState::Ready { .. })) || self.pace.settle());
+        let is_final =
+            |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
+        if steps.iter().any(is_final) {
             self.pace.await_commit(self.pace.sent().next());
         }
+        // A commit can have queued views that nothing holds back.
+        let steps = if steps.is_empty() { builds::dequeue(&self.catalog) } else { steps };
         self.define(steps);
     }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::plan::Plan;
 
 /// A table's or view's identity. Ids only rise, so a view's is above those of all that it reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RelationId(pub u32);
 
 impl RelationId {
@@ -78,7 +78,7 @@ pub struct View {
 /// How far a view is built.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ViewState {
-    /// Waiting for a view that it reads.
+    /// Waiting for a view that it reads, or for slack. It holds no state.
     Queued,
     /// All stages before this one are complete, on all workers.
     Backfilling {

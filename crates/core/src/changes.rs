@@ -38,6 +38,12 @@ impl Changes {
         self.weights.is_empty()
     }
 
+    /// The size of the rows, whatever the size of the buffers that they lie in.
+    pub fn bytes(&self) -> usize {
+        let column_bytes = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or_default();
+        self.columns.iter().map(column_bytes).sum::<usize>() + self.len() * size_of::<i64>()
+    }
+
     /// The sum of the weights.
     pub fn net_rows(&self) -> i64 {
         self.weights.iter().sum()

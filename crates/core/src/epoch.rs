@@ -1,7 +1,7 @@
 //! Time. A barrier ends an epoch on every worker, and each worker answers it with a report.
 
 use std::fmt;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -55,10 +55,15 @@ pub struct EpochReport {
     pub row_count: u64,
     /// One entry for each view that is backfilling.
     pub builds: Vec<BuildProgress>,
+    /// The unfinished views whose work this epoch cut off, and why. All workers name the same ones, and have dropped
+    /// their state: no commit of this epoch or a later one may say that they are backfilling.
+    pub cut_off: Vec<(RelationId, String)>,
+    /// The room that is left in the store, if it has an end.
+    pub store_free_bytes: Option<u64>,
 }
 
 /// One worker's part in building one view.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BuildProgress {
     /// The view.
     pub view: RelationId,
@@ -72,4 +77,10 @@ pub struct BuildProgress {
     pub rows_scanned: u64,
     /// An estimate of what `rows_scanned` will come to.
     pub rows_total: u64,
+    /// The processor time that this epoch's changes cost it. Unlike the scans', that cost would stay for good.
+    pub upkeep: Duration,
+    /// What it takes up in the store.
+    pub stored_bytes: u64,
+    /// Why its scan can't come to an end, if so.
+    pub hopeless: Option<String>,
 }

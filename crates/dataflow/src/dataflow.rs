@@ -67,6 +67,8 @@ pub struct Dataflow {
     graphs: Graphs,
     state: State,
     views: BTreeMap<RelationId, View>,
+    /// The views that were cut off, until the catalog has caught up with that.
+    cut_off: BTreeSet<RelationId>,
     scheduler: Scheduler,
     /// Whether a barrier has been asked for since the last one.
     hurried: bool,
@@ -95,6 +97,7 @@ impl Dataflow {
                 &host.background,
             ),
             views: BTreeMap::new(),
+            cut_off: BTreeSet::new(),
             scheduler: Scheduler::new(host.clone(), caller, other, ownership.clone()),
             exchange: Exchange { peers, me, workers: workers.len(), ownership },
             names: workers.into_iter().map(|(name, _)| name).collect(),
@@ -123,8 +126,13 @@ impl Dataflow {
             outcome?;
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        for (id, block) in (Rounds { host, exchange, state, views: &mut self.views }).run(delta).await? {
+        let (appends, cut_off) = Rounds { host, exchange, state, views: &mut self.views }.run(delta).await?;
+        for (id, block) in appends {
             self.state.append(id, block);
+        }
+        for &view in cut_off.keys() {
+            self.remove(view);
+            self.cut_off.insert(view);
         }
 
         for view in self.views.values_mut() {
@@ -143,8 +151,10 @@ impl Dataflow {
         self.hurried = false;
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
-        let builds = self.views.iter().filter_map(|(id, view)| view.progress(*id)).collect();
-        Ok(Sealed { report: EpochReport { row_count, builds }, outcomes, upload })
+        let builds: Vec<_> = self.views.iter().filter_map(|(id, view)| view.progress(*id, &self.state)).collect();
+        let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
+        let report = EpochReport { row_count, builds, cut_off: cut_off.into_iter().collect(), store_free_bytes };
+        Ok(Sealed { report, outcomes, upload })
     }
 
     /// Keeps read-aheads going between epochs. Returns when a barrier now would move a backfill on, at most once for
@@ -216,15 +226,15 @@ impl Dataflow {
         let relation = self.catalog.get(id).expect("just defined").clone();
         let Some(definition) = relation.view() else { return self.create_arrangements(id) };
         let stage = match definition.state {
-            ViewState::Queued => return,
-            ViewState::Failed(_) => return self.remove(id),
+            ViewState::Queued | ViewState::Failed(_) => return self.remove(id),
+            ViewState::Backfilling { .. } if self.cut_off.contains(&id) => return,
             ViewState::Backfilling { stage } => Some(stage),
             ViewState::Ready { .. } => None,
         };
+        assert!(!self.cut_off.contains(&id), "a view that was cut off was called ready");
         if !self.views.contains_key(&id) {
             self.create_arrangements(id);
-            let (pace, placement) = (self.pace(definition.rate_limit), definition.placement);
-            let build = Some(Build { stage: 0, backfills: BTreeMap::new(), pace, placement });
+            let build = Some(Build::new(self.pace(definition.rate_limit), definition.placement));
             self.views.insert(id, View { graph: self.graphs.get(&self.catalog, id), build });
         }
         let view = self.views.get_mut(&id).expect("just added");
@@ -241,6 +251,7 @@ impl Dataflow {
 
     fn remove(&mut self, id: RelationId) {
         self.views.remove(&id);
+        self.cut_off.remove(&id);
         self.graphs.forget(id);
         self.state.remove(id);
     }

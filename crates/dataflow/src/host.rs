@@ -1,6 +1,7 @@
 //! What a worker process lends to the dataflow.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_core::Result;
 use seamline_core::expr::Compiler;
@@ -23,6 +24,8 @@ pub struct Host {
     pub threads: usize,
     /// The memory that the worker may use.
     pub memory_bytes: u64,
+    /// How long the calling thread has been running on a processor.
+    pub processor_time: fn() -> Duration,
     /// The sizes of things.
     pub tuning: Tuning,
 }
@@ -38,11 +41,20 @@ pub struct Tuning {
     pub batch_rows: usize,
     /// How many rows of a flow's output are sorted together. More make fewer runs, and fewer stay in the CPU's cache.
     pub sort_rows: usize,
+    /// The most pairs of rows that a join may form in one worker's backfill, unless its inputs are very large. The bounds
+    /// for one epoch and for one read-ahead are fractions of it.
+    pub max_pairs: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { sizes: Sizes::default(), read_ahead_rows: 1 << 20, batch_rows: 1 << 17, sort_rows: 1 << 16 }
+        Self {
+            sizes: Sizes::default(),
+            read_ahead_rows: 1 << 20,
+            batch_rows: 1 << 17,
+            sort_rows: 1 << 16,
+            max_pairs: 1 << 30,
+        }
     }
 }
 

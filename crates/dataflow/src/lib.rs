@@ -4,6 +4,7 @@
 //!   row by row, and adds it to other arrangements, through the `exchange`.
 //! * Each flow starts by `backfill`: one rule, whatever its operator and whatever it reads.
 //! * [`Dataflow`] runs all flows, one epoch at a time, after applying that epoch's writes to the tables.
+//!   An unfinished view's share of an epoch has a `budget`.
 //! * [`read()`] serves committed epochs from the store, and needs no [`Dataflow`].
 //!
 //! The network is passed in, as [`Peers`] and [`Caller`].
@@ -11,10 +12,12 @@
 pub mod offsets;
 
 mod backfill;
+mod budget;
 mod dataflow;
 mod exchange;
 mod graph;
 mod host;
+mod meter;
 mod operator;
 mod output;
 mod read;

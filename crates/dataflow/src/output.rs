@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::Host;
 use crate::exchange::Piece;
 use crate::graph::{Flow, Target};
+use crate::meter::Meter;
 use crate::scalar::{Scalar, truth};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +41,7 @@ pub(crate) enum Measure {
 /// Takes what a flow's operator emits.
 pub(crate) struct Output<'a> {
     pub host: &'a Host,
+    pub meter: &'a Meter,
     flow: &'a Flow,
     ownership: &'a Ownership,
     /// One for each sink.
@@ -59,9 +61,9 @@ struct Buffer {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(host: &'a Host, flow: &'a Flow, ownership: &'a Ownership) -> Self {
+    pub fn new(host: &'a Host, meter: &'a Meter, flow: &'a Flow, ownership: &'a Ownership) -> Self {
         let buffers = vec![Buffer::default(); flow.sinks.len()];
-        Self { host, flow, ownership, buffers, errors: BTreeMap::new(), pieces: Vec::new() }
+        Self { host, meter, flow, ownership, buffers, errors: BTreeMap::new(), pieces: Vec::new() }
     }
 
     pub fn emit(&mut self, changes: &Changes) {
@@ -70,6 +72,7 @@ impl<'a> Output<'a> {
         }
         for (index, sink) in self.flow.sinks.iter().enumerate() {
             let changes = sink.steps.iter().fold(changes.clone(), |changes, step| self.apply(step, changes));
+            self.meter.hold(changes.bytes() as i64);
             let unsorted = &mut self.buffers[index].unsorted;
             unsorted.extend((!changes.is_empty()).then_some(changes));
             if unsorted.iter().map(Changes::len).sum::<usize>() >= self.host.tuning.sort_rows {
@@ -122,6 +125,7 @@ impl<'a> Output<'a> {
         if !(is_last || buffer.is_diverse) {
             let changes = Changes::concat(&std::mem::take(&mut buffer.unsorted));
             let sum = Sorted::add_up(&target.layout, &changes);
+            self.meter.hold(sum.bytes() as i64 - changes.bytes() as i64);
             buffer.is_diverse = sum.len() * 3 > changes.len() * 2;
             buffer.shrunk.push(sum);
             if !buffer.is_diverse
@@ -132,12 +136,16 @@ impl<'a> Output<'a> {
         }
         let parts = [std::mem::take(&mut buffer.shrunk), std::mem::take(&mut buffer.unsorted)].concat();
         if !parts.is_empty() {
-            self.push(target, &Changes::concat(&parts));
+            let changes = Changes::concat(&parts);
+            self.meter.hold(-(changes.bytes() as i64));
+            self.push(target, &changes);
         }
     }
 
     fn push(&mut self, target: &Target, changes: &Changes) {
         let rows = Sorted::new(&target.layout, changes, self.ownership.partition_count());
+        // Not their packed size, as an epoch unpacks them.
+        self.meter.hold(rows.bytes() as i64);
         self.pieces.extend(Piece::deal(target.id, &rows, self.ownership));
     }
 }

@@ -7,8 +7,8 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
-use seamline_core::{Ownership, RelationId, Result};
-use seamline_store::State;
+use seamline_core::{Ownership, RelationId, Result, SqlState};
+use seamline_store::{State, Trace};
 
 use crate::backfill::scan::{Scan, Scanned};
 use crate::backfill::{Backfill, Ticket};
@@ -20,6 +20,8 @@ type Views = BTreeMap<RelationId, View>;
 
 /// Scans wait while this many flushes' worth of rows are in memory, which bounds what a commit has to wait for.
 const FLUSHES_AHEAD: u64 = 3;
+/// A join of large inputs may form this many pairs for each of their rows.
+const MAX_FAN_OUT: u64 = 64;
 
 pub(crate) struct Scheduler {
     host: Host,
@@ -70,7 +72,7 @@ impl Scheduler {
         self.running.retain_mut(|running| {
             let Poll::Ready(scanned) = running.result.poll_unpin(context) else { return true };
             if !matches!(outcome, Poll::Ready(Err(_))) {
-                outcome = Poll::Ready(scanned.map(|scanned| running.finish(views, scanned)));
+                outcome = Poll::Ready(running.finish(views, scanned));
             }
             false
         });
@@ -87,7 +89,7 @@ impl Scheduler {
     }
 
     fn start(&mut self, id: RelationId, view: &mut View, state: &State) -> Option<Running> {
-        let build = view.build.as_mut().filter(|build| !build.pace.is_paused())?;
+        let build = view.build.as_mut().filter(|build| !build.pace.is_paused() && build.hopeless.is_none())?;
         let is_limited = |flow: usize| view.graph.flows[flow].upstream().is_some();
         let allowance = |flow: usize| if is_limited(flow) { build.pace.allowance() } else { usize::MAX };
         let (&flow, backfill) =
@@ -101,8 +103,17 @@ impl Scheduler {
         let reserved = is_limited(flow).then_some(max_rows);
         build.pace.spend(reserved.unwrap_or(0) as i64);
 
-        let scan =
-            Scan { flow: view.graph.flows[flow].clone(), inputs, ranges, max_rows, ownership: self.ownership.clone() };
+        let max_pairs =
+            self.host.tuning.max_pairs.max(MAX_FAN_OUT * inputs.iter().map(Trace::stored_rows).sum::<u64>());
+        let scan = Scan {
+            flow: view.graph.flows[flow].clone(),
+            inputs,
+            ranges,
+            max_rows,
+            page_rows: backfill.page_rows.min(self.host.tuning.batch_rows),
+            pairs_left: max_pairs.saturating_sub(backfill.pairs),
+            ownership: self.ownership.clone(),
+        };
         let other = self.other.clone().filter(|_| build.placement == Placement::Other);
         let (host, other) = (self.host.clone(), other.map(|address| (self.caller.clone(), address)));
         let result = run_on(&self.host.background, async move { scan.run_at(&host, other).await }).boxed();
@@ -115,13 +126,20 @@ impl Running {
         views.get_mut(&self.view)?.build.as_mut()?.backfills.get_mut(&self.flow)
     }
 
-    fn finish(&self, views: &mut Views, scanned: Scanned) {
-        let Some(build) = views.get_mut(&self.view).and_then(|view| view.build.as_mut()) else { return };
-        if let Some(backfill) = build.backfills.get_mut(&self.flow).filter(|backfill| backfill.awaits(self.ticket)) {
-            let rows: u64 = scanned.ranges.iter().map(|(_, rows)| rows).sum();
-            build.pace.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
-            backfill.finish(self.ticket, scanned);
+    fn finish(&self, views: &mut Views, scanned: Result<Scanned>) -> Result<()> {
+        let Some(build) = views.get_mut(&self.view).and_then(|view| view.build.as_mut()) else { return Ok(()) };
+        let backfill = build.backfills.get_mut(&self.flow).filter(|backfill| backfill.awaits(self.ticket));
+        match (backfill, scanned) {
+            (None, _) => {}
+            (Some(_), Err(error)) if error.state == SqlState::REFUSED => build.hopeless = Some(error.message),
+            (Some(_), Err(error)) => return Err(error),
+            (Some(backfill), Ok(scanned)) => {
+                let rows: u64 = scanned.ranges.iter().map(|(_, rows)| rows).sum();
+                build.pace.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
+                backfill.finish(self.ticket, scanned);
+            }
         }
+        Ok(())
     }
 }
 

@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_core::catalog::Placement;
 use seamline_core::cluster::PartitionScan;
 use seamline_core::{BuildProgress, Partition, RelationId};
-use seamline_store::{Key, Layout, Sorted, State, Trace};
+use seamline_store::{ArrangementId, Key, Layout, Sorted, State, Trace};
 
 use crate::backfill::{Backfill, Pace, Progress, Step};
 use crate::graph::{Flow, Graph};
@@ -28,6 +29,15 @@ pub(crate) struct Build {
     pub backfills: BTreeMap<usize, Backfill>,
     pub pace: Pace,
     pub placement: Placement,
+    /// See [`BuildProgress`].
+    pub upkeep: Duration,
+    pub hopeless: Option<String>,
+}
+
+impl Build {
+    pub fn new(pace: Pace, placement: Placement) -> Self {
+        Self { stage: 0, backfills: BTreeMap::new(), pace, placement, upkeep: Duration::ZERO, hopeless: None }
+    }
 }
 
 impl View {
@@ -53,7 +63,7 @@ impl View {
             None if changes.iter().all(Vec::is_empty) => Step::default(),
             None => {
                 let update = Update { before: before(), changes, region: Region::outside(Vec::new()) };
-                Step { updates: vec![update], scanned: Vec::new() }
+                Step { live: Some(update), ..Step::default() }
             }
         }
     }
@@ -64,8 +74,10 @@ impl View {
         backfills.filter_map(|(flow, backfill)| Some((self.graph.flows[*flow].upstream()?, backfill)))
     }
 
-    pub fn progress(&self, view: RelationId) -> Option<BuildProgress> {
+    /// The report of the epoch that has just run.
+    pub fn progress(&self, view: RelationId, state: &State) -> Option<BuildProgress> {
         let build = self.build.as_ref()?;
+        let arrangements = (0..self.graph.layouts.len() as u32).map(|index| ArrangementId { relation: view, index });
         Some(BuildProgress {
             view,
             stage: build.stage,
@@ -73,6 +85,9 @@ impl View {
             stage_done: build.backfills.values().all(Backfill::is_done),
             rows_scanned: self.upstream_backfills().map(|(_, backfill)| backfill.rows_scanned()).sum(),
             rows_total: self.upstream_backfills().map(|(_, backfill)| backfill.rows_total()).sum(),
+            upkeep: build.upkeep,
+            stored_bytes: arrangements.map(|id| state.trace(id).bytes_in_bucket()).sum(),
+            hopeless: build.hopeless.clone(),
         })
     }
 }

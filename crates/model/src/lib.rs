@@ -3,8 +3,10 @@
 
 mod planner;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
@@ -34,6 +36,13 @@ pub enum Op {
     Divide,
     /// Whether the first is below the second.
     Less,
+    /// Its argument, after this many milliseconds of work.
+    Slow(u32),
+}
+
+thread_local! {
+    /// Only [`Op::Slow`] takes any.
+    pub static PROCESSOR_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 impl Op {
@@ -52,7 +61,7 @@ impl Op {
         let Some(arguments) = arguments.iter().copied().collect::<Option<Vec<_>>>() else { return Ok(None) };
         Ok(Some(match self {
             Self::Constant(value) => value,
-            Self::Integer => arguments[0],
+            Self::Integer | Self::Slow(_) => arguments[0],
             Self::Add => arguments[0] + arguments[1],
             Self::Divide => {
                 arguments[0].checked_div(arguments[1]).ok_or(SqlState::new("22012").error("division by zero"))?
@@ -64,6 +73,10 @@ impl Op {
 
 impl Function for Op {
     fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef> {
+        if let Self::Slow(milliseconds) = *self {
+            let time = Duration::from_millis(milliseconds.into()) * arguments.num_rows() as u32;
+            PROCESSOR_TIME.set(PROCESSOR_TIME.get() + time);
+        }
         let values = rows_of(arguments).iter().map(|row| self.apply(row)).collect::<Result<Vec<_>>>()?;
         Ok(match self {
             Self::Less => Arc::new(values.iter().map(|value| value.map(|value| value == 1)).collect::<BooleanArray>()),

@@ -32,12 +32,14 @@ const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
 pub struct Bucket {
     objects: Arc<dyn ObjectStore>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
+    /// If that is what it is.
+    folder: Option<Arc<str>>,
 }
 
 impl Bucket {
     /// A bucket in any store whose writes are durable once they return.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, last_failure: Arc::default() }
+        Self { objects, last_failure: Arc::default(), folder: None }
     }
 
     /// Opens `s3://bucket/prefix`, or a folder, which is made if it is missing.
@@ -50,8 +52,14 @@ impl Bucket {
         }
         let folder = url.strip_prefix("file://").unwrap_or(url);
         std::fs::create_dir_all(folder).map_err(unavailable)?;
-        let folder = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
-        Ok(Self::new(Arc::new(folder.with_fsync(true))))
+        let objects = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
+        Ok(Self { folder: Some(folder.into()), ..Self::new(Arc::new(objects.with_fsync(true))) })
+    }
+
+    /// The room that is left on its disk, if it is on one.
+    pub fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::statvfs(self.folder.as_deref()?).ok()?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
     /// Stores one value as an object of its own.

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use arrow::array::{Array, BooleanArray, UInt32Array};
+use arrow::array::{BooleanArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use seamline_core::{Changes, Partition};
 
@@ -86,8 +85,7 @@ impl Sorted {
 
     /// The size of the rows, whatever the size of the buffers that they lie in.
     pub fn bytes(&self) -> usize {
-        let column_bytes = |column: &Arc<dyn Array>| column.to_data().get_slice_memory_size().unwrap_or_default();
-        self.changes.columns.iter().map(column_bytes).sum::<usize>() + self.len() * size_of::<(i64, Partition)>()
+        self.changes.bytes() + self.len() * size_of::<Partition>()
     }
 
     /// The rows, to search and compare by their whole order.

@@ -47,6 +47,11 @@ impl Trace {
         self.runs.iter().map(|run| run.size.rows).sum()
     }
 
+    /// What its stored runs take up in the bucket.
+    pub fn bytes_in_bucket(&self) -> u64 {
+        self.runs.iter().flat_map(|run| &run.entries).filter_map(|entry| entry.extent()).map(|extent| extent.len).sum()
+    }
+
     /// About what its weights add up to.
     pub fn net_rows(&self) -> u64 {
         self.runs.iter().map(|run| run.size.net_rows).sum::<i64>().max(0) as u64

@@ -1,6 +1,7 @@
 //! Stories about a leader, and the trace of what it does in each. Its workers and its log answer at once, unless the
 //! story has stalled them.
 
+mod admission;
 mod barriers;
 mod membership;
 mod views;
@@ -33,6 +34,8 @@ struct Story {
     /// The workers' catalog, and how many stages each has finished of every view, which has two.
     catalog: Catalog,
     stages_done: BTreeMap<&'static str, u32>,
+    /// What else the workers report of each epoch.
+    symptoms: fn(&Barrier, &mut EpochReport),
     /// The catalog of the last commit proposed.
     committed: Catalog,
     stalls: fn(&Event) -> bool,
@@ -55,6 +58,7 @@ impl Story {
             catalog: Catalog::default(),
             stages_done: BTreeMap::new(),
             committed: Catalog::default(),
+            symptoms: |_, _| {},
             stalls: |_| false,
             stalled: Vec::new(),
             trace: Vec::new(),
@@ -119,6 +123,29 @@ impl Story {
         self
     }
 
+    fn symptoms(&mut self, symptoms: fn(&Barrier, &mut EpochReport)) -> &mut Self {
+        self.symptoms = symptoms;
+        self
+    }
+
+    /// For `count` epochs or more, the workers take this long to answer.
+    fn slow_epochs(&mut self, count: usize, milliseconds: u64) -> &mut Self {
+        for _ in 0..count {
+            self.stall(|event| RAN(event) || UPLOADS(event)).wait(milliseconds);
+            let epoch = |event: &Event| match event {
+                Event::Heard(_, ToLeader::Progress(_, Progress::Ran(epoch, _))) => Some(*epoch),
+                _ => None,
+            };
+            let first = self.stalled.iter().find_map(epoch);
+            let end = self.stalled.iter().position(|event| epoch(event) > first).unwrap_or(self.stalled.len());
+            for event in self.stalled.drain(..end).collect::<Vec<_>>() {
+                let next = self.step(event);
+                self.play(next.into());
+            }
+        }
+        self
+    }
+
     fn stall(&mut self, stalls: fn(&Event) -> bool) -> &mut Self {
         self.stalls = stalls;
         self
@@ -177,19 +204,25 @@ impl Story {
                 self.stalled.push(event);
                 continue;
             }
-            for action in self.leader.step(self.clock(), event) {
-                match action {
-                    Action::Send(to, message) => events.extend(self.deliver(&to, message)),
-                    Action::Close(link) => self.trace.push(format!("close link {}", link.0)),
-                    Action::Raise(_) => events.push_back(Event::Raised),
-                    Action::Publish(proposal) => {
-                        self.committed = proposal.new_catalog.as_ref().unwrap_or(&self.committed).clone();
-                        events.push_back(Event::Published(proposal.complete(NOWHERE).0));
-                    }
+            events.extend(self.step(event));
+        }
+        self
+    }
+
+    fn step(&mut self, event: Event) -> Vec<Event> {
+        let mut events = Vec::new();
+        for action in self.leader.step(self.clock(), event) {
+            match action {
+                Action::Send(to, message) => events.extend(self.deliver(&to, message)),
+                Action::Close(link) => self.trace.push(format!("close link {}", link.0)),
+                Action::Raise(_) => events.push(Event::Raised),
+                Action::Publish(proposal) => {
+                    self.committed = proposal.new_catalog.as_ref().unwrap_or(&self.committed).clone();
+                    events.push(Event::Published(proposal.complete(NOWHERE).0));
                 }
             }
         }
-        self
+        events
     }
 
     fn deliver(&mut self, to: &[LinkId], message: FromLeader) -> Vec<Event> {
@@ -232,9 +265,19 @@ impl Story {
             let done = self.stages_done.get(self.names[link.0 as usize]).copied().unwrap_or(0);
             let builds = self.catalog.iter().filter_map(|(view, relation)| {
                 let ViewState::Backfilling { stage } = relation.view()?.state else { return None };
-                Some(BuildProgress { view, stage, stages: 2, stage_done: stage < done, rows_scanned: 5, rows_total: 8 })
+                Some(BuildProgress {
+                    view,
+                    stage,
+                    stages: 2,
+                    stage_done: stage < done,
+                    rows_scanned: 5,
+                    rows_total: 8,
+                    ..BuildProgress::default()
+                })
             });
-            news.push((link, Progress::Ran(barrier.epoch, EpochReport { row_count: 0, builds: builds.collect() })));
+            let mut report = EpochReport { builds: builds.collect(), ..EpochReport::default() };
+            (self.symptoms)(barrier, &mut report);
+            news.push((link, Progress::Ran(barrier.epoch, report)));
             let upload = Upload { manifest: NOWHERE, failing: Vec::new(), held: Vec::new(), next_sequence: 0 };
             news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload))));
         }
@@ -250,6 +293,7 @@ fn describe(state: &ViewState) -> String {
     match state {
         ViewState::Backfilling { stage } => format!("stage{stage}"),
         ViewState::Ready { .. } => "ready".into(),
-        other => format!("{other:?}").to_lowercase(),
+        ViewState::Failed(_) => "failed".into(),
+        ViewState::Queued => "queued".into(),
     }
 }

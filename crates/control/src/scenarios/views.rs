@@ -1,7 +1,7 @@
 use super::*;
 
 /// The table `t` has id 2, and the view `v` over it, which is backfilling, has id 3.
-fn backfilling(early_commit: bool) -> Story {
+pub(super) fn backfilling(early_commit: bool) -> Story {
     let mut story = Story::running(early_commit);
     story.create("t", None).create("v", Some(2)).wait(1000).skip();
     story

@@ -54,6 +54,9 @@ pub(crate) struct Backfill {
     finished: Vec<(ReadAhead, Scanned)>,
     /// The size of the first input when the scan started or resumed.
     input_rows: u64,
+    /// What its read-aheads have formed since then, and what the last of them advised.
+    pub pairs: u64,
+    pub page_rows: usize,
 }
 
 /// Names a read-ahead.
@@ -71,7 +74,10 @@ struct ReadAhead {
 /// What a flow is to emit in one epoch.
 #[derive(Default)]
 pub(crate) struct Step {
-    pub updates: Vec<Update>,
+    /// For the epoch's own changes.
+    pub live: Option<Update>,
+    /// For the changes since each read-ahead's trace.
+    pub patches: Vec<Update>,
     pub scanned: Vec<Piece>,
 }
 
@@ -90,7 +96,15 @@ impl Backfill {
     /// Goes on from committed positions.
     pub fn resume(input: &Trace, progress: BTreeMap<Partition, Progress>) -> Self {
         let (unclaimed, running, finished) = Default::default();
-        let mut backfill = Self { progress, unclaimed, running, finished, input_rows: input.net_rows() };
+        let mut backfill = Self {
+            progress,
+            unclaimed,
+            running,
+            finished,
+            input_rows: input.net_rows(),
+            pairs: 0,
+            page_rows: usize::MAX,
+        };
         backfill.abandon_read_aheads();
         backfill
     }
@@ -101,7 +115,7 @@ impl Backfill {
             read_ahead.since.iter_mut().zip(&changes).for_each(|(since, changes)| since.extend_from_slice(changes));
         }
         let covered = Region::outside(self.uncovered().collect());
-        let mut step = Step { updates: vec![Update { before, changes, region: covered }], scanned: Vec::new() };
+        let mut step = Step { live: Some(Update { before, changes, region: covered }), ..Step::default() };
         for (ReadAhead { base, since, .. }, scanned) in self.finished.drain(..) {
             for (range, rows) in &scanned.ranges {
                 let progress = self.progress.get_mut(&range.start.partition()).expect("a partition of this worker");
@@ -110,7 +124,7 @@ impl Backfill {
                 progress.rows_scanned += rows;
             }
             let region = Region::inside(scanned.ranges.into_iter().map(|(range, _)| range).collect());
-            step.updates.push(Update { before: base, changes: since, region });
+            step.patches.push(Update { before: base, changes: since, region });
             step.scanned.extend(scanned.pieces);
         }
         step
@@ -132,6 +146,7 @@ impl Backfill {
         for range in rest.into_iter().filter(|range| !range.is_empty()) {
             self.unclaimed.insert(self.unclaimed.partition_point(|other| other.start < range.start), range);
         }
+        (self.pairs, self.page_rows) = (self.pairs + scanned.pairs, scanned.page_rows);
         self.finished.push((read_ahead, scanned));
     }
 

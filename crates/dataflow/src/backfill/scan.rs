@@ -3,9 +3,13 @@
 //! A [`Scan`] is a pure function of what it carries, so any worker can run it. Another worker gets a *replica* of the
 //! inputs: pointers to their stored runs, and a copy of the uncommitted writes that are still in the owner's memory.
 //! The positions stay with the owner, so a scanning worker takes no part in barriers and losing it costs a retry.
+//!
+//! Its cost is bounded whatever the flow does with a row. It stops early, between pages, once it has done enough; and
+//! if one page alone is too much, it starts again with smaller pages.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_core::{Ownership, Result, SqlState};
 use seamline_store::{Key, Trace, persevere};
@@ -14,11 +18,16 @@ use serde::{Deserialize, Serialize};
 use crate::Host;
 use crate::exchange::Piece;
 use crate::graph::Flow;
+use crate::meter::{Cost, Meter};
 use crate::output::Output;
 use crate::request::{Ask, Caller, Reply, Request};
 
 /// Wide rows are scanned fewer at a time.
 const PAGE_BYTES: usize = 16 << 20;
+/// A read-ahead gives up its turn after this long.
+const ENOUGH_TIME: Duration = Duration::from_millis(500);
+/// By how much a page that was too much is cut.
+const SHRINK: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Scan {
@@ -27,6 +36,10 @@ pub(crate) struct Scan {
     /// They are scanned in order, each in one partition, until the rows run out.
     pub ranges: Vec<Range<Key>>,
     pub max_rows: usize,
+    /// The most rows in a page, as the last read-ahead advised.
+    pub page_rows: usize,
+    /// The pairs that the flow's whole backfill may still form.
+    pub pairs_left: u64,
     pub ownership: Arc<Ownership>,
 }
 
@@ -37,6 +50,9 @@ pub(crate) struct Scanned {
     /// The flow's output over them.
     pub pieces: Vec<Piece>,
     pub bytes: u64,
+    pub pairs: u64,
+    /// What the next read-ahead should start with.
+    pub page_rows: usize,
 }
 
 impl Scan {
@@ -46,15 +62,43 @@ impl Scan {
             match caller.call(&address, Request(Ask::Scan(self.with_replicas()))).await.map(|response| response.0) {
                 Ok(Reply::Scanned(scanned)) => return Ok(scanned),
                 Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a scan")),
+                Err(error) if error.state == SqlState::REFUSED => return Err(error),
                 Err(error) => tracing::warn!(address, %error, "a scan failed there, and is run here instead"),
             }
         }
         persevere(|| self.run(host)).await
     }
 
+    /// Fails with `REFUSED` if the backfill has no hope.
     pub async fn run(&self, host: &Host) -> Result<Scanned> {
-        let mut output = Output::new(host, &self.flow, &self.ownership);
-        let page_rows = host.tuning.batch_rows.min(self.inputs[0].rows_in(PAGE_BYTES));
+        let mut page_rows = self.page_rows.min(self.max_rows).min(self.inputs[0].rows_in(PAGE_BYTES));
+        loop {
+            let is_too_much = |cost: Cost| match page_rows {
+                _ if cost.pairs > self.pairs_left => true,
+                // The last resort may take more, as few rows are that heavy.
+                1 => cost.bytes > host.memory_bytes / 4,
+                _ => cost.bytes > host.memory_bytes / 16 || cost.pairs > host.tuning.max_pairs / 16,
+            };
+            let meter = Meter::default();
+            let attempt = self.attempt(host, &meter, page_rows);
+            let Cost { bytes, pairs, .. } = match meter.run(host, attempt, |it| is_too_much(it).then_some(it)).await {
+                Ok((scanned, _)) => return scanned,
+                Err(cost) => cost,
+            };
+            if pairs > self.pairs_left {
+                return Err(SqlState::REFUSED.error("its joins would pair billions of rows"));
+            } else if page_rows == 1 {
+                return Err(SqlState::REFUSED.error(format!("a single row or group yields over {} MiB", bytes >> 20)));
+            }
+            page_rows = page_rows.div_ceil(SHRINK);
+        }
+    }
+
+    async fn attempt(&self, host: &Host, meter: &Meter, page_rows: usize) -> Result<Scanned> {
+        let is_enough = |Cost { time, bytes, pairs }| {
+            time >= ENOUGH_TIME || bytes >= host.memory_bytes / 64 || pairs >= host.tuning.max_pairs / 64
+        };
+        let mut output = Output::new(host, meter, &self.flow, &self.ownership);
         let (mut ranges, mut rows_left) = (Vec::new(), self.max_rows);
         for range in &self.ranges {
             let (mut rest, mut net_rows) = (range.clone(), 0);
@@ -62,9 +106,9 @@ impl Scan {
                 let advance =
                     self.flow.operator.scan(&self.inputs, &rest, rows_left.min(page_rows), &mut output).await?;
                 rest.start = advance.end;
-                rows_left = rows_left.saturating_sub(advance.rows_read);
                 net_rows += advance.net_rows;
                 tokio::task::yield_now().await;
+                rows_left = if is_enough(meter.read()) { 0 } else { rows_left.saturating_sub(advance.rows_read) };
             }
             ranges.push((range.start.clone()..rest.start, net_rows.max(0) as u64));
             if rows_left == 0 {
@@ -72,7 +116,10 @@ impl Scan {
             }
         }
         let pieces = output.finish();
-        Ok(Scanned { ranges, bytes: pieces.iter().map(|piece| piece.block.bytes().len() as u64).sum(), pieces })
+        let bytes = pieces.iter().map(|piece| piece.block.bytes().len() as u64).sum();
+        let cost @ Cost { pairs, .. } = meter.read();
+        let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
+        Ok(Scanned { ranges, pieces, bytes, pairs, page_rows })
     }
 
     fn with_replicas(&self) -> Self {
@@ -84,8 +131,8 @@ impl Scan {
             flow: self.flow.clone(),
             inputs,
             ranges: self.ranges.clone(),
-            max_rows: self.max_rows,
             ownership: self.ownership.clone(),
+            ..*self
         }
     }
 }

@@ -80,7 +80,7 @@ impl Join {
     /// Emits the matching pairs, and says which left rows are in any.
     async fn emit_matches(&self, left: &Left<'_>, right: &Found, output: &mut Output<'_>) -> Vec<bool> {
         let mut matched = vec![false; left.rows.keys.len()];
-        for (left_rows, mut pairs) in left.pairs(right, output.host.tuning.batch_rows) {
+        for (left_rows, mut pairs) in left.pairs(right, output).await {
             let holds = self.condition.as_ref().map(|condition| truth(&output.evaluate(condition, &pairs)));
             mark(&mut matched, &left_rows, holds.as_ref());
             if let Some(holds) = holds {
@@ -101,12 +101,13 @@ impl Join {
             return Ok(left.rows.keys.iter().map(|&key| weights[key as usize] > 0).collect());
         };
         let (mut matched, right) = (vec![false; left.rows.keys.len()], right.all(None));
-        for (left_rows, pairs) in left.pairs(&right, host.tuning.batch_rows) {
+        for (left_rows, pairs) in left.pairs(&right, output).await {
             mark(
                 &mut matched,
                 &left_rows,
                 Some(&truth(&condition.evaluate_each(&*host.compiler, &pairs, &mut |_, _| ()))),
             );
+            tokio::task::yield_now().await;
         }
         Ok(matched)
     }
@@ -114,9 +115,15 @@ impl Join {
 
 impl Left<'_> {
     /// All pairs with equal keys, a batch at a time, with the left row of each.
-    fn pairs(&self, right: &Found, batch_rows: usize) -> impl Iterator<Item = (UInt32Array, Changes)> {
+    async fn pairs<'a>(
+        &'a self,
+        right: &'a Found,
+        output: &Output<'_>,
+    ) -> impl Iterator<Item = (UInt32Array, Changes)> + use<'a> {
         let keys = &self.rows.keys;
         let by_key: Vec<_> = right.by_key(keys.last().map_or(0, |&key| key as usize + 1)).collect();
+        output.meter.expect(keys.iter().map(|&key| by_key[key as usize].len() as u64).sum()).await;
+        let batch_rows = output.host.tuning.batch_rows;
         // The left row that is next, and how many of its pairs have been made.
         let (mut row, mut paired) = (0, 0);
         std::iter::from_fn(move || {

@@ -41,7 +41,9 @@ pub struct Cluster {
     pub rows_scanned: BTreeMap<RelationId, u64>,
     pub network: Arc<Network>,
     objects: Arc<ThrottledStore<InMemory>>,
-    tuning: Tuning,
+    /// These two apply from the next restart.
+    pub tuning: Tuning,
+    pub memory_bytes: u64,
     partition_count: usize,
     generation: Generation,
     epoch: Epoch,
@@ -68,6 +70,7 @@ impl Cluster {
             read_ahead_rows: pick(&[3, 10, 100]),
             batch_rows: pick(&[2, 7, 100]),
             sort_rows: pick(&[2, 20]),
+            ..Tuning::default()
         };
         let objects = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
         let mut cluster = Self {
@@ -78,6 +81,7 @@ impl Cluster {
             network: Arc::default(),
             objects,
             tuning,
+            memory_bytes: 1 << 30,
             partition_count,
             generation: Generation(0),
             epoch: Epoch(0),
@@ -249,7 +253,8 @@ impl Cluster {
             foreground: Handle::current(),
             background: Handle::current(),
             threads: 2,
-            memory_bytes: 1 << 30,
+            memory_bytes: self.memory_bytes,
+            processor_time: || model::PROCESSOR_TIME.get(),
             tuning: self.tuning,
         }
     }
@@ -263,6 +268,10 @@ impl Cluster {
         self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
         let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));
         let mut sealed = try_join_all(running).await.unwrap();
+        for (view, reason) in &sealed[0].report.cut_off {
+            self.define(Definition::SetState(*view, ViewState::Failed(reason.clone())));
+        }
+        assert!(sealed.iter().all(|other| other.report.cut_off == sealed[0].report.cut_off));
         if commit {
             let uploads = try_join_all(sealed.iter_mut().map(|sealed| sealed.upload.take().unwrap()));
             self.uploading = Some((self.epoch, self.catalog.clone(), self.tables.clone(), Box::pin(uploads)));
@@ -293,7 +302,9 @@ impl Cluster {
             let BuildProgress { view, stage, stages, .. } = *reports[0];
             let rows_scanned = reports.iter().map(|report| report.rows_scanned).sum();
             self.rows_scanned.insert(view, rows_scanned);
-            if reports.iter().all(|report| report.stage_done) {
+            if let Some(reason) = reports.iter().find_map(|report| report.hopeless.clone()) {
+                self.define(Definition::SetState(view, ViewState::Failed(reason)));
+            } else if reports.iter().all(|report| report.stage_done) {
                 let next = ViewState::Backfilling { stage: stage + 1 };
                 self.define(Definition::SetState(
                     view,

@@ -2,5 +2,6 @@
 
 mod backfill;
 mod cluster;
+mod containment;
 mod operators;
 mod writes;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::{AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
@@ -106,6 +106,7 @@ impl Rig {
             background: Handle::current(),
             threads: 1,
             memory_bytes: 64 << 20,
+            processor_time: || Duration::ZERO,
             tuning: Tuning::default(),
         };
         Worker::start(

@@ -5,6 +5,7 @@
 //! could take down one worker after another.
 
 use std::io::IsTerminal;
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::runtime::{Builder, Runtime};
@@ -54,6 +55,11 @@ impl Pool {
             Self::Background => "background",
         }
     }
+}
+
+/// How long the calling thread has been running on a processor.
+pub fn processor_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Sets up logging, panics, the allocator and the limit on open files. Call it before any thread is started.

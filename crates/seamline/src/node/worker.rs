@@ -44,6 +44,7 @@ pub fn run(Options { identity, resources }: Options) -> Result<()> {
         background: Pool::Background.start(threads)?.handle().clone(),
         threads,
         memory_bytes: resources.memory,
+        processor_time: process::processor_time,
         tuning: Tuning::default(),
     };
     let address = |port| Some(identity.access.address(port));

@@ -1,0 +1,78 @@
+//! How much of one epoch the unfinished views may take on one worker.
+//!
+//! Slowing a scan does nothing about what live changes cost, and every commit waits for that. So it has a bound. The
+//! bound grows with the changes that a view is given, as a bulk load is not the view's fault.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::RelationId;
+use seamline_store::Sorted;
+
+use crate::Host;
+use crate::meter::{Cost, Meter};
+
+/// What is left of the five seconds after the time between commits and an upload.
+const TIME: Duration = Duration::from_millis(1500);
+const TIME_FOR_A_CHANGE: Duration = Duration::from_micros(10);
+/// A view may fan each change out this many times, on top of its fixed share.
+const FAN_OUT: u64 = 4;
+
+pub(crate) struct Budget {
+    threads: u32,
+    bytes: u64,
+    pairs: u64,
+    views: BTreeMap<RelationId, Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    meter: Meter,
+    /// The changes from upstream.
+    given: parking_lot::Mutex<(u64, u64)>,
+}
+
+impl Budget {
+    pub fn new(host: &Host, unfinished: impl Iterator<Item = RelationId>) -> Self {
+        Self {
+            threads: host.threads as u32,
+            bytes: host.memory_bytes / 8,
+            pairs: host.tuning.max_pairs / 16,
+            views: unfinished.map(|view| (view, Account::default())).collect(),
+        }
+    }
+
+    /// None for a view that is ready, which is never cut off.
+    pub fn meter(&self, view: RelationId) -> Option<&Meter> {
+        Some(&self.views.get(&view)?.meter)
+    }
+
+    /// Makes room for changes from upstream.
+    pub fn give(&self, view: RelationId, changes: &[Sorted]) {
+        let Some(account) = self.views.get(&view) else { return };
+        let (rows, bytes) = &mut *account.given.lock();
+        *rows += changes.iter().map(|changes| changes.len() as u64).sum::<u64>();
+        *bytes += changes.iter().map(|changes| changes.bytes() as u64).sum::<u64>();
+    }
+
+    /// Why the view's work has to stop, if it does.
+    pub fn overrun(&self, view: RelationId) -> Option<String> {
+        let account = self.views.get(&view)?;
+        let (Cost { time, bytes, pairs }, (given_rows, given_bytes)) = (account.meter.read(), *account.given.lock());
+        let (own, all) = (account.excess_time(), self.views.values().map(Account::excess_time).sum::<Duration>());
+        let crowds_out = all > TIME * self.threads && own * self.views.len() as u32 >= all;
+        if pairs > self.pairs + FAN_OUT * given_rows {
+            Some(format!("one epoch's changes would make its joins pair {pairs} rows"))
+        } else if bytes > self.bytes + FAN_OUT * given_bytes {
+            Some(format!("one epoch's changes made it produce over {} MiB of rows on one worker", bytes >> 20))
+        } else {
+            (own > TIME || crowds_out).then(|| format!("one epoch's changes cost it over {time:.1?} on one worker"))
+        }
+    }
+}
+
+impl Account {
+    fn excess_time(&self) -> Duration {
+        self.meter.read().time.saturating_sub(TIME_FOR_A_CHANGE.mul_f64(self.given.lock().0 as f64))
+    }
+}

@@ -1,0 +1,68 @@
+//! What a piece of work has cost so far, and the means to stop it.
+//!
+//! Cost is counted in processor time, bytes and pairs, and never by the wall clock. So a busy machine, a paused process
+//! or a slow store makes nothing look expensive.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::Host;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Cost {
+    /// Of the threads that ran it.
+    pub time: Duration,
+    /// The output that it holds.
+    pub bytes: u64,
+    /// The pairs of rows that its joins have formed, or are about to.
+    pub pairs: u64,
+}
+
+/// Adds up the cost of any number of tasks.
+#[derive(Default)]
+pub(crate) struct Meter(Mutex<Cost>);
+
+impl Meter {
+    pub fn read(&self) -> Cost {
+        *self.0.lock()
+    }
+
+    /// Output shrinks when its rows are added up.
+    pub fn hold(&self, bytes: i64) {
+        let cost = &mut self.0.lock();
+        cost.bytes = cost.bytes.saturating_add_signed(bytes);
+    }
+
+    /// Counts pairs before they are formed, and gives [`Self::run`] the chance to prevent that.
+    pub async fn expect(&self, pairs: u64) {
+        self.0.lock().pairs += pairs;
+        tokio::task::yield_now().await;
+    }
+
+    /// Runs `work`, and returns it with the time that it took. Each time that it yields, and once more at its end,
+    /// `overrun` may object; the work is then dropped.
+    pub async fn run<T, E>(
+        &self,
+        host: &Host,
+        work: impl Future<Output = T>,
+        overrun: impl Fn(Cost) -> Option<E>,
+    ) -> Result<(T, Duration), E> {
+        let (mut work, mut time) = (pin!(work), Duration::ZERO);
+        poll_fn(move |context| {
+            let began = (host.processor_time)();
+            let outcome = work.as_mut().poll(context);
+            let spent = (host.processor_time)().saturating_sub(began);
+            time += spent;
+            self.0.lock().time += spent;
+            match overrun(self.read()) {
+                Some(objection) => Poll::Ready(Err(objection)),
+                None => outcome.map(|outcome| Ok((outcome, time))),
+            }
+        })
+        .await
+    }
+}

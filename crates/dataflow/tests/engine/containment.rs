@@ -1,0 +1,144 @@
+//! Views that ask for too much. Each is cut down to size or given up, and every commit checks the others.
+
+use std::ops::Range;
+
+use seamline_core::RelationId;
+use seamline_core::catalog::{Definition, Placement, ViewState};
+use seamline_core::plan::{JoinKind, Plan};
+use seamline_dataflow::Tuning;
+
+use crate::cluster::{Cluster, for_seeds};
+use crate::model::Op;
+
+fn scan(table: RelationId) -> Box<Plan> {
+    Box::new(Plan::Scan { relation: table, columns: vec![0, 1] })
+}
+
+fn self_join(table: RelationId) -> Plan {
+    Plan::Join { left: scan(table), right: scan(table), kind: JoinKind::Inner, on: vec![(1, 1)], condition: None }
+}
+
+/// Each thousand keys have the same value, so a self-join pairs each with each.
+fn write(cluster: &mut Cluster, table: RelationId, keys: Range<i64>) {
+    cluster.put(table, keys.map(|key| (vec![Some(key), Some(key / 1000)], false)).collect());
+}
+
+/// A cluster with these bounds, a table of `rows` rows, and a view of it that is to come to no harm.
+async fn bounded(seed: u64, rows: i64, max_pairs: u64, memory_bytes: u64) -> (Cluster, RelationId) {
+    let mut cluster = Cluster::start(seed, 3, 6).await;
+    (cluster.tuning, cluster.memory_bytes) = (Tuning { max_pairs, ..Tuning::default() }, memory_bytes);
+    cluster.restart(3).await;
+    let table = cluster.create_table(2, &[0]);
+    cluster.create_view(*scan(table), None, Placement::Owner);
+    cluster.finish_backfills().await;
+    write(&mut cluster, table, 0..rows);
+    cluster.commit().await;
+    (cluster, table)
+}
+
+fn state(cluster: &Cluster, view: RelationId) -> ViewState {
+    cluster.catalog.get(view).unwrap().view().unwrap().state.clone()
+}
+
+/// Commits until the view has failed, and sees that the cluster goes on without it, across a restart too.
+async fn expect_failure(cluster: &mut Cluster, table: RelationId, view: RelationId, reason: &str) {
+    for _ in 0..100 {
+        cluster.commit().await;
+        if let ViewState::Failed(given) = state(cluster, view) {
+            assert!(given.contains(reason), "{given}");
+            cluster.restart(2).await;
+            write(cluster, table, 2000..2010);
+            return drop(cluster.commit().await);
+        }
+    }
+    panic!("the view is {:?}", state(cluster, view));
+}
+
+/// Brings a self-join to its last stage, and holds it there with all new rows covered.
+async fn pause_at_the_join(cluster: &mut Cluster, table: RelationId) -> RelationId {
+    let view = cluster.create_view(self_join(table), None, Placement::Owner);
+    while state(cluster, view) != (ViewState::Backfilling { stage: 1 }) {
+        cluster.epoch().await;
+    }
+    cluster.define(Definition::SetRateLimit(view, Some(0)));
+    cluster.epoch().await;
+    view
+}
+
+#[test]
+fn a_page_with_too_much_output_is_cut_until_it_fits() {
+    for_seeds(10, |seed| async move {
+        // One row's pairs take 2.5 kB, and a read-ahead may hold 4 kB.
+        let (mut cluster, table) = bounded(seed, 60, 1 << 30, 64 << 10).await;
+        cluster.create_view(self_join(table), None, Placement::Other);
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn a_row_whose_output_does_not_fit_fails_its_view() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 500, 1 << 30, 64 << 10).await;
+        let view = cluster.create_view(self_join(table), None, Placement::Other);
+        expect_failure(&mut cluster, table, view, "a single row").await;
+    });
+}
+
+#[test]
+fn a_join_that_would_never_end_fails_its_view() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 200, 10_000, 1 << 30).await;
+        let view = cluster.create_view(self_join(table), None, Placement::Owner);
+        expect_failure(&mut cluster, table, view, "billions").await;
+    });
+}
+
+#[test]
+fn live_changes_that_pair_too_many_rows_cut_the_view_off_on_all_workers() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 100, 16_000, 1 << 30).await;
+        let view = pause_at_the_join(&mut cluster, table).await;
+        write(&mut cluster, table, 1000..1010);
+        cluster.commit().await;
+        assert_eq!(state(&cluster, view), ViewState::Backfilling { stage: 1 });
+        write(&mut cluster, table, 1010..1060);
+        expect_failure(&mut cluster, table, view, "would make its joins pair").await;
+    });
+}
+
+#[test]
+fn live_changes_with_too_much_output_cut_the_view_off() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 100, 1 << 30, 256 << 10).await;
+        let view = pause_at_the_join(&mut cluster, table).await;
+        write(&mut cluster, table, 1000..1060);
+        expect_failure(&mut cluster, table, view, "made it produce").await;
+    });
+}
+
+#[test]
+fn slow_work_cuts_off_an_unfinished_view_but_not_one_that_is_ready() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        let slow = || Plan::Project(scan(table), vec![Op::Slow(100).of(&[0])]);
+        let ready = cluster.create_view(slow(), None, Placement::Owner);
+        cluster.finish_backfills().await;
+        let view = cluster.create_view(slow(), Some(0), Placement::Owner);
+        cluster.epoch().await;
+        write(&mut cluster, table, 10..100);
+        expect_failure(&mut cluster, table, view, "cost it over").await;
+        assert!(cluster.catalog.get(ready).unwrap().is_ready());
+    });
+}
+
+#[test]
+fn a_bulk_load_does_not_cut_off_an_ordinary_view() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 16 << 10).await;
+        let view = cluster.create_view(*scan(table), Some(0), Placement::Owner);
+        cluster.epoch().await;
+        write(&mut cluster, table, 10..1000);
+        cluster.define(Definition::SetRateLimit(view, None));
+        cluster.finish_backfills().await;
+    });
+}
