@@ -12,14 +12,19 @@ use seamline_core::{BuildProgress, Catalog, EpochReport, RelationId};
 
 use crate::admission::{self, Admission, Lap, Load};
 
-/// Starts each queued view whose upstream is all ready, and fails each whose upstream has failed.
-pub(crate) fn dequeue(catalog: &Catalog) -> Vec<Definition> {
+/// How far back a backfill's speed is measured.
+const RECENT: Duration = Duration::from_secs(5);
+
+/// Starts each queued view whose upstream is all ready, if there is slack, and fails each whose upstream has failed.
+pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
     let next = |(id, view): (RelationId, &View)| {
         let upstream: Vec<_> = view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).collect();
         let has_failed = |view: &View| matches!(view.state, ViewState::Failed(_));
         let state = match upstream.iter().find(|upstream| upstream.view().is_some_and(has_failed)) {
             Some(failed) => ViewState::Failed(format!("it reads \"{}\", which has failed", failed.name)),
-            None if upstream.iter().all(|upstream| upstream.is_ready()) => ViewState::Backfilling { stage: 0 },
+            None if has_slack && upstream.iter().all(|upstream| upstream.is_ready()) => {
+                ViewState::Backfilling { stage: 0 }
+            }
             None => return None,
         };
         Some(Definition::SetState(id, state))
@@ -51,16 +56,35 @@ struct Build {
     stage: u32,
     rows_scanned: u64,
     rows_total: u64,
-    rows_per_second: f64,
-    /// What the speed is measured from. A new rate limit starts that afresh.
-    since: (Duration, u64),
+    /// See [`BuildProgress::later_rows`].
+    later_rows: (u64, u64),
+    /// The rows of all stages that were scanned lately, and in how many seconds. A new rate limit starts them afresh.
+    recent: (f64, f64),
     rate_limit: Option<u64>,
+}
+
+impl Build {
+    /// A rate limit doesn't hold later stages back, so beside a limited scan they take next to no time.
+    fn eta_seconds(&self, rate_limit: Option<u64>) -> Option<f64> {
+        let speed = Some(self.recent.0 / self.recent.1).filter(|&speed| speed > 0.0)?;
+        let upstream = (self.rows_total - self.rows_scanned) as f64;
+        Some(match rate_limit {
+            Some(limit) if upstream > 0.0 => upstream / speed.min(limit as f64),
+            _ => (upstream + self.later_rows.1.saturating_sub(self.later_rows.0) as f64) / speed,
+        })
+    }
 }
 
 impl Builds {
     /// Takes every worker's report of one epoch. Moves on the views whose stage they have all finished, and fails those
     /// that are refused.
-    pub(crate) fn observe(&mut self, lap: Lap, catalog: &Catalog, reports: &[EpochReport]) -> Vec<Definition> {
+    pub(crate) fn observe(
+        &mut self,
+        lap: Lap,
+        catalog: &Catalog,
+        reports: &[EpochReport],
+        may_refuse: bool,
+    ) -> Vec<Definition> {
         let mut by_view: BTreeMap<_, Vec<&BuildProgress>> = BTreeMap::new();
         for part in reports.iter().flat_map(|report| &report.builds) {
             by_view.entry(part.view).or_default().push(part);
@@ -74,9 +98,10 @@ impl Builds {
         }
         for (id, parts) in by_view {
             let Some((view, stage)) = backfilling(catalog, id) else { continue };
-            self.show(lap.now, id, view, stage, &parts);
+            self.show(lap, id, view, stage, &parts);
             let admission = self.admissions.entry(id).or_insert_with(|| Admission::new(self.load));
-            let refusal = admission::hopeless(&parts, store_free_bytes).or(admission.observe(lap, self.load, &parts));
+            let refusal = admission::hopeless(&parts, store_free_bytes)
+                .or_else(|| may_refuse.then(|| admission.observe(lap, self.load, &parts))?);
             let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
             let state = match refusal {
                 Some(reason) => ViewState::Failed(reason),
@@ -100,15 +125,18 @@ impl Builds {
         ViewState::Failed(format!("{reason}, which would hold up the other views. {advice}"))
     }
 
-    fn show(&mut self, now: Duration, id: RelationId, view: &View, stage: u32, parts: &[&BuildProgress]) {
-        let rows_scanned = parts.iter().map(|part| part.rows_scanned).sum();
-        let rows_total = parts.iter().map(|part| part.rows_total).sum::<u64>().max(rows_scanned);
-        let earlier =
-            self.builds.get(&id).filter(|old| old.rate_limit == view.rate_limit && old.since.1 <= rows_scanned);
-        let since = earlier.map_or((now, rows_scanned), |old| old.since);
-        let rows_per_second = (rows_scanned - since.1) as f64 / (now - since.0).as_secs_f64().max(1e-3);
-        let rate_limit = view.rate_limit;
-        self.builds.insert(id, Build { stage, rows_scanned, rows_total, rows_per_second, since, rate_limit });
+    fn show(&mut self, lap: Lap, id: RelationId, view: &View, stage: u32, parts: &[&BuildProgress]) {
+        let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
+        let (rows_scanned, rate_limit) = (sum(|part| part.rows_scanned), view.rate_limit);
+        let rows_total = sum(|part| part.rows_total).max(rows_scanned);
+        let later_rows = (sum(|part| part.later_rows.0), sum(|part| part.later_rows.1));
+        let earlier = self.builds.get(&id).filter(|old| old.rate_limit == rate_limit);
+        let recent = earlier.map_or((0.0, 0.0), |old| {
+            let rows = (rows_scanned + later_rows.0).saturating_sub(old.rows_scanned + old.later_rows.0);
+            let kept = (-lap.elapsed.div_duration_f64(RECENT)).exp();
+            (old.recent.0 * kept + rows as f64, old.recent.1 * kept + lap.elapsed.as_secs_f64())
+        });
+        self.builds.insert(id, Build { stage, rows_scanned, rows_total, later_rows, recent, rate_limit });
     }
 
     /// Forgets the views that `catalog` doesn't have.
@@ -119,7 +147,9 @@ impl Builds {
     }
 
     /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
-    pub(crate) fn status(&self, present: &Catalog, committed: &Catalog) -> Vec<ViewStatus> {
+    /// `governed_by` is why the governor is holding all backfills back.
+    pub(crate) fn status(&self, present: &Catalog, committed: &Catalog, governed_by: Option<&str>) -> Vec<ViewStatus> {
+        let is_ready = |id: &RelationId| present.get(*id).is_none_or(|upstream| upstream.is_ready());
         let status = |id, name: &String, view: &View| {
             let build = self.builds.get(&id);
             let (rows_scanned, rows_total) = match view.state {
@@ -133,13 +163,12 @@ impl Builds {
                 state => state.clone(),
             };
             let (throttled_by, eta_seconds) = match (&view.state, view.rate_limit) {
+                (ViewState::Queued, _) if view.plan.upstream().iter().all(is_ready) => (Some("staleness"), None),
                 (ViewState::Queued, _) => (Some("upstream"), None),
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),
                 (ViewState::Backfilling { .. }, limit) => {
-                    let measured = build.map(|build| build.rows_per_second).filter(|&speed| speed > 0.0);
-                    let speed = measured.map(|speed| limit.map_or(speed, |limit| speed.min(limit as f64)));
-                    (limit.map(|_| "rate limit"), speed.map(|speed| (rows_total - rows_scanned) as f64 / speed))
+                    (limit.map(|_| "rate limit").or(governed_by), build.and_then(|build| build.eta_seconds(limit)))
                 }
             };
             let (name, throttled_by) = (name.clone(), throttled_by.map(String::from));

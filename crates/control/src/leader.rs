@@ -307,7 +307,11 @@ impl Leader {
         }
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         Status {
-            views: self.builds.status(self.run().map_or(&self.catalog, |run| &run.catalog), &self.catalog),
+            views: self.builds.status(
+                self.run().map_or(&self.catalog, |run| &run.catalog),
+                &self.catalog,
+                self.run().and_then(|run| run.governor.throttled_by()),
+            ),
             nodes,
             commits: self.recent_commits.iter().cloned().collect(),
             commits_are_held: self.run().is_some_and(Run::holds_commits),

@@ -11,6 +11,7 @@ mod balance;
 mod builds;
 mod commands;
 mod garbage;
+mod governor;
 mod leader;
 mod pace;
 mod roster;
@@ -38,14 +39,23 @@ pub struct Settings {
     pub barrier_interval: Duration,
     /// How many timed barriers there are to a commit.
     pub commit_every: u32,
-    /// Whether a waiting statement, or a view that is ready, brings the next commit forward.
+    /// Whether a waiting statement, or a view that is ready, or a slow store brings the next commit forward.
     pub early_commit: bool,
+    /// Whether standing views are protected from new ones. Turning that off shows what it is good for.
+    pub protection: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         let barrier_interval = Duration::from_millis(250);
-        Self { partitions: 1024, expected_workers: 1, barrier_interval, commit_every: 10, early_commit: true }
+        Self {
+            partitions: 1024,
+            expected_workers: 1,
+            barrier_interval,
+            commit_every: 10,
+            early_commit: true,
+            protection: true,
+        }
     }
 }
 

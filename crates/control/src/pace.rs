@@ -93,8 +93,9 @@ impl Pace {
         (self.in_flight.len() < if self.single_file { 1 } else { MAX_IN_FLIGHT }).then_some(self.next_timed)
     }
 
-    /// The barrier to send now, if any, and whether it commits. It can't while another commit is in flight.
-    pub(crate) fn next(&mut self, now: Duration, committing: bool) -> Option<(Epoch, bool)> {
+    /// The barrier to send now, if any, and whether it commits. It can't while another commit is in flight. The
+    /// regular commit comes sooner by `lead`, if early commits are allowed.
+    pub(crate) fn next(&mut self, now: Duration, committing: bool, lead: Duration) -> Option<(Epoch, bool)> {
         let Settings { barrier_interval, commit_every, early_commit, .. } = self.settings;
         let timed = now >= self.deadline()?;
         let may_commit = !committing && (self.forced || !self.held);
@@ -111,8 +112,9 @@ impl Pace {
         (self.sent, self.hurried, self.single_file) = (self.sent.next(), false, false);
         self.in_flight.push_back(now);
 
-        let due =
-            self.timed_since_commit >= commit_every || now >= self.last_commit.1 + barrier_interval * commit_every;
+        let between =
+            (barrier_interval * commit_every).saturating_sub(if early_commit { lead } else { Duration::ZERO });
+        let due = self.timed_since_commit >= commit_every || now >= self.last_commit.1 + between;
         let commit = urgent || may_commit && due;
         if commit {
             (self.last_commit, self.timed_since_commit, self.forced) = ((self.sent, now), 0, false);

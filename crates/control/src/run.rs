@@ -5,16 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
 use seamline_core::{
-    Barrier, Catalog, Epoch, EpochReport, Member, RelationId, Result, RowsScanned, SqlState, Upload, WorkerIndex,
+    Allowance, Barrier, Catalog, Epoch, EpochReport, Member, RelationId, Result, RowsScanned, SqlState, Upload,
+    WorkerIndex,
 };
 
 use crate::admission::Lap;
 use crate::builds::{self, Builds};
+use crate::governor::Governor;
 use crate::message::{FromLeader, Start, Ticket};
 use crate::pace::Pace;
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings, commands};
@@ -37,7 +39,7 @@ struct Uncommitted {
 /// The commit in flight.
 struct Committing {
     epoch: Epoch,
-    barrier_at: SystemTime,
+    barrier_at: Now,
     catalog: Catalog,
     contents: Uncommitted,
     scanned: BTreeMap<RelationId, RowsScanned>,
@@ -63,6 +65,9 @@ pub(crate) struct Run {
     pub(crate) catalog: Catalog,
     definitions: Vec<Definition>,
     pace: Pace,
+    /// Without protection, it hears of nothing and so holds nothing back.
+    pub(crate) governor: Governor,
+    protection: bool,
     course: Course,
     reports: BTreeMap<Epoch, Vec<EpochReport>>,
     uncommitted: Uncommitted,
@@ -72,6 +77,8 @@ pub(crate) struct Run {
 impl Run {
     pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
         Self {
+            governor: Governor::new(),
+            protection: settings.protection,
             pace: Pace::new(settings, terms.epoch(), now),
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
             terms,
@@ -151,7 +158,7 @@ impl Run {
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
             self.pace.hurry(self.pace.sent());
-            definitions = builds::dequeue(&self.catalog);
+            definitions = builds::dequeue(&self.catalog, self.governor.has_slack());
         }
     }
 
@@ -193,7 +200,15 @@ impl Run {
             }
         }
 
-        let mut steps = builds.observe(lap, &self.catalog, &reports);
+        if self.pace.held {
+            self.governor.forget_latency();
+        }
+        if self.protection {
+            let waiting = self.committing.as_ref().map(|committing| now - committing.barrier_at.elapsed);
+            self.governor.observe(lap, waiting.unwrap_or_default(), &reports);
+        }
+
+        let mut steps = builds.observe(lap, &self.catalog, &reports, self.protection);
         // An epoch that is still running could cut the view off.
         steps.retain(|step| !matches!(step, Definition::SetState(_, ViewState::Ready { .. })) || self.pace.settle());
         let is_final =
@@ -201,8 +216,7 @@ impl Run {
         if steps.iter().any(is_final) {
             self.pace.await_commit(self.pace.sent().next());
         }
-        // A commit can have queued views that nothing holds back.
-        let steps = if steps.is_empty() { builds::dequeue(&self.catalog) } else { steps };
+        let steps = if steps.is_empty() { builds::dequeue(&self.catalog, self.governor.has_slack()) } else { steps };
         self.define(steps);
     }
 
@@ -222,7 +236,7 @@ impl Run {
             epoch: committing.epoch,
             ownership: self.terms.ownership.clone(),
             members: self.terms.workers.iter().cloned().zip(uploads).map(member).collect(),
-            barrier_at: committing.barrier_at,
+            barrier_at: committing.barrier_at.wall,
             scanned: take(&mut committing.scanned),
             holdings,
         }))
@@ -232,7 +246,13 @@ impl Run {
     pub(crate) fn published(&mut self, now: Now, out: &mut Vec<Action>) -> (Catalog, CommitStatus) {
         let Committing { epoch, barrier_at, catalog, contents, .. } = self.committing.take().expect("a proposal");
         out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
-        (catalog, CommitStatus { epoch, barrier_at, committed_at: now.wall, row_count: contents.row_count })
+        if self.protection {
+            self.governor.committed(now.elapsed - barrier_at.elapsed);
+        }
+        (
+            catalog,
+            CommitStatus { epoch, barrier_at: barrier_at.wall, committed_at: now.wall, row_count: contents.row_count },
+        )
     }
 
     /// The barrier that is due, if one is.
@@ -240,11 +260,11 @@ impl Run {
         if !self.goes_on() {
             return None;
         }
-        let (epoch, commit) = self.pace.next(now.elapsed, self.committing.is_some())?;
+        let (epoch, commit) = self.pace.next(now.elapsed, self.committing.is_some(), self.governor.lead())?;
         if commit {
             self.committing = Some(Committing {
                 epoch,
-                barrier_at: now.wall,
+                barrier_at: now,
                 catalog: self.catalog.clone(),
                 contents: take(&mut self.uncommitted),
                 scanned: BTreeMap::new(),
@@ -255,7 +275,8 @@ impl Run {
                 self.course = Course::Closed;
             }
         }
-        let barrier = Barrier { epoch, at: now.wall, commit, definitions: take(&mut self.definitions) };
+        let allowance = Allowance { share: self.governor.share(), is_enforced: self.protection };
+        let barrier = Barrier { epoch, at: now.wall, commit, definitions: take(&mut self.definitions), allowance };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }
 }

@@ -46,6 +46,23 @@ pub struct Barrier {
     pub commit: bool,
     /// Changes to the catalog, which take effect as the epoch starts.
     pub definitions: Vec<Definition>,
+    /// What the unfinished views may take, from this barrier to the next.
+    pub allowance: Allowance,
+}
+
+/// How much of a worker the governor gives to the unfinished views.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Allowance {
+    /// Above 0, and 1 for all that they can use.
+    pub share: f64,
+    /// Whether their work in an epoch has a budget. Only to see what happens without one is it ever false.
+    pub is_enforced: bool,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { share: 1.0, is_enforced: true }
+    }
 }
 
 /// What a worker has to say once it has run an epoch.
@@ -60,6 +77,12 @@ pub struct EpochReport {
     pub cut_off: Vec<(RelationId, String)>,
     /// The room that is left in the store, if it has an end.
     pub store_free_bytes: Option<u64>,
+    /// Whether writes had to wait for room in this epoch.
+    pub pushed_back: bool,
+    /// Its rows that only memory holds, as a share of what makes it push back.
+    pub memory_used: f64,
+    /// The most stored runs that any table or ready view has in one arrangement. Each lookup visits them all.
+    pub most_runs: usize,
 }
 
 /// One worker's part in building one view.
@@ -77,6 +100,8 @@ pub struct BuildProgress {
     pub rows_scanned: u64,
     /// An estimate of what `rows_scanned` will come to.
     pub rows_total: u64,
+    /// The rows of the view's own arrangements that its later stages have scanned, and an estimate of all.
+    pub later_rows: (u64, u64),
     /// The processor time that this epoch's changes cost it. Unlike the scans', that cost would stay for good.
     pub upkeep: Duration,
     /// What it takes up in the store.

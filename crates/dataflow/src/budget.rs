@@ -22,6 +22,7 @@ pub(crate) struct Budget {
     threads: u32,
     bytes: u64,
     pairs: u64,
+    is_enforced: bool,
     views: BTreeMap<RelationId, Account>,
 }
 
@@ -33,11 +34,12 @@ struct Account {
 }
 
 impl Budget {
-    pub fn new(host: &Host, unfinished: impl Iterator<Item = RelationId>) -> Self {
+    pub fn new(host: &Host, is_enforced: bool, unfinished: impl Iterator<Item = RelationId>) -> Self {
         Self {
             threads: host.threads as u32,
             bytes: host.memory_bytes / 8,
             pairs: host.tuning.max_pairs / 16,
+            is_enforced,
             views: unfinished.map(|view| (view, Account::default())).collect(),
         }
     }
@@ -57,7 +59,7 @@ impl Budget {
 
     /// Why the view's work has to stop, if it does.
     pub fn overrun(&self, view: RelationId) -> Option<String> {
-        let account = self.views.get(&view)?;
+        let account = self.views.get(&view).filter(|_| self.is_enforced)?;
         let (Cost { time, bytes, pairs }, (given_rows, given_bytes)) = (account.meter.read(), *account.given.lock());
         let (own, all) = (account.excess_time(), self.views.values().map(Account::excess_time).sum::<Duration>());
         let crowds_out = all > TIME * self.threads && own * self.views.len() as u32 >= all;

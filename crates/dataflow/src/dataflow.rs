@@ -126,7 +126,8 @@ impl Dataflow {
             outcome?;
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let (appends, cut_off) = Rounds { host, exchange, state, views: &mut self.views }.run(delta).await?;
+        let (appends, cut_off) =
+            Rounds { host, exchange, state, views: &mut self.views }.run(delta, &barrier.allowance).await?;
         for (id, block) in appends {
             self.state.append(id, block);
         }
@@ -149,11 +150,20 @@ impl Dataflow {
             None
         };
         self.hurried = false;
+        self.scheduler.obey(barrier, &self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
         let builds: Vec<_> = self.views.iter().filter_map(|(id, view)| view.progress(*id, &self.state)).collect();
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
-        let report = EpochReport { row_count, builds, cut_off: cut_off.into_iter().collect(), store_free_bytes };
+        let report = EpochReport {
+            row_count,
+            most_runs: self.state.most_runs(|id| builds.iter().all(|build| build.view != id)),
+            builds,
+            cut_off: cut_off.into_iter().collect(),
+            store_free_bytes,
+            memory_used: self.state.unflushed_bytes() as f64 / (self.host.memory_bytes / 4) as f64,
+            pushed_back: false,
+        };
         Ok(Sealed { report, outcomes, upload })
     }
 
@@ -173,11 +183,6 @@ impl Dataflow {
                 () = tokio::time::sleep(FLUSH_POLL), if waits_for_flush => {}
             }
         }
-    }
-
-    /// The bytes of state that are not yet in the bucket.
-    pub fn unflushed_bytes(&self) -> u64 {
-        self.state.unflushed_bytes()
     }
 
     /// Where this worker's scans stand, to be turned into rows if anyone asks.

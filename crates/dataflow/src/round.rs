@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use seamline_core::{Ownership, RelationId, Result};
+use seamline_core::{Allowance, Ownership, RelationId, Result};
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
 use crate::Host;
@@ -38,7 +38,11 @@ pub(crate) struct Rounds<'a> {
 
 impl Rounds<'_> {
     /// Given the changes to tables, returns what to append to each arrangement. Views that are cut off are removed.
-    pub async fn run(mut self, mut delta: Delta) -> Result<(Vec<(ArrangementId, Block)>, CutOff)> {
+    pub async fn run(
+        mut self,
+        mut delta: Delta,
+        allowance: &Allowance,
+    ) -> Result<(Vec<(ArrangementId, Block)>, CutOff)> {
         let flows = || self.views.values().flat_map(View::attached).map(|(_, flow)| flow);
         let rounds: BTreeSet<_> = flows().map(|flow| flow.round).collect();
         let read: BTreeSet<_> = flows().flat_map(|flow| &flow.inputs).copied().collect();
@@ -50,7 +54,8 @@ impl Rounds<'_> {
             view.build.as_mut()?.upkeep = Duration::ZERO;
             Some(*id)
         });
-        let (budget, mut all_cut_off) = (Arc::new(Budget::new(self.host, unfinished)), CutOff::new());
+        let (budget, mut all_cut_off) =
+            (Arc::new(Budget::new(self.host, allowance.is_enforced, unfinished)), CutOff::new());
         let mut appends = Vec::new();
         for round in rounds {
             let (emitted, cut_off) = self.step_flows(round, &delta, &budget).await?;

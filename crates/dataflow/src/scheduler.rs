@@ -1,4 +1,8 @@
 //! Which read-aheads run, and where. Views take turns, so a small one doesn't wait behind a large one.
+//!
+//! The governor's share sets a *window*: the most that the unfinished views may have waiting for an epoch or for a
+//! flush, and so the most that they can put ahead of a commit. As scans run at the lowest priority, that is usually
+//! all that it takes. A small share also limits their processor time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,19 +11,21 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
-use seamline_core::{Ownership, RelationId, Result, SqlState};
+use seamline_core::{Allowance, Barrier, Ownership, RelationId, Result, SqlState};
 use seamline_store::{State, Trace};
 
 use crate::backfill::scan::{Scan, Scanned};
-use crate::backfill::{Backfill, Ticket};
+use crate::backfill::{Backfill, Pace, Ticket};
 use crate::host::run_on;
 use crate::view::View;
 use crate::{Caller, Host};
 
 type Views = BTreeMap<RelationId, View>;
 
-/// Scans wait while this many flushes' worth of rows are in memory, which bounds what a commit has to wait for.
+/// The window is this many flushes, so that one is filled while another is written.
 const FLUSHES_AHEAD: u64 = 3;
+/// Below this share, processor time is limited in proportion.
+const SHARE_OF_ALL_THREADS: f64 = 0.25;
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
 
@@ -29,6 +35,8 @@ pub(crate) struct Scheduler {
     /// The address of the worker that runs the scans that are not to run here.
     other: Option<String>,
     ownership: Arc<Ownership>,
+    allowance: Allowance,
+    processor: Pace,
     running: Vec<Running>,
     next_ticket: Ticket,
     /// The view that last had a turn.
@@ -46,17 +54,36 @@ struct Running {
 
 impl Scheduler {
     pub fn new(host: Host, caller: Arc<dyn Caller>, other: Option<String>, ownership: Arc<Ownership>) -> Self {
-        Self { host, caller, other, ownership, running: Vec::new(), next_ticket: 0, turn: RelationId::UNIT }
+        Self {
+            host,
+            caller,
+            other,
+            ownership,
+            allowance: Allowance::default(),
+            processor: Pace::default(),
+            running: Vec::new(),
+            next_ticket: 0,
+            turn: RelationId::UNIT,
+        }
+    }
+
+    /// Follows the governor, at the end of an epoch.
+    pub fn obey(&mut self, barrier: &Barrier, views: &Views, state: &mut State) {
+        self.allowance = barrier.allowance.clone();
+        self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < SHARE_OF_ALL_THREADS));
+        self.processor.fill(barrier.at);
+        state.flush_early(unfinished(views), self.flush_bytes());
     }
 
     /// Starts as many read-aheads as there is room for, between two epochs. Says whether any wait for a flush.
     pub fn launch(&mut self, views: &mut Views, state: &State) -> bool {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
-        if state.unflushed_bytes() + finished_bytes(views) >= FLUSHES_AHEAD * self.host.tuning.sizes.flush_bytes {
+        let unflushed: u64 = unfinished(views).map(|view| state.unflushed_bytes_of(view)).sum();
+        if unflushed + finished_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes() {
             return backfills(views).any(Backfill::has_unclaimed);
         }
         // Twice the threads, as none is started during an epoch.
-        while self.running.len() < 2 * self.host.threads {
+        while (self.running.len() as f64) < 2.0 * self.threads() && self.processor.allowance() > 0 {
             let mut turns: Vec<_> = views.iter_mut().filter(|(_, view)| view.build.is_some()).collect();
             turns.sort_by_key(|(id, _)| **id <= self.turn);
             let Some(running) = turns.into_iter().find_map(|(id, view)| self.start(*id, view, state)) else { break };
@@ -71,6 +98,7 @@ impl Scheduler {
         let mut outcome = Poll::Pending;
         self.running.retain_mut(|running| {
             let Poll::Ready(scanned) = running.result.poll_unpin(context) else { return true };
+            self.processor.spend(scanned.as_ref().map_or(0, |scanned| scanned.time.as_micros() as i64));
             if !matches!(outcome, Poll::Ready(Err(_))) {
                 outcome = Poll::Ready(running.finish(views, scanned));
             }
@@ -85,7 +113,16 @@ impl Scheduler {
             let backfills = || view.build.iter().flat_map(|build| build.backfills.values());
             backfills().all(Backfill::is_scanned) && !backfills().all(Backfill::is_done)
         };
-        views.values().any(ends_stage) || finished_bytes(views) >= self.host.tuning.sizes.flush_bytes
+        views.values().any(ends_stage) || finished_bytes(views) >= self.flush_bytes()
+    }
+
+    fn flush_bytes(&self) -> u64 {
+        (self.host.tuning.sizes.flush_bytes as f64 * self.allowance.share).ceil() as u64
+    }
+
+    /// The threads' worth of time that scans may take.
+    fn threads(&self) -> f64 {
+        self.host.threads as f64 * (self.allowance.share / SHARE_OF_ALL_THREADS).min(1.0)
     }
 
     fn start(&mut self, id: RelationId, view: &mut View, state: &State) -> Option<Running> {
@@ -141,6 +178,10 @@ impl Running {
         }
         Ok(())
     }
+}
+
+fn unfinished(views: &Views) -> impl Iterator<Item = RelationId> {
+    views.iter().filter(|(_, view)| view.build.is_some()).map(|(id, _)| *id)
 }
 
 fn backfills(views: &Views) -> impl Iterator<Item = &Backfill> {

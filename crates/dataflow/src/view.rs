@@ -85,10 +85,30 @@ impl View {
             stage_done: build.backfills.values().all(Backfill::is_done),
             rows_scanned: self.upstream_backfills().map(|(_, backfill)| backfill.rows_scanned()).sum(),
             rows_total: self.upstream_backfills().map(|(_, backfill)| backfill.rows_total()).sum(),
+            later_rows: self.later_rows(build, state),
             upkeep: build.upkeep,
             stored_bytes: arrangements.map(|id| state.trace(id).bytes_in_bucket()).sum(),
             hopeless: build.hopeless.clone(),
         })
+    }
+
+    /// What the next stage is to scan is judged by what the present one has produced so far.
+    fn later_rows(&self, build: &Build, state: &State) -> (u64, u64) {
+        let present = build.backfills.iter().filter(|(flow, _)| self.graph.flows[**flow].stage == build.stage);
+        let (scanned, total) =
+            present.fold((1, 1), |sum, (_, it)| (sum.0 + it.rows_scanned(), sum.1 + it.rows_total()));
+        let (mut done, mut all) = (0.0, 0.0);
+        for (index, flow) in self.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage > 0) {
+            let rows = state.trace(flow.inputs[0]).stored_rows() as f64;
+            match build.backfills.get(&index) {
+                Some(backfill) => {
+                    done += rows * (1 + backfill.rows_scanned()) as f64 / (1 + backfill.rows_total()) as f64;
+                    all += rows;
+                }
+                None => all += rows * total as f64 / scanned as f64,
+            }
+        }
+        (done as u64, all as u64)
     }
 }
 

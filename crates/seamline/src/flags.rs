@@ -134,6 +134,9 @@ pub struct Cadence {
     /// Whether a waiting statement brings the next commit forward
     #[arg(long, value_enum, default_value_t = Switch::On)]
     early_commit: Switch,
+    /// Whether new views are throttled, cut off or refused to keep the others fresh. Off is only for comparison
+    #[arg(long, value_enum, default_value_t = Switch::On)]
+    protection: Switch,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -144,13 +147,14 @@ enum Switch {
 
 impl Cadence {
     pub fn settings(&self, expected_workers: usize) -> Settings {
-        let Self { partitions, barrier_interval, commit_every, early_commit } = *self;
+        let Self { partitions, barrier_interval, commit_every, early_commit, protection } = *self;
         Settings {
             partitions,
             expected_workers,
             barrier_interval,
             commit_every,
             early_commit: early_commit == Switch::On,
+            protection: protection == Switch::On,
         }
     }
 
@@ -159,6 +163,7 @@ impl Cadence {
             .flag("barrier-interval", humantime::format_duration(self.barrier_interval))
             .flag("commit-every", self.commit_every)
             .flag("early-commit", if self.early_commit == Switch::On { "on" } else { "off" })
+            .flag("protection", if self.protection == Switch::On { "on" } else { "off" })
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod admission;
 mod barriers;
+mod governor;
 mod membership;
 mod views;
 
@@ -42,6 +43,8 @@ struct Story {
     stalled: Vec<Event>,
     trace: Vec<String>,
     status: Option<Status>,
+    /// That of the last barrier.
+    share: f64,
     reassured_at: Duration,
 }
 
@@ -63,6 +66,7 @@ impl Story {
             stalled: Vec::new(),
             trace: Vec::new(),
             status: None,
+            share: 1.0,
             reassured_at: Duration::ZERO,
         }
     }
@@ -259,6 +263,7 @@ impl Story {
             self.catalog.apply(definition);
         }
         self.trace.push(line);
+        self.share = barrier.allowance.share;
 
         let mut news = Vec::new();
         for &link in workers {

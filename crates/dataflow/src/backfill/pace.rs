@@ -1,4 +1,5 @@
-//! One worker's share of a view's rate limit, as a bucket of rows that the barriers' clock fills.
+//! A limit on how fast scans go, as a bucket that the barriers' clock fills. It holds rows for one worker's share of a
+//! view's rate limit, and microseconds of processor time for the governor.
 
 use std::time::SystemTime;
 
@@ -7,7 +8,7 @@ const SAVED_SECONDS: f64 = 0.5;
 
 #[derive(Default)]
 pub(crate) struct Pace {
-    /// Rows a second, if there is a limit.
+    /// For each second, if there is a limit.
     rate: Option<f64>,
     allowance: f64,
     filled_at: Option<SystemTime>,
@@ -17,6 +18,13 @@ impl Pace {
     /// The fraction `share` of a limit, starting from nothing.
     pub fn new(rate_limit: Option<u64>, share: f64) -> Self {
         Self { rate: rate_limit.map(|limit| limit as f64 * share), ..Self::default() }
+    }
+
+    /// Keeps what was saved or owed under an earlier limit.
+    pub fn set_rate(&mut self, rate: Option<f64>) {
+        if std::mem::replace(&mut self.rate, rate).is_none() {
+            self.allowance = 0.0;
+        }
     }
 
     pub fn fill(&mut self, now: SystemTime) {
@@ -29,13 +37,13 @@ impl Pace {
         self.rate == Some(0.0)
     }
 
-    /// How many rows may be scanned now.
+    /// How much may be spent now.
     pub fn allowance(&self) -> usize {
         self.rate.map_or(usize::MAX, |_| self.allowance as usize)
     }
 
-    /// Rows that were set aside and then not scanned are given back as a negative number.
-    pub fn spend(&mut self, rows: i64) {
-        self.allowance -= rows as f64;
+    /// What was set aside and then not used is given back as a negative number.
+    pub fn spend(&mut self, amount: i64) {
+        self.allowance -= amount as f64;
     }
 }

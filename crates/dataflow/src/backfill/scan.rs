@@ -51,6 +51,7 @@ pub(crate) struct Scanned {
     pub pieces: Vec<Piece>,
     pub bytes: u64,
     pub pairs: u64,
+    pub time: Duration,
     /// What the next read-ahead should start with.
     pub page_rows: usize,
 }
@@ -82,7 +83,7 @@ impl Scan {
             let meter = Meter::default();
             let attempt = self.attempt(host, &meter, page_rows);
             let Cost { bytes, pairs, .. } = match meter.run(host, attempt, |it| is_too_much(it).then_some(it)).await {
-                Ok((scanned, _)) => return scanned,
+                Ok((scanned, time)) => return scanned.map(|scanned| Scanned { time, ..scanned }),
                 Err(cost) => cost,
             };
             if pairs > self.pairs_left {
@@ -117,9 +118,9 @@ impl Scan {
         }
         let pieces = output.finish();
         let bytes = pieces.iter().map(|piece| piece.block.bytes().len() as u64).sum();
-        let cost @ Cost { pairs, .. } = meter.read();
+        let cost @ Cost { pairs, time, .. } = meter.read();
         let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
-        Ok(Scanned { ranges, pieces, bytes, pairs, page_rows })
+        Ok(Scanned { ranges, pieces, bytes, pairs, time, page_rows })
     }
 
     fn with_replicas(&self) -> Self {

@@ -40,6 +40,7 @@ pub struct Cluster {
     /// The rows that each view has scanned, as last reported.
     pub rows_scanned: BTreeMap<RelationId, u64>,
     pub network: Arc<Network>,
+    pub allowance: Allowance,
     objects: Arc<ThrottledStore<InMemory>>,
     /// These two apply from the next restart.
     pub tuning: Tuning,
@@ -79,6 +80,7 @@ impl Cluster {
             catalog: Catalog::default(),
             rows_scanned: BTreeMap::new(),
             network: Arc::default(),
+            allowance: Allowance::default(),
             objects,
             tuning,
             memory_bytes: 1 << 30,
@@ -263,7 +265,8 @@ impl Cluster {
         self.start_queued_views();
         self.epoch = self.epoch.next();
         let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
-        let barrier = Barrier { epoch: self.epoch, at, commit, definitions: std::mem::take(&mut self.definitions) };
+        let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
+        let barrier = Barrier { epoch: self.epoch, at, commit, definitions, allowance };
         let mut writes = vec![Vec::new(); self.workers.len()];
         self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
         let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));

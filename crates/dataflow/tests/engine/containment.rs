@@ -142,3 +142,23 @@ fn a_bulk_load_does_not_cut_off_an_ordinary_view() {
         cluster.finish_backfills().await;
     });
 }
+
+#[test]
+fn a_small_share_slows_scans_in_proportion_and_views_take_turns() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 3000, 1 << 30, 1 << 30).await;
+        cluster.tuning.read_ahead_rows = 10;
+        cluster.restart(1).await;
+        // An eighth of a thread is 125 of these rows a second.
+        cluster.allowance.share = 1.0 / 64.0;
+        let slow = || Plan::Project(scan(table), vec![Op::Slow(1).of(&[0])]);
+        let views = [(); 2].map(|()| cluster.create_view(slow(), None, Placement::Owner));
+        for _ in 0..160 {
+            cluster.epoch().await;
+        }
+        let [first, second] = views.map(|view| cluster.rows_scanned[&view]);
+        assert!((1000..=2500).contains(&first) && first.abs_diff(second) <= 100, "{first} and {second} in 40 s");
+        cluster.allowance.share = 1.0;
+        cluster.finish_backfills().await;
+    });
+}

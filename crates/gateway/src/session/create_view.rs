@@ -49,7 +49,7 @@ impl Session {
             cause = interrupt.raised() => self.cancel_view(view, &name, cause).await,
             result = wait => result,
         };
-        if result.as_ref().is_err_and(|error| error.state == SqlState::CANCELLED) {
+        if result.as_ref().is_err_and(|error| [SqlState::CANCELLED, SqlState::REFUSED].contains(&error.state)) {
             self.transaction().applied -= 1;
         }
         result
@@ -68,7 +68,9 @@ impl Session {
                     return Ok(());
                 }
                 Some(ViewState::Failed(reason)) => {
-                    return Err(SqlState::NOT_READY.error(format!("materialized view \"{name}\" failed: {reason}")));
+                    // The client hears the reason here, so nothing needs to stay behind to show it.
+                    let refusal = SqlState::REFUSED.error(format!("materialized view \"{name}\" is refused: {reason}"));
+                    return self.cancel_view(view, name, refusal).await;
                 }
                 None => {
                     let message = format!("materialized view \"{name}\" was dropped before it was ready");

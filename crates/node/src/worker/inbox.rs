@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use seamline_control::message::Progress;
 use seamline_core::write::{Action, Edit, Put, Write};
-use seamline_core::{Barrier, Epoch, Result};
+use seamline_core::{Barrier, Epoch, EpochReport, Result};
 use seamline_dataflow::offsets;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
@@ -35,7 +36,8 @@ pub(super) struct Inbox {
     leader: Reporter,
     room: Arc<Semaphore>,
     capacity: usize,
-    max_unflushed_bytes: u64,
+    /// Whether a write has had to wait since the last epoch.
+    pushed_back: AtomicBool,
     /// Whether the dataflow holds too much that the store doesn't have yet.
     congested: watch::Sender<bool>,
     /// None once it is closed.
@@ -69,7 +71,7 @@ impl Inbox {
             leader,
             room: Arc::new(Semaphore::new(capacity)),
             capacity,
-            max_unflushed_bytes: memory_bytes / 4,
+            pushed_back: AtomicBool::new(false),
             congested: watch::Sender::new(false),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
         }
@@ -90,6 +92,7 @@ impl Inbox {
         // Not the size of the columns' buffers, which may all be one and the same.
         let bytes: usize = columns.iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
         let bytes = (bytes + BYTES_PER_WRITE).min(self.capacity) as u32;
+        self.pushed_back.fetch_or(self.room.available_permits() < bytes as usize, Ordering::Relaxed);
         self.room.clone().acquire_many_owned(bytes).await.map_err(|_| recovering())
     }
 
@@ -130,8 +133,14 @@ impl Inbox {
         writes
     }
 
-    /// Takes the outcomes of the writes that were taken last. An error means that the epoch must not commit.
-    pub(super) fn settle(&self, barrier: &Barrier, mut outcomes: Vec<Result<u64>>, unflushed: u64) -> Result<()> {
+    /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that
+    /// the epoch must not commit.
+    pub(super) fn settle(
+        &self,
+        barrier: &Barrier,
+        mut outcomes: Vec<Result<u64>>,
+        report: &mut EpochReport,
+    ) -> Result<()> {
         let mut state = self.state.lock();
         let state = state.as_mut().ok_or_else(recovering)?;
         outcomes.drain(state.running.len()..).try_for_each(|offset_written| offset_written.map(drop))?;
@@ -139,7 +148,8 @@ impl Inbox {
         if barrier.commit {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
         }
-        self.congested.send_replace(unflushed > self.max_unflushed_bytes);
+        report.pushed_back = self.pushed_back.swap(false, Ordering::Relaxed);
+        self.congested.send_replace(report.memory_used > 1.0);
         Ok(())
     }
 

@@ -144,11 +144,11 @@ impl Seat {
                 }
             };
             last = barrier.epoch;
-            let sealed = dataflow.run_epoch(&barrier, self.inbox.take(barrier.epoch)).await?;
+            let mut sealed = dataflow.run_epoch(&barrier, self.inbox.take(barrier.epoch)).await?;
             if let Some(observer) = &probes.observer {
                 observer(self.terms.generation, barrier.epoch, &dataflow);
             }
-            self.inbox.settle(&barrier, sealed.outcomes, dataflow.unflushed_bytes())?;
+            self.inbox.settle(&barrier, sealed.outcomes, &mut sealed.report)?;
             *self.scans.lock() = Some(dataflow.scans());
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
             if let Some(upload) = sealed.upload {

@@ -86,6 +86,16 @@ impl Arrangement {
     fn trace(&self, runs: Vec<Arc<Run>>) -> Trace {
         Trace { layout: self.layout.clone(), runs }
     }
+
+    /// Those that the flush task hasn't been given.
+    fn fresh_bytes(&self) -> u64 {
+        let runs = self.runs.lock();
+        bytes(&runs.memory[runs.flushing..])
+    }
+}
+
+fn bytes(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.packed_bytes()).sum()
 }
 
 impl State {
@@ -130,8 +140,7 @@ impl State {
     pub fn remove(&mut self, relation: RelationId) {
         self.shared.arrangements.lock().retain(|id, arrangement| {
             if id.relation == relation {
-                let runs = arrangement.runs.lock();
-                let fresh_bytes = runs.memory[runs.flushing..].iter().map(|run| run.packed_bytes()).sum();
+                let fresh_bytes = arrangement.fresh_bytes();
                 self.fresh_bytes -= fresh_bytes;
                 self.shared.unflushed_bytes.fetch_sub(fresh_bytes, Ordering::Relaxed);
             }
@@ -159,6 +168,28 @@ impl State {
     /// The bytes of runs that are only in memory.
     pub fn unflushed_bytes(&self) -> u64 {
         self.shared.unflushed_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The same, of one relation.
+    pub fn unflushed_bytes_of(&self, relation: RelationId) -> u64 {
+        self.of(relation).iter().map(|arrangement| bytes(&arrangement.runs.lock().memory)).sum()
+    }
+
+    /// The most stored runs in any one arrangement of the relations that `count`.
+    pub fn most_runs(&self, count: impl Fn(RelationId) -> bool) -> usize {
+        let arrangements = self.shared.arrangements.lock();
+        let counted = arrangements.iter().filter(|(id, _)| count(id.relation));
+        counted.map(|(_, arrangement)| arrangement.runs.lock().stored.len()).max().unwrap_or(0)
+    }
+
+    /// Flushes these relations ahead of the others, if that comes to `at_least_bytes`.
+    pub fn flush_early(&mut self, relations: impl Iterator<Item = RelationId>, at_least_bytes: u64) {
+        let arrangements: Vec<_> = relations.flat_map(|relation| self.of(relation)).collect();
+        let fresh_bytes: u64 = arrangements.iter().map(|arrangement| arrangement.fresh_bytes()).sum();
+        if fresh_bytes >= at_least_bytes.max(1) {
+            self.fresh_bytes -= fresh_bytes;
+            self.send(&arrangements, None);
+        }
     }
 
     /// Ends an epoch that is not to be committed. Its runs may be stored all the same, unseen by any manifest.
@@ -191,15 +222,25 @@ impl State {
     }
 
     fn flush(&mut self, checkpoint: Option<Checkpoint>) {
+        let arrangements: Vec<_> = self.shared.arrangements.lock().values().cloned().collect();
+        (self.fresh_bytes, self.fresh_epochs) = (0, 0);
+        self.send(&arrangements, checkpoint);
+    }
+
+    fn send(&self, arrangements: &[Arc<Arrangement>], checkpoint: Option<Checkpoint>) {
         let freeze = |arrangement: &Arc<Arrangement>| {
             let runs = &mut *arrangement.runs.lock();
             let fresh = runs.memory[std::mem::replace(&mut runs.flushing, runs.memory.len())..].to_vec();
             (!fresh.is_empty()).then(|| (arrangement.clone(), fresh))
         };
-        let runs = self.shared.arrangements.lock().values().filter_map(freeze).collect();
-        (self.fresh_bytes, self.fresh_epochs) = (0, 0);
+        let runs = arrangements.iter().filter_map(freeze).collect();
         // If the task has gone, `failure` says why.
         let _ = self.flushes.send(Flush { runs, checkpoint });
+    }
+
+    fn of(&self, relation: RelationId) -> Vec<Arc<Arrangement>> {
+        let ids = ArrangementId { relation, index: 0 }..=ArrangementId { relation, index: u32::MAX };
+        self.shared.arrangements.lock().range(ids).map(|(_, arrangement)| arrangement.clone()).collect()
     }
 
     fn arrangement(&self, id: ArrangementId) -> Arc<Arrangement> {

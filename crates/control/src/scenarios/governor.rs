@@ -1,0 +1,72 @@
+use super::views::backfilling;
+use super::*;
+
+#[test]
+fn a_slow_commit_cuts_the_share_before_it_ends_and_quick_ones_restore_it() {
+    let mut story = backfilling(false);
+    story.stall(UPLOADS).wait(1500).expect_views("v stage0 10/16 -");
+    story.wait(2000).expect_views("v stage0 10/16 staleness");
+    assert!(story.share < 0.5);
+    story.resume().wait(4000).expect_views("v stage0 10/16 -");
+    assert_eq!(story.share, 1.0);
+}
+
+#[test]
+fn each_symptom_is_named_and_none_stops_a_backfill_for_good() {
+    let throttled = |symptoms, cause: &str| {
+        let mut story = backfilling(true);
+        story.symptoms(symptoms).wait(10_000).expect_views(&format!("v stage0 10/16 {cause}"));
+        assert_eq!(story.share, 1.0 / 64.0);
+        story.symptoms(|_, _| {}).wait(3500).expect_views("v stage0 10/16 -");
+    };
+    throttled(|_, report| report.pushed_back = true, "live load");
+    throttled(|_, report| report.memory_used = 1.1, "memory");
+    throttled(|_, report| report.most_runs = 60, "compaction");
+}
+
+#[test]
+fn a_backfill_does_not_pay_for_a_bulk_load_before_it() {
+    let mut story = Story::running(true);
+    story.create("t", None).symptoms(|_, report| report.pushed_back = true).wait(5000);
+    story.symptoms(|_, _| {}).create("v", Some(2)).wait(250);
+    assert_eq!(story.share, 1.0);
+}
+
+#[test]
+fn a_view_is_queued_while_there_is_no_slack() {
+    let mut story = Story::running(true);
+    story.create("t", None).stall(UPLOADS).wait(4000).create("v", Some(2)).wait(1000);
+    story.expect_views("v queued 0/0 staleness").resume().wait(500).expect_views("v stage0 10/16 -");
+}
+
+#[test]
+fn a_cluster_that_never_has_slack_still_starts_its_views() {
+    let mut story = Story::running(true);
+    story.create("t", None).stall(UPLOADS).wait(4000).create("v", Some(2)).wait(5000);
+    story.expect_views("v queued 0/0 staleness").wait(12_000).expect_views("v stage0 10/16 staleness");
+}
+
+#[test]
+fn slow_commits_bring_the_next_ones_forward_only_if_allowed() {
+    let after_a_slow_commit = |early_commit| {
+        let mut story = Story::running(early_commit);
+        story.stall(UPLOADS).wait(2000).resume().skip().wait(1000);
+        story.trace.join("; ")
+    };
+    assert_eq!(after_a_slow_commit(true), "10!; committed 10; 11; 12; 13!; committed 13");
+    assert_eq!(after_a_slow_commit(false), "10!; committed 10; 11; 12; 13");
+}
+
+#[test]
+fn the_eta_counts_later_stages() {
+    let mut story = backfilling(true);
+    // 80 rows a second over both workers, and 800 in the next stage.
+    story.symptoms(|barrier, report| {
+        let build = &mut report.builds[0];
+        (build.rows_scanned, build.rows_total, build.later_rows) = (barrier.epoch.0 * 10, 2000, (0, 400));
+    });
+    story.wait(30_000).say("a", ToLeader::Status(0));
+    let view = &story.status.unwrap().views[0];
+    let expected = (view.rows_total - view.rows_scanned + 800) as f64 / 80.0;
+    assert!((view.eta_seconds.unwrap() - expected).abs() < 1.0, "{view:?}");
+}
