@@ -237,7 +237,7 @@ impl Leader {
 
     fn published(&mut self, now: Now, commit: Commit, out: &mut Vec<Action>) {
         let Phase::Running(run) = &mut self.phase else { panic!("a generation outlasts its proposal") };
-        out.push(Action::Send(self.roster.links(Role::Worker), FromLeader::Committed(commit.generation, commit.epoch)));
+        out.push(Action::Send(self.roster.readers(), FromLeader::Committed(commit.generation, commit.epoch)));
         let (catalog, status) = run.published(now, out);
         self.builds.retain(&run.catalog);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
@@ -258,7 +258,7 @@ impl Leader {
         match &mut self.phase {
             Phase::Running(run) if run.goes_on() => {
                 take(&mut self.commands).into_iter().for_each(|(_, asker, command)| run.command(asker, command, out));
-                out.extend(run.barrier(now));
+                out.extend(run.barrier(now, &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
             Phase::Gathering { since, wait } => {
@@ -297,7 +297,8 @@ impl Leader {
             });
             let (role, state) = match (node.introduction.role, share) {
                 (Role::Standby, _) => ("coordinator", "standby"),
-                (Role::Worker, _) if node.draining => ("worker", "draining"),
+                _ if node.draining => ("worker", "draining"),
+                (Role::Scanner { .. }, _) => ("worker", "backfill-only"),
                 (Role::Worker, Some(_)) => ("worker", "active"),
                 (Role::Worker, None) if now < node.excluded_until => ("worker", "unreachable"),
                 (Role::Worker, None) => ("worker", "joining"),

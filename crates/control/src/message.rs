@@ -22,6 +22,11 @@ pub struct Introduction {
 pub enum Role {
     /// Owns partitions.
     Worker,
+    /// A worker that owns none, and takes scans. It comes and goes without a new generation.
+    Scanner {
+        /// How many threads it scans with.
+        threads: usize,
+    },
     /// A coordinator that would take over.
     Standby,
 }

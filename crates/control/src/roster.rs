@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::Generation;
+use seamline_core::{Generation, Scanner};
 
 use crate::message::{Introduction, Role};
 use crate::{LinkId, Reads};
@@ -65,7 +65,7 @@ impl Roster {
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
         self.absent.retain(|_, (_, since)| now < *since + ABSENCE);
-        if let Some(node) = self.nodes.remove(&link).filter(|node| node.introduction.role == Role::Worker) {
+        if let Some(node) = self.nodes.remove(&link).filter(|node| node.introduction.role != Role::Standby) {
             self.absent.insert(node.introduction.name, (node.reads, now));
         }
     }
@@ -111,6 +111,21 @@ impl Roster {
         self.nodes.iter().filter(|(_, node)| node.introduction.role == role).map(|(link, _)| *link).collect()
     }
 
+    /// The workers, whether or not they may own partitions. All of them serve reads.
+    pub(crate) fn readers(&self) -> Vec<LinkId> {
+        self.nodes.iter().filter(|(_, node)| node.introduction.role != Role::Standby).map(|(link, _)| *link).collect()
+    }
+
+    pub(crate) fn scanners(&self) -> Vec<Scanner> {
+        let scanner = |Node { introduction: node, draining, .. }: &Node| match node.role {
+            Role::Scanner { threads } if !draining => {
+                Some(Scanner { name: node.name.clone(), address: node.addresses.peer.clone(), threads })
+            }
+            _ => None,
+        };
+        self.nodes.values().filter_map(scanner).collect()
+    }
+
     /// The workers that should own partitions, in the order of their names.
     pub(crate) fn candidates(&self, now: Duration) -> Vec<LinkId> {
         let mut willing = self.links(Role::Worker);
@@ -122,7 +137,7 @@ impl Roster {
 
     /// The commits that any worker may read.
     pub(crate) fn reads(&self, now: Duration) -> Reads {
-        let present = self.links(Role::Worker).into_iter().map(|link| &self.nodes[&link].reads);
+        let present = self.readers().into_iter().map(|link| &self.nodes[&link].reads);
         let absent = self.absent.values().filter(|(_, since)| now < *since + ABSENCE).map(|(reads, _)| reads);
         present.chain(absent).cloned().reduce(Reads::and).unwrap_or_default()
     }

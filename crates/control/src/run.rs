@@ -19,6 +19,7 @@ use crate::builds::{self, Builds};
 use crate::governor::Governor;
 use crate::message::{FromLeader, Start, Ticket};
 use crate::pace::Pace;
+use crate::roster::Roster;
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings, commands};
 
 /// Who asked something.
@@ -256,7 +257,7 @@ impl Run {
     }
 
     /// The barrier that is due, if one is.
-    pub(crate) fn barrier(&mut self, now: Now) -> Option<Action> {
+    pub(crate) fn barrier(&mut self, now: Now, roster: &Roster) -> Option<Action> {
         if !self.goes_on() {
             return None;
         }
@@ -275,7 +276,8 @@ impl Run {
                 self.course = Course::Closed;
             }
         }
-        let allowance = Allowance { share: self.governor.share(), is_enforced: self.protection };
+        let allowance =
+            Allowance { share: self.governor.share(), is_enforced: self.protection, scanners: roster.scanners() };
         let barrier = Barrier { epoch, at: now.wall, commit, definitions: take(&mut self.definitions), allowance };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }

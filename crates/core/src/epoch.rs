@@ -57,11 +57,24 @@ pub struct Allowance {
     pub share: f64,
     /// Whether their work in an epoch has a budget. Only to see what happens without one is it ever false.
     pub is_enforced: bool,
+    /// The workers that are there to take scans.
+    pub scanners: Vec<Scanner>,
+}
+
+/// A worker that owns no partitions and takes no part in barriers. It runs scans for those that do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scanner {
+    /// Its name.
+    pub name: String,
+    /// Where its peers reach it.
+    pub address: String,
+    /// How many threads it scans with.
+    pub threads: usize,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { share: 1.0, is_enforced: true }
+        Self { share: 1.0, is_enforced: true, scanners: Vec::new() }
     }
 }
 

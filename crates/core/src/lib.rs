@@ -23,6 +23,6 @@ mod partition;
 pub use catalog::{Catalog, RelationId};
 pub use changes::Changes;
 pub use commit::{Addresses, Commit, Extent, Member, ObjectName, RowsScanned, Upload};
-pub use epoch::{Allowance, Barrier, BuildProgress, Epoch, EpochReport, Generation};
+pub use epoch::{Allowance, Barrier, BuildProgress, Epoch, EpochReport, Generation, Scanner};
 pub use error::{Error, Result, SqlState};
 pub use partition::{Ownership, Partition, WorkerIndex};

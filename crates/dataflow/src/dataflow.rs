@@ -13,8 +13,8 @@ use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Definition, Placement, ViewState};
 use seamline_core::write::Write;
 use seamline_core::{
-    Barrier, Catalog, Changes, Commit, EpochReport, Generation, Ownership, Partition, RelationId, Result, SqlState,
-    Upload, WorkerIndex,
+    Barrier, Catalog, Changes, Commit, EpochReport, Generation, Ownership, Partition, RelationId, Result, Scanner,
+    SqlState, Upload, WorkerIndex,
 };
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
@@ -84,7 +84,8 @@ impl Dataflow {
     ) -> Result<Self> {
         let Assignment { generation, me, workers, ownership, commit } = assignment;
         let ownership = Arc::new(ownership);
-        let other = (workers.len() > 1).then(|| workers[next_worker(me, workers.len())].1.clone());
+        let (name, address) = workers[next_worker(me, workers.len())].clone();
+        let other = (workers.len() > 1).then_some(Scanner { name, address, threads: host.threads });
         let mut dataflow = Self {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
@@ -98,7 +99,7 @@ impl Dataflow {
             ),
             views: BTreeMap::new(),
             cut_off: BTreeSet::new(),
-            scheduler: Scheduler::new(host.clone(), caller, other, ownership.clone()),
+            scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership.clone()),
             exchange: Exchange { peers, me, workers: workers.len(), ownership },
             names: workers.into_iter().map(|(name, _)| name).collect(),
             hurried: false,
@@ -198,6 +199,7 @@ impl Dataflow {
                 view: name(*id),
                 upstream: name(upstream),
                 worker: self.names[worker].clone(),
+                helpers: backfill.helpers.clone(),
                 layout: self.state.trace(rows_of(upstream)).layout().clone(),
                 progress: backfill.progress().clone(),
             }));

@@ -3,6 +3,8 @@
 //! The governor's share sets a *window*: the most that the unfinished views may have waiting for an epoch or for a
 //! flush, and so the most that they can put ahead of a commit. As scans run at the lowest priority, that is usually
 //! all that it takes. A small share also limits their processor time.
+//!
+//! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
-use seamline_core::{Allowance, Barrier, Ownership, RelationId, Result, SqlState};
+use seamline_core::{Allowance, Barrier, Ownership, RelationId, Result, Scanner, SqlState};
 use seamline_store::{State, Trace};
 
 use crate::backfill::scan::{Scan, Scanned};
@@ -24,6 +26,8 @@ type Views = BTreeMap<RelationId, View>;
 
 /// The window is this many flushes, so that one is filled while another is written.
 const FLUSHES_AHEAD: u64 = 3;
+/// Each stops at a sixty-fourth of the memory.
+const MOST_READ_AHEADS: usize = 16;
 /// Below this share, processor time is limited in proportion.
 const SHARE_OF_ALL_THREADS: f64 = 0.25;
 /// A join of large inputs may form this many pairs for each of their rows.
@@ -32,8 +36,9 @@ const MAX_FAN_OUT: u64 = 64;
 pub(crate) struct Scheduler {
     host: Host,
     caller: Arc<dyn Caller>,
-    /// The address of the worker that runs the scans that are not to run here.
-    other: Option<String>,
+    /// The member that runs the scans that are not to run here.
+    other: Option<Scanner>,
+    owners: usize,
     ownership: Arc<Ownership>,
     allowance: Allowance,
     processor: Pace,
@@ -47,17 +52,26 @@ struct Running {
     view: RelationId,
     flow: usize,
     ticket: Ticket,
+    /// The name of the scanner that it was given to.
+    scanner: Option<String>,
     /// The rows set aside for it under the view's rate limit, if it counts toward that.
     reserved: Option<usize>,
     result: BoxFuture<'static, Result<Scanned>>,
 }
 
 impl Scheduler {
-    pub fn new(host: Host, caller: Arc<dyn Caller>, other: Option<String>, ownership: Arc<Ownership>) -> Self {
+    pub fn new(
+        host: Host,
+        caller: Arc<dyn Caller>,
+        other: Option<Scanner>,
+        owners: usize,
+        ownership: Arc<Ownership>,
+    ) -> Self {
         Self {
             host,
             caller,
             other,
+            owners,
             ownership,
             allowance: Allowance::default(),
             processor: Pace::default(),
@@ -82,11 +96,13 @@ impl Scheduler {
         if unflushed + finished_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes() {
             return backfills(views).any(Backfill::has_unclaimed);
         }
-        // Twice the threads, as none is started during an epoch.
-        while (self.running.len() as f64) < 2.0 * self.threads() && self.processor.allowance() > 0 {
+        while let Some(scanner) = self.vacancy() {
             let mut turns: Vec<_> = views.iter_mut().filter(|(_, view)| view.build.is_some()).collect();
             turns.sort_by_key(|(id, _)| **id <= self.turn);
-            let Some(running) = turns.into_iter().find_map(|(id, view)| self.start(*id, view, state)) else { break };
+            let Some(running) = turns.into_iter().find_map(|(id, view)| self.start(*id, view, state, scanner.as_ref()))
+            else {
+                break;
+            };
             self.turn = running.view;
             self.running.push(running);
         }
@@ -98,7 +114,8 @@ impl Scheduler {
         let mut outcome = Poll::Pending;
         self.running.retain_mut(|running| {
             let Poll::Ready(scanned) = running.result.poll_unpin(context) else { return true };
-            self.processor.spend(scanned.as_ref().map_or(0, |scanned| scanned.time.as_micros() as i64));
+            let own = scanned.as_ref().ok().filter(|scanned| running.scanner.is_none() || scanned.helper.is_none());
+            self.processor.spend(own.map_or(0, |scanned| scanned.time.as_micros() as i64));
             if !matches!(outcome, Poll::Ready(Err(_))) {
                 outcome = Poll::Ready(running.finish(views, scanned));
             }
@@ -125,7 +142,18 @@ impl Scheduler {
         self.host.threads as f64 * (self.allowance.share / SHARE_OF_ALL_THREADS).min(1.0)
     }
 
-    fn start(&mut self, id: RelationId, view: &mut View, state: &State) -> Option<Running> {
+    /// Where there is room for a read-ahead: at a scanner, or else here. There are two for each thread, as none is started
+    /// during an epoch; and no more than fit in memory, as all their output comes here.
+    fn vacancy(&self) -> Option<Option<Scanner>> {
+        let busy = |at: Option<&String>| self.running.iter().filter(|it| it.scanner.as_ref() == at).count() as f64;
+        let part = 2.0 * self.allowance.share / self.owners as f64;
+        let has_room = |scanner: &&Scanner| busy(Some(&scanner.name)) < scanner.threads as f64 * part;
+        let scanner = self.allowance.scanners.iter().find(has_room).filter(|_| self.running.len() < MOST_READ_AHEADS);
+        let here = busy(None) < 2.0 * self.threads() && self.processor.allowance() > 0;
+        (scanner.is_some() || here).then(|| scanner.cloned())
+    }
+
+    fn start(&mut self, id: RelationId, view: &mut View, state: &State, scanner: Option<&Scanner>) -> Option<Running> {
         let build = view.build.as_mut().filter(|build| !build.pace.is_paused() && build.hopeless.is_none())?;
         let is_limited = |flow: usize| view.graph.flows[flow].upstream().is_some();
         let allowance = |flow: usize| if is_limited(flow) { build.pace.allowance() } else { usize::MAX };
@@ -151,10 +179,10 @@ impl Scheduler {
             pairs_left: max_pairs.saturating_sub(backfill.pairs),
             ownership: self.ownership.clone(),
         };
-        let other = self.other.clone().filter(|_| build.placement == Placement::Other);
-        let (host, other) = (self.host.clone(), other.map(|address| (self.caller.clone(), address)));
+        let other = scanner.or(self.other.as_ref().filter(|_| build.placement == Placement::Other)).cloned();
+        let (host, other) = (self.host.clone(), other.map(|other| (self.caller.clone(), other)));
         let result = run_on(&self.host.background, async move { scan.run_at(&host, other).await }).boxed();
-        Some(Running { view: id, flow, ticket, reserved, result })
+        Some(Running { view: id, flow, ticket, scanner: scanner.map(|scanner| scanner.name.clone()), reserved, result })
     }
 }
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Ownership, Result, SqlState};
+use seamline_core::{Ownership, Result, Scanner, SqlState};
 use seamline_store::{Key, Trace, persevere};
 use serde::{Deserialize, Serialize};
 
@@ -52,16 +52,18 @@ pub(crate) struct Scanned {
     pub bytes: u64,
     pub pairs: u64,
     pub time: Duration,
+    /// The name of the worker that ran it, unless that is the owner.
+    pub helper: Option<String>,
     /// What the next read-ahead should start with.
     pub page_rows: usize,
 }
 
 impl Scan {
     /// Runs it at `helper`, if there is one and it answers, and otherwise here.
-    pub async fn run_at(self, host: &Host, helper: Option<(Arc<dyn Caller>, String)>) -> Result<Scanned> {
-        if let Some((caller, address)) = helper {
+    pub async fn run_at(self, host: &Host, helper: Option<(Arc<dyn Caller>, Scanner)>) -> Result<Scanned> {
+        if let Some((caller, Scanner { name, address, .. })) = helper {
             match caller.call(&address, Request(Ask::Scan(self.with_replicas()))).await.map(|response| response.0) {
-                Ok(Reply::Scanned(scanned)) => return Ok(scanned),
+                Ok(Reply::Scanned(scanned)) => return Ok(Scanned { helper: Some(name), ..scanned }),
                 Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a scan")),
                 Err(error) if error.state == SqlState::REFUSED => return Err(error),
                 Err(error) => tracing::warn!(address, %error, "a scan failed there, and is run here instead"),
@@ -120,7 +122,7 @@ impl Scan {
         let bytes = pieces.iter().map(|piece| piece.block.bytes().len() as u64).sum();
         let cost @ Cost { pairs, time, .. } = meter.read();
         let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
-        Ok(Scanned { ranges, pieces, bytes, pairs, time, page_rows })
+        Ok(Scanned { ranges, pieces, bytes, pairs, time, helper: None, page_rows })
     }
 
     fn with_replicas(&self) -> Self {

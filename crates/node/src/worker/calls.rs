@@ -1,4 +1,4 @@
-//! Questions to another worker, which change nothing and need no generation.
+//! Questions to another worker, which need no generation. None but a write changes anything.
 //!
 //! A link carries one call at a time. So a point read never waits behind a page of a scan, and dropping a call
 //! cancels it at the other end too.
@@ -9,8 +9,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use seamline_core::Result;
 use seamline_core::cluster::PartitionScan;
+use seamline_core::write::Write;
+use seamline_core::{Result, SqlState};
 use seamline_dataflow::{Caller, Host, Request, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,8 @@ enum Call {
     Dataflow(Box<Request>),
     /// Answered with a `Result<Vec<PartitionScan>>`.
     Scans,
+    /// From a worker without a seat. Answered with a `Result<u64>`.
+    Write(Write),
 }
 
 pub(super) struct Calls {
@@ -57,14 +60,22 @@ impl Calls {
     }
 
     async fn ask<T: DeserializeOwned>(&self, address: &str, call: Call) -> Result<T> {
-        let mut link = match self.reuse(address) {
-            Some(link) => link,
-            None => self.environment.dial(address, Purpose::Call).await?,
-        };
+        self.ask_on(self.link(address).await?, address, call).await?
+    }
+
+    async fn link(&self, address: &str) -> Result<Link> {
+        match self.reuse(address) {
+            Some(link) => Ok(link),
+            None => self.environment.dial(address, Purpose::Call).await,
+        }
+    }
+
+    /// The outer error means that no answer came.
+    async fn ask_on<T: DeserializeOwned>(&self, mut link: Link, address: &str, call: Call) -> Result<Result<T>> {
         link.sender.send(&call).await?;
         let answer = link.receiver.recv().await?;
         self.idle.lock().entry(address.to_owned()).or_default().push((link, Instant::now()));
-        answer
+        Ok(answer)
     }
 }
 
@@ -83,6 +94,8 @@ impl Shared {
         loop {
             let sending = match receiver.recv().await? {
                 Call::Scans => sender.send(&self.own_scans()).await,
+                Call::Write(_) if self.is_scanner() => sender.send(&Err::<u64, _>(recovering())).await,
+                Call::Write(write) => sender.send(&self.write(write).await).await,
                 Call::Dataflow(request) => tokio::select! {
                     biased;
                     () = sender.broken() => return Ok(()),
@@ -98,7 +111,25 @@ impl Shared {
         Ok(scans.ok_or_else(recovering)?.rows())
     }
 
+    /// Has a member of the last commit carry out a statement.
+    pub(super) async fn pass_on(&self, write: Write) -> Result<u64> {
+        let latest = self.snapshots.latest().await?;
+        let member = latest.commit.members.iter().find(|member| member.name != self.me.name).ok_or_else(recovering)?;
+        let link = self.calls.link(&member.address).await?;
+        let answer = self.calls.ask_on(link, &member.address, Call::Write(write)).await;
+        answer.map_err(|_| {
+            SqlState::OUTCOME_UNKNOWN.error("the worker that took the write was lost before it answered")
+        })?
+    }
+
     pub(super) async fn scans(&self) -> Result<Vec<PartitionScan>> {
+        if self.is_scanner() {
+            let commit = &self.snapshots.latest().await?.commit;
+            let asked = commit.members.iter().map(|member| self.calls.ask(&member.address, Call::Scans));
+            let scans: Vec<Vec<_>> = try_join_all(asked).await?;
+            let is_whole = self.snapshots.latest().await?.generation == commit.generation;
+            return if is_whole { Ok(scans.concat()) } else { Err(recovering()) };
+        }
         let seat = self.seat()?;
         let others = seat.terms.workers.iter().filter(|(name, _)| *name != self.me.name);
         let theirs: Vec<Vec<_>> = try_join_all(others.map(|(_, address)| self.calls.ask(address, Call::Scans))).await?;

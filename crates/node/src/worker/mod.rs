@@ -2,7 +2,7 @@
 //!
 //! A worker [`follow`]s the leader, which gives it a [`seat`] in one generation after another. Writes go into the
 //! seat's [`inbox`], streams by way of their [`producers`]' homes. Reads need neither leader nor seat: [`snapshots`]
-//! come from the log.
+//! come from the log. A worker that is only for backfills never has a seat, and passes writes on to those that do.
 
 mod calls;
 mod exchange;
@@ -63,9 +63,22 @@ impl Worker {
     /// Starts a worker, which finds the leader and joins in the background, and lasts as long as its runtimes. Its
     /// peers' requests are served on the runtime that this is called in.
     pub fn start(name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
-        let calls = Arc::new(Calls::new(addresses.peer.clone(), host.clone(), environment.clone()));
+        Self::start_as(Introduction { name, role: Role::Worker, addresses }, host, environment)
+    }
+
+    /// Starts one that owns no partitions, and takes scans.
+    pub fn start_backfill_only(name: String, addresses: Addresses, host: Host, environment: Environment) -> Self {
+        Self::start_as(
+            Introduction { name, role: Role::Scanner { threads: host.threads }, addresses },
+            host,
+            environment,
+        )
+    }
+
+    fn start_as(me: Introduction, host: Host, environment: Environment) -> Self {
+        let calls = Arc::new(Calls::new(me.addresses.peer.clone(), host.clone(), environment.clone()));
         let shared = Arc::new(Shared {
-            me: Introduction { name, role: Role::Worker, addresses },
+            me,
             snapshots: Snapshots::start(environment.log.clone(), host.clone(), calls.clone()),
             host,
             environment,
@@ -82,9 +95,9 @@ impl Worker {
         Self(shared)
     }
 
-    /// Whether it is a member of a generation that has committed.
+    /// Whether it is a member of a generation that has committed; or, if it is only for backfills, has a leader.
     pub fn is_serving(&self) -> bool {
-        self.0.seat().is_ok_and(|seat| seat.has_committed())
+        self.0.seat().is_ok_and(|seat| seat.has_committed()) || self.0.is_scanner() && self.0.leader().is_ok()
     }
 
     /// Waits until it [`is_serving`](Self::is_serving).
@@ -110,6 +123,10 @@ impl Worker {
 }
 
 impl Shared {
+    fn is_scanner(&self) -> bool {
+        self.me.role != Role::Worker
+    }
+
     fn seat(&self) -> Result<Arc<Seat>> {
         self.seat.borrow().clone().ok_or_else(recovering)
     }
@@ -162,6 +179,9 @@ impl Shared {
     }
 
     async fn write(&self, write: Write) -> Result<u64> {
+        if self.is_scanner() {
+            return self.pass_on(write).await;
+        }
         let seat = self.seat()?;
         let room = seat.inbox.room_for(&write).await?;
         let (outcome, epoch) = seat.inbox.admit_statement(room, write).receipt().await?;

@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::{Acknowledgement, Producer, Snapshot};
 use seamline_core::write::{Put, Write};
-use seamline_core::{Epoch, Generation, RelationId, Result, SqlState};
+use seamline_core::{Epoch, Generation, Ownership, RelationId, Result, SqlState};
 use seamline_dataflow::offsets;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -50,14 +50,20 @@ enum FromHome {
 
 impl Shared {
     pub(super) async fn produce(&self, key: Key) -> Result<Box<dyn Producer>> {
-        let seat = self.seat()?;
-        let ownership = &seat.terms.ownership;
-        let home = ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
-        if home == seat.me {
-            return Ok(Box::new(self.open_at_home(seat, key).await?));
-        }
-        let purpose = Purpose::Produce(seat.terms.generation, key.0, key.1);
-        let mut link = seat.dial(&self.environment, home, purpose).await?;
+        let home_in =
+            |ownership: &Ownership| ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
+        let mut link = if self.is_scanner() {
+            let commit = &self.snapshots.latest().await?.commit;
+            let home = &commit.members[home_in(&commit.ownership)];
+            self.environment.dial(&home.address, Purpose::Produce(commit.generation, key.0, key.1)).await?
+        } else {
+            let seat = self.seat()?;
+            let home = home_in(&seat.terms.ownership);
+            if home == seat.me {
+                return Ok(Box::new(self.open_at_home(seat, key).await?));
+            }
+            seat.dial(&self.environment, home, Purpose::Produce(seat.terms.generation, key.0, key.1)).await?
+        };
         let FromHome::Admitted(opened) = link.receiver.recv().await? else { return Err(recovering()) };
         opened?;
         let (batches, to_forward) = mpsc::channel(1);

@@ -1,6 +1,7 @@
 //! What clients see of a cluster while its nodes come and go. Time is tokio's, and passes only when all are idle.
 
 mod rig;
+mod scanners;
 
 use std::time::Duration;
 

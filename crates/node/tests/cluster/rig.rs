@@ -99,7 +99,15 @@ impl Rig {
     }
 
     pub fn worker(&self, name: &'static str) -> Worker {
-        let host = Host {
+        Worker::start(name.into(), addresses(name), self.host(), self.environment(name))
+    }
+
+    pub fn scanner(&self, name: &'static str) -> Worker {
+        Worker::start_backfill_only(name.into(), addresses(name), self.host(), self.environment(name))
+    }
+
+    fn host(&self) -> Host {
+        Host {
             store: Store::new(self.bucket.clone(), None).unwrap(),
             compiler: Arc::new(NoExpressions),
             foreground: Handle::current(),
@@ -108,13 +116,7 @@ impl Rig {
             memory_bytes: 64 << 20,
             processor_time: || Duration::ZERO,
             tuning: Tuning::default(),
-        };
-        Worker::start(
-            name.into(),
-            Addresses { peer: name.into(), ..Addresses::default() },
-            host,
-            self.environment(name),
-        )
+        }
     }
 
     /// Cuts one node off from the others, but not from the log or the bucket, and lets the last one back.
@@ -130,10 +132,11 @@ impl Rig {
     fn environment(&self, name: &'static str) -> Environment {
         let (listener, incoming) = mpsc::unbounded_channel();
         self.switch.listeners.lock().insert(name.into(), listener);
+        let started = tokio::time::Instant::now();
         Environment {
             network: Arc::new(Port { name, switch: self.switch.clone(), incoming: incoming.into() }),
             log: self.log.clone(),
-            clock: Arc::new(|| SystemTime::UNIX_EPOCH),
+            clock: Arc::new(move || SystemTime::UNIX_EPOCH + started.elapsed()),
             runtime: Handle::current(),
             secret: Vec::new(),
             probes: Default::default(),
@@ -141,12 +144,20 @@ impl Rig {
     }
 }
 
+fn addresses(name: &str) -> Addresses {
+    Addresses { peer: name.into(), ..Addresses::default() }
+}
+
 pub fn row(n: i64) -> Put {
     Put { table: TABLE, rows: ipc::batch_of(vec![Arc::new(Int64Array::from(vec![n]))], 1), deletes: Vec::new() }
 }
 
 pub async fn rows_at(snapshot: &dyn Snapshot) -> Vec<i64> {
-    let streams = snapshot.read(Read { relation: TABLE, selection: Selection::default(), columns: vec![0] }).await;
+    rows_of(snapshot, TABLE).await
+}
+
+pub async fn rows_of(snapshot: &dyn Snapshot, relation: RelationId) -> Vec<i64> {
+    let streams = snapshot.read(Read { relation, selection: Selection::default(), columns: vec![0] }).await;
     let batches: Vec<_> = stream::iter(streams.unwrap()).flatten().try_collect().await.unwrap();
     let mut rows: Vec<_> =
         batches.iter().flat_map(|b| b.column(0).as_primitive::<Int64Type>().values()).copied().collect();

@@ -24,12 +24,15 @@ pub struct Options {
     identity: Identity,
     #[command(flatten)]
     resources: Resources,
+    /// Own no partitions, and only take scans. Such a worker can be added for a large backfill, and stopped at any time
+    #[arg(long)]
+    backfill_only: bool,
 }
 
 /// As many as one query can keep busy, so that a runaway join leaves threads for other reads.
 const SPARE_QUERY_THREADS: usize = 4;
 
-pub fn run(Options { identity, resources }: Options) -> Result<()> {
+pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()> {
     process::prepare();
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
@@ -52,7 +55,8 @@ pub fn run(Options { identity, resources }: Options) -> Result<()> {
 
     clients.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
-        let worker = Worker::start(identity.name, addresses, host, environment);
+        let start = if backfill_only { Worker::start_backfill_only } else { Worker::start };
+        let worker = start(identity.name, addresses, host, environment);
         let cluster: Arc<dyn Cluster> = Arc::new(worker.clone());
         let leave = async {
             terminate.recv().await;

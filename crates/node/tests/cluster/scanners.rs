@@ -1,0 +1,64 @@
+//! Workers that are only for backfills.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::RelationId;
+use seamline_core::catalog::{Kind, Placement, Relation, View, ViewState};
+use seamline_core::cluster::{Cluster, Command};
+use seamline_core::plan::Plan;
+use seamline_core::write::Write;
+use seamline_node::Worker;
+use tokio::time::sleep;
+
+use crate::rig::{Rig, TABLE, row, rows, rows_of};
+
+/// Starts a copy of the table, at ten rows a second.
+async fn copy_slowly(worker: &Worker) -> RelationId {
+    let columns = worker.snapshot().await.unwrap().catalog().get(TABLE).unwrap().columns.clone();
+    let plan = Arc::new(Plan::Scan { relation: TABLE, columns: vec![0] });
+    let (state, placement) = (ViewState::Queued, Placement::Owner);
+    let kind = Kind::View(View { sql: String::new(), plan, state, rate_limit: Some(10), placement });
+    let relation = Relation { name: "copy".into(), columns, kind };
+    worker.command(Command::Create { relation, if_not_exists: false }).await.unwrap().relations[0]
+}
+
+async fn who_has_scanned(worker: &Worker) -> BTreeSet<String> {
+    let scans = worker.scans().await.unwrap().into_iter();
+    scans.filter(|scan| scan.rows_scanned > 0).map(|scan| scan.worker).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scanner_takes_scans_and_comes_and_goes_without_a_new_generation() {
+    let (rig, a, _b) = Rig::start().await;
+    // A stream ends with its generation, so this one shows that there is no other.
+    let mut stream = a.produce(TABLE, "p").await.unwrap();
+    for n in 1..=200 {
+        drop(stream.send(n as u64, row(n)).await.unwrap());
+    }
+    a.command(Command::Flush).await.unwrap();
+
+    let scanner = rig.scanner("s");
+    scanner.serving().await;
+    let view = copy_slowly(&scanner).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(who_has_scanned(&scanner).await.contains("s"));
+    let status = a.status().await.unwrap();
+    let listed = status.nodes.iter().find(|node| node.name == "s").unwrap();
+    assert_eq!((&*listed.role, &*listed.state, listed.partitions), ("worker", "backfill-only", 0));
+
+    rig.cut_off("s");
+    sleep(Duration::from_secs(30)).await;
+    stream.send(201, row(201)).await.unwrap().await.unwrap();
+    assert_eq!(rows_of(&*a.snapshot().await.unwrap(), view).await, Vec::from_iter(1..=201));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scanner_serves_clients_like_any_worker() {
+    let (rig, _a, _b) = Rig::start().await;
+    let scanner = rig.scanner("s");
+    assert_eq!(scanner.write(Write::Put(row(1))).await, Ok(1));
+    scanner.produce(TABLE, "p").await.unwrap().send(1, row(2)).await.unwrap().await.unwrap();
+    assert_eq!(rows(&scanner).await, [1, 2]);
+}
