@@ -1,7 +1,9 @@
 //! What a leader and the other nodes say to each other.
 
 use seamline_core::cluster::{Command, Outcome, Status};
-use seamline_core::{Addresses, Barrier, Commit, Epoch, EpochReport, Generation, Ownership, Result, Upload};
+use seamline_core::{
+    Addresses, Barrier, Commit, Epoch, EpochReport, Generation, Ownership, RelationId, Result, Upload,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Reads;
@@ -77,6 +79,8 @@ pub enum FromLeader {
     Start(Start),
     /// Run an epoch.
     Barrier(Generation, Barrier),
+    /// Cut this unfinished view off, in whatever epoch is running. It is being dropped, and that shouldn't wait for it.
+    Halt(Generation, RelationId),
     /// The log has taken this commit.
     Committed(Generation, Epoch),
     /// The generation is over, and all its commits have been announced.

@@ -146,6 +146,13 @@ impl Run {
             };
         }
         let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {
+            for definition in &definitions {
+                if let &Definition::Drop(view) = definition
+                    && builds::backfilling(&self.catalog, view).is_some()
+                {
+                    out.push(Action::Send(self.links.clone(), FromLeader::Halt(self.terms.generation, view)));
+                }
+            }
             self.define(definitions);
             outcome
         });

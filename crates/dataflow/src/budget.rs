@@ -3,9 +3,11 @@
 //! Slowing a scan does nothing about what live changes cost, and every commit waits for that. So it has a bound. The
 //! bound grows with the changes that a view is given, as a bulk load is not the view's fault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use seamline_core::RelationId;
 use seamline_store::Sorted;
 
@@ -18,7 +20,19 @@ const TIME_FOR_A_CHANGE: Duration = Duration::from_micros(10);
 /// A view may fan each change out this many times, on top of its fixed share.
 const FAN_OUT: u64 = 4;
 
+/// Takes views' budgets away, even in the midst of an epoch.
+#[derive(Clone, Default)]
+pub struct Brake(Arc<Mutex<BTreeSet<RelationId>>>);
+
+impl Brake {
+    /// Has an unfinished view cut off as soon as it has any work in an epoch.
+    pub fn halt(&self, view: RelationId) {
+        self.0.lock().insert(view);
+    }
+}
+
 pub(crate) struct Budget {
+    brake: Brake,
     threads: u32,
     bytes: u64,
     pairs: u64,
@@ -30,12 +44,13 @@ pub(crate) struct Budget {
 struct Account {
     meter: Meter,
     /// The changes from upstream.
-    given: parking_lot::Mutex<(u64, u64)>,
+    given: Mutex<(u64, u64)>,
 }
 
 impl Budget {
-    pub fn new(host: &Host, is_enforced: bool, unfinished: impl Iterator<Item = RelationId>) -> Self {
+    pub fn new(host: &Host, brake: Brake, is_enforced: bool, unfinished: impl Iterator<Item = RelationId>) -> Self {
         Self {
+            brake,
             threads: host.threads as u32,
             bytes: host.memory_bytes / 8,
             pairs: host.tuning.max_pairs / 16,
@@ -63,7 +78,9 @@ impl Budget {
         let (Cost { time, bytes, pairs }, (given_rows, given_bytes)) = (account.meter.read(), *account.given.lock());
         let (own, all) = (account.excess_time(), self.views.values().map(Account::excess_time).sum::<Duration>());
         let crowds_out = all > TIME * self.threads && own * self.views.len() as u32 >= all;
-        if pairs > self.pairs + FAN_OUT * given_rows {
+        if self.brake.0.lock().contains(&view) {
+            Some("it was dropped".into())
+        } else if pairs > self.pairs + FAN_OUT * given_rows {
             Some(format!("one epoch's changes would make its joins pair {pairs} rows"))
         } else if bytes > self.bytes + FAN_OUT * given_bytes {
             Some(format!("one epoch's changes made it produce over {} MiB of rows on one worker", bytes >> 20))

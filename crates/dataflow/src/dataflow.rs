@@ -25,7 +25,7 @@ use crate::round::{Delta, Rounds};
 use crate::scheduler::Scheduler;
 use crate::view::{Build, UpstreamScan, View};
 use crate::write::{Writer, Written};
-use crate::{Caller, Host, Peers, Scans, Witness};
+use crate::{Brake, Caller, Host, Peers, Scans, Witness};
 
 /// How often scans that wait for a flush look again.
 const FLUSH_POLL: Duration = Duration::from_millis(5);
@@ -69,6 +69,7 @@ pub struct Dataflow {
     views: BTreeMap<RelationId, View>,
     /// The views that were cut off, until the catalog has caught up with that.
     cut_off: BTreeSet<RelationId>,
+    brake: Brake,
     scheduler: Scheduler,
     /// Whether a barrier has been asked for since the last one.
     hurried: bool,
@@ -99,6 +100,7 @@ impl Dataflow {
             ),
             views: BTreeMap::new(),
             cut_off: BTreeSet::new(),
+            brake: Brake::default(),
             scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership.clone()),
             exchange: Exchange { peers, me, workers: workers.len(), ownership },
             names: workers.into_iter().map(|(name, _)| name).collect(),
@@ -127,8 +129,8 @@ impl Dataflow {
             outcome?;
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let (appends, cut_off) =
-            Rounds { host, exchange, state, views: &mut self.views }.run(delta, &barrier.allowance).await?;
+        let rounds = Rounds { host, exchange, state, brake: &self.brake, views: &mut self.views };
+        let (appends, cut_off) = rounds.run(delta, &barrier.allowance).await?;
         for (id, block) in appends {
             self.state.append(id, block);
         }
@@ -184,6 +186,11 @@ impl Dataflow {
                 () = tokio::time::sleep(FLUSH_POLL), if waits_for_flush => {}
             }
         }
+    }
+
+    /// A way to stop views while [`Self::run_epoch`] is under way.
+    pub fn brake(&self) -> Brake {
+        self.brake.clone()
     }
 
     /// Where this worker's scans stand, to be turned into rows if anyone asks.

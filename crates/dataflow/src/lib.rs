@@ -30,6 +30,7 @@ mod view;
 mod witness;
 mod write;
 
+pub use budget::Brake;
 pub use dataflow::{Assignment, Dataflow, Sealed};
 pub use exchange::{Frame, Peers};
 pub use host::{Host, Tuning};

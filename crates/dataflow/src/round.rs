@@ -17,7 +17,7 @@ use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
 use crate::Host;
 use crate::backfill::Step;
-use crate::budget::Budget;
+use crate::budget::{Brake, Budget};
 use crate::exchange::{CutOff, Exchange, Piece};
 use crate::graph::Flow;
 use crate::host::run_on;
@@ -33,6 +33,7 @@ pub(crate) struct Rounds<'a> {
     pub host: &'a Host,
     pub exchange: &'a Exchange,
     pub state: &'a State,
+    pub brake: &'a Brake,
     pub views: &'a mut BTreeMap<RelationId, View>,
 }
 
@@ -55,7 +56,7 @@ impl Rounds<'_> {
             Some(*id)
         });
         let (budget, mut all_cut_off) =
-            (Arc::new(Budget::new(self.host, allowance.is_enforced, unfinished)), CutOff::new());
+            (Arc::new(Budget::new(self.host, self.brake.clone(), allowance.is_enforced, unfinished)), CutOff::new());
         let mut appends = Vec::new();
         for round in rounds {
             let (emitted, cut_off) = self.step_flows(round, &delta, &budget).await?;

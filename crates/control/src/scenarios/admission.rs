@@ -101,3 +101,10 @@ fn a_view_that_has_taken_more_of_the_store_than_is_left_is_refused() {
     });
     story.wait(750).expect("8; 9; 10; 11! v:failed; committed 11");
 }
+
+#[test]
+fn a_cancel_reaches_the_workers_while_barriers_are_jammed() {
+    let mut story = backfilling(true);
+    story.stall(RAN).wait(1000).skip().command(Command::Cancel(V)).expect("");
+    assert_eq!(story.halted, [V]);
+}

@@ -49,7 +49,7 @@ pub struct Cluster {
     generation: Generation,
     epoch: Epoch,
     ownership: Ownership,
-    workers: Vec<Dataflow>,
+    pub workers: Vec<Dataflow>,
     definitions: Vec<Definition>,
     writes: Vec<(usize, Write)>,
     uploading: Option<(Epoch, Catalog, Tables, Uploads)>,

@@ -162,3 +162,17 @@ fn a_small_share_slows_scans_in_proportion_and_views_take_turns() {
         cluster.finish_backfills().await;
     });
 }
+
+#[test]
+fn a_view_that_is_halted_on_one_worker_is_cut_off_on_all() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        cluster.restart(2).await;
+        let view = cluster.create_view(*scan(table), Some(0), Placement::Owner);
+        cluster.epoch().await;
+        let owner: usize = cluster.scans()[0].worker.parse().unwrap();
+        cluster.workers[owner].brake().halt(view);
+        write(&mut cluster, table, 10..100);
+        expect_failure(&mut cluster, table, view, "dropped").await;
+    });
+}
