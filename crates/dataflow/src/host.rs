@@ -58,6 +58,17 @@ impl Default for Tuning {
     }
 }
 
+impl Tuning {
+    /// The defaults, with flushes and objects so small that those under way take a fraction of `memory_bytes`.
+    pub fn within(memory_bytes: u64) -> Self {
+        let mut tuning = Self::default();
+        let Sizes { flush_bytes, object_bytes, .. } = &mut tuning.sizes;
+        *flush_bytes = (memory_bytes / 32).min(*flush_bytes);
+        *object_bytes = (memory_bytes as usize / 64).min(*object_bytes);
+        tuning
+    }
+}
+
 /// Starts `work` on `pool` at once. Dropping the future stops it.
 pub(crate) fn run_on<T, F>(pool: &Handle, work: F) -> impl Future<Output = Result<T>> + use<T, F>
 where

@@ -20,7 +20,7 @@ mod value;
 mod write;
 
 pub use parse::parse;
-pub use read::Query;
+pub use read::{Query, limit_reads};
 pub use scalar::SqlCompiler;
 pub use statement::{Context, Control, Description, Field, Parsed, Statement, TransactionMode};
 pub use value::{Interval, Type};

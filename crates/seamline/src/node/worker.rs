@@ -40,6 +40,8 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     let Footing { ports, listeners: [sql, flight, http], peer_address, bucket, environment } =
         identity.settle(ports::DEFAULT, peers.handle())?;
     let cache = identity.dir.join("cache");
+    seamline_sql::limit_reads(resources.memory as usize / 3, &identity.dir.join("spill"), resources.cache)
+        .context("can't make a folder for reads to spill to")?;
     let host = Host {
         store: Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?,
         compiler: Arc::new(SqlCompiler),
@@ -48,7 +50,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         threads,
         memory_bytes: resources.memory,
         processor_time: process::processor_time,
-        tuning: Tuning::default(),
+        tuning: Tuning::within(resources.memory),
     };
     let address = |port| Some(identity.access.address(port));
     let addresses = Addresses { peer: peer_address, sql: address(ports.sql()), flight: address(ports.flight()) };

@@ -2,19 +2,22 @@
 //!
 //! DataFusion joins, groups, sorts and runs windows, in parallel. It is never shown SQL, nor an expression: those reach
 //! it as opaque functions. So nothing that it believes about types or overflow can change an answer, and no query can
-//! make it open a file.
+//! make it open a file, but for those that it spills to.
 
 mod functions;
 mod lower;
 mod scan;
 
-use std::sync::{Arc, LazyLock};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::{fs, io};
 
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::DataFusionError;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::memory_pool::FairSpillPool;
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::stream::RecordBatchReceiverStream;
@@ -32,8 +35,6 @@ use crate::error::OUT_OF_MEMORY;
 use crate::rel::Rel;
 use crate::statement::Field;
 
-/// What the joins, groups and sorts of all reads on one node may hold together.
-const MEMORY_BYTES: usize = 2 << 30;
 /// How many ways one read's joins and groups are split.
 const PARALLELISM: usize = 4;
 /// Each takes one of a task's 128 turns on the way down a plan, so too many would never let it reach a leaf.
@@ -41,19 +42,39 @@ const MAX_YIELDING_JOINS: usize = 32;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
-static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
-    let no_files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-    let runtime = RuntimeEnvBuilder::new().with_memory_limit(MEMORY_BYTES, 1.0).with_disk_manager_builder(no_files);
+/// Until [`limit_reads`] is called, reads have no limit and no files.
+static SESSION: OnceLock<SessionState> = OnceLock::new();
+
+/// Lets the joins, groups and sorts of all reads in this process hold `memory_bytes` together. Beyond that, sorts and
+/// groups spill up to `disk_bytes` into `folder`, which is emptied first, and other reads fail. Call it before any read.
+pub fn limit_reads(memory_bytes: usize, folder: &Path, disk_bytes: u64) -> io::Result<()> {
+    let _ = fs::remove_dir_all(folder);
+    fs::create_dir_all(folder)?;
+    let files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![folder.into()]));
+    let runtime = RuntimeEnvBuilder::new()
+        .with_memory_pool(Arc::new(FairSpillPool::new(memory_bytes)))
+        .with_disk_manager_builder(files.with_max_temp_directory_size(disk_bytes));
+    let session = new_session(runtime.build_arc().map_err(io::Error::other)?);
+    SESSION.set(session).map_err(|_| io::Error::other("reads have begun"))
+}
+
+fn session() -> &'static SessionState {
+    SESSION.get_or_init(|| {
+        let no_files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+        new_session(RuntimeEnvBuilder::new().with_disk_manager_builder(no_files).build_arc().expect("no files to make"))
+    })
+}
+
+fn new_session(runtime: Arc<RuntimeEnv>) -> SessionState {
     let config = SessionConfig::new()
         .with_target_partitions(PARALLELISM)
         .with_round_robin_repartition(false)
-        .with_sort_spill_reservation_bytes(0)
+        .with_sort_spill_reservation_bytes(1 << 20)
+        // Merging sorted batches takes more memory than was set aside for them, so a full sort would fail to spill.
+        .with_sort_in_place_threshold_bytes(usize::MAX)
         .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
-    SessionStateBuilder::new()
-        .with_config(config)
-        .with_runtime_env(runtime.build_arc().expect("no files to make"))
-        .build()
-});
+    SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).build()
+}
 
 /// A query that is ready to run.
 pub struct Query {
@@ -74,7 +95,7 @@ impl Query {
             return Ok(stream::select_all(streams).boxed());
         }
         let plan = lower::lower(&self.rel, &sources).await.map_err(translate)?;
-        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &*SESSION).await.map_err(translate)?;
+        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, session()).await.map_err(translate)?;
         let batches = start(plan).map_err(translate)?;
         let abandon_on_drop = sources.abandoned.drop_guard();
         Ok(batches.map_err(translate).inspect(move |_| _ = &abandon_on_drop).boxed())
@@ -92,7 +113,7 @@ fn start(plan: Arc<dyn ExecutionPlan>) -> datafusion::error::Result<SendableReco
         joins += 1;
         Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _))
     })?;
-    let mut batches = execute_stream(plan.data, SESSION.task_ctx())?;
+    let mut batches = execute_stream(plan.data, session().task_ctx())?;
     let mut received = RecordBatchReceiverStream::builder(batches.schema(), 1);
     let sender = received.tx();
     received.spawn(async move {
