@@ -21,6 +21,11 @@ impl Argv {
         self
     }
 
+    pub fn switch(mut self, name: &str, is_on: bool) -> Self {
+        self.0.extend(is_on.then(|| format!("--{name}")));
+        self
+    }
+
     pub fn optional(self, name: &str, value: Option<impl ToString>) -> Self {
         value.into_iter().fold(self, |argv, value| argv.flag(name, value))
     }
@@ -75,8 +80,8 @@ impl Access {
         if host.contains(':') && !host.starts_with('[') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
     }
 
-    pub fn pass_on(&self, mut argv: Argv) -> Result<Argv> {
-        argv.0.extend(self.insecure.then(|| "--insecure".into()));
+    pub fn pass_on(&self, argv: Argv) -> Result<Argv> {
+        let argv = argv.switch("insecure", self.insecure);
         let secret_file = self.secret_file.as_ref().map(absolute).transpose()?;
         let argv = argv.flag("listen", self.listen).optional("advertise", self.advertise.as_ref());
         Ok(argv.optional("secret-file", secret_file.as_ref().map(|path| path.display())))

@@ -2,8 +2,12 @@
 //!
 //! Nothing is decided here, so it needs no conditional writes. Whatever is read is checked against the checksum in
 //! the [`Extent`] that led to it, so a damaged object is an error and never wrong rows.
+//!
+//! A commit waits for the slowest of many requests. So one that takes far longer than usual is made a second time, and
+//! the first answer counts; objects being immutable, that is always safe.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +18,7 @@ use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
 pub(crate) const FORMAT: &[u8; 8] = b"SEAM0002";
@@ -26,6 +30,10 @@ const PROBES: u32 = 10;
 
 /// How long a failure is shown to operators.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
+/// No request is repeated sooner.
+const LEAST_PATIENCE: Duration = Duration::from_millis(300);
+/// This many bytes take about as long as a request without any.
+const BYTES_LIKE_A_REQUEST: f64 = 16e6;
 
 /// Where committed data lives.
 #[derive(Clone, Debug)]
@@ -34,12 +42,16 @@ pub struct Bucket {
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
     /// If that is what it is.
     folder: Option<Arc<str>>,
+    /// What a small request has taken of late.
+    usual: Arc<Mutex<Duration>>,
+    /// If it has been [`Self::slowed`], the requests so far.
+    slowed: Option<Arc<AtomicU64>>,
 }
 
 impl Bucket {
     /// A bucket in any store whose writes are durable once they return.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, last_failure: Arc::default(), folder: None }
+        Self { objects, last_failure: Arc::default(), folder: None, usual: Arc::default(), slowed: None }
     }
 
     /// Opens `s3://bucket/prefix`, or a folder, which is made if it is missing.
@@ -54,6 +66,11 @@ impl Bucket {
         std::fs::create_dir_all(folder).map_err(unavailable)?;
         let objects = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         Ok(Self { folder: Some(folder.into()), ..Self::new(Arc::new(objects.with_fsync(true))) })
+    }
+
+    /// For drills: each read and write takes 100 ms longer, and one in a hundred 2 s, as with a distant store.
+    pub fn slowed(self) -> Self {
+        Self { slowed: Some(Arc::default()), ..self }
     }
 
     /// The room that is left on its disk, if it is on one.
@@ -118,17 +135,46 @@ impl Bucket {
     }
 
     pub(crate) async fn put(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
-        self.objects.put(&path(object), bytes.into()).await.map(drop).map_err(|error| self.noted(unavailable(error)))
+        let path = path(object);
+        let put = self.hedged(bytes.len() as u64, || self.objects.put(&path, bytes.clone().into())).await;
+        put.map(drop).map_err(|error| self.noted(unavailable(error)))
     }
 
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes> {
-        let range = extent.offset..extent.offset + extent.len;
-        let error = match self.objects.get_range(&path(extent.object), range).await {
+        let (path, range) = (path(extent.object), extent.offset..extent.offset + extent.len);
+        let error = match self.hedged(extent.len, || self.objects.get_range(&path, range.clone())).await {
             Ok(bytes) if crc32fast::hash(&bytes) == extent.checksum => return Ok(bytes),
             Ok(_) => damaged(extent),
             Err(error) => self.diagnose(extent, error).await,
         };
         Err(self.noted(error))
+    }
+
+    async fn hedged<T, F>(&self, bytes: u64, request: impl Fn() -> F) -> object_store::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let attempt = || async {
+            if let Some(requests) = &self.slowed {
+                let is_straggler = requests.fetch_add(1, Ordering::Relaxed) % 100 == 99;
+                sleep(Duration::from_millis(if is_straggler { 2000 } else { 100 })).await;
+            }
+            request().await
+        };
+        let (began, size) = (Instant::now(), 1.0 + bytes as f64 / BYTES_LIKE_A_REQUEST);
+        let patience = (*self.usual.lock() * 3).max(LEAST_PATIENCE).mul_f64(size);
+        let again = async {
+            sleep(patience).await;
+            attempt().await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = attempt() => answer,
+            answer = again => answer,
+        };
+        let mut usual = self.usual.lock();
+        *usual = (*usual * 7 + began.elapsed().div_f64(size)) / 8;
+        answer
     }
 
     /// Tells lost data from an outage. Stores have no one way to say that an object is too short.
@@ -158,4 +204,23 @@ fn path(object: ObjectName) -> Path {
 
 fn unavailable(error: impl std::fmt::Display) -> Error {
     SqlState::UNAVAILABLE.error(format!("the store failed: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::Generation;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_straggling_request_is_overtaken_by_a_second() {
+        let bucket = Bucket::new(Arc::new(object_store::memory::InMemory::new())).slowed();
+        let mut slowest = Duration::ZERO;
+        for sequence in 0..300 {
+            let began = Instant::now();
+            bucket.put_document(ObjectName { generation: Generation(1), writer: 0, sequence }, &0).await.unwrap();
+            slowest = slowest.max(began.elapsed());
+        }
+        assert!((400..500).contains(&slowest.as_millis()), "{slowest:?}");
+    }
 }

@@ -37,6 +37,9 @@ struct Identity {
     /// Where commits are decided: etcd://host:port,.../prefix, or a folder [default: one inside the store's]
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
+    /// For drills: the store takes 100 ms longer for each request, and 2 s for one in a hundred
+    #[arg(long)]
+    slow_store: bool,
     /// The first of its four ports: SQL, Flight, HTTP and peers. 0 takes free ones [default: 4567, or 4563 for a coordinator]
     #[arg(long)]
     port: Option<u16>,
@@ -69,6 +72,7 @@ impl Identity {
         let _context = peers.enter();
         let log = CommitLog::open(self.meta.as_deref(), &self.store).context("can't open the commit log")?;
         let bucket = Bucket::open(&self.store).with_context(|| format!("can't open the store {}", self.store))?;
+        let bucket = if self.slow_store { bucket.slowed() } else { bucket };
         let network = Arc::new(Tcp::new(peer, peers)?);
         let environment = Environment {
             network,

@@ -42,6 +42,9 @@ pub struct Options {
     /// Where committed data lives: s3://bucket/prefix, or a folder [default: <dir>/store]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
+    /// For drills: the store takes 100 ms longer for each request, and 2 s for one in a hundred
+    #[arg(long)]
+    slow_store: bool,
     /// Where commits are decided: etcd://host:port,.../prefix, or a folder [default: one inside the store's]
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
@@ -95,9 +98,12 @@ impl Options {
             ports.bind(self.access.listen)?;
 
             let argv = Argv(vec![program.clone(), role.to_owned()]).flag("name", &name).flag("dir", dir.display());
-            let argv = self
-                .access
-                .pass_on(argv.flag("store", &store).optional("meta", meta.as_ref()).flag("port", ports.0))?;
+            let argv = self.access.pass_on(
+                argv.flag("store", &store)
+                    .switch("slow-store", self.slow_store)
+                    .optional("meta", meta.as_ref())
+                    .flag("port", ports.0),
+            )?;
             let is_worker = role == "worker";
             let Argv(argv) = match is_worker {
                 true => self.resources.pass_on(argv, self.workers),
