@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::builder::RangedU64ValueParser;
 
 use crate::cluster::{Cluster, Cores, Local, Size};
@@ -13,6 +13,7 @@ use crate::export::export;
 use crate::report::{Line, Report, thousands};
 use crate::run::{Run, interrupted};
 use crate::scenario::Scenario;
+use crate::trace::trace;
 use crate::workload::{Table, Variant, View, Workload};
 
 /// How long the load runs before the first view is created: longer than the usual time between commits.
@@ -63,6 +64,15 @@ pub struct Options {
     /// How many changes pile up in the scenarios that hold commits
     #[arg(long, default_value_t = 7_500_000)]
     pub(crate) uncommitted: u64,
+    /// Give each new view this fixed limit, in rows a second
+    #[arg(long, value_name = "N")]
+    pub(crate) limit: Option<u64>,
+    /// Start the cluster with --protection off, as a control
+    #[arg(long, conflicts_with = "connect")]
+    unprotected: bool,
+    /// Write staleness and the backfills' progress over time to this file, as CSV
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
 }
 
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
@@ -84,6 +94,8 @@ pub fn bench(options: Options) -> Result<ExitCode> {
             }
         };
         if let Some(url) = &options.connect {
+            let needs_its_own = matches!(options.scenario, Scenario::SmallMemory | Scenario::SlowStore);
+            ensure!(!needs_its_own, "this scenario starts a cluster of its own, so it can't be used with --connect");
             let cluster = Cluster::discover(url).await?;
             Run::create_tables(&cluster, options.variant).await?;
             let report = measure(cluster.clone()).await;
@@ -92,10 +104,13 @@ pub fn bench(options: Options) -> Result<ExitCode> {
             }
             return report;
         }
-        let Options { workers, threads, ref memory, .. } = options;
+        let Options { workers, threads, scenario, .. } = options;
+        let memory = if scenario == Scenario::SmallMemory { "1GiB" } else { &options.memory };
+        let flags = [(scenario == Scenario::SlowStore, "--slow-store"), (options.unprotected, "--protection=off")];
+        let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then_some(flag)).collect();
         let place = if cores.is_some() { "on cores of their own" } else { "sharing too few cores with the load" };
         println!("{workers} workers x {threads} threads with {memory} each, {place}");
-        let mut local = Local::start(&Size { workers, threads, memory: memory.clone() }, cores).await?;
+        let mut local = Local::start(&Size { workers, threads, memory: memory.into(), flags }, cores).await?;
         let cluster = Cluster::discover(local.url()).await?;
         Run::create_tables(&cluster, options.variant).await?;
         let report = local.guard(measure(cluster)).await?;
@@ -104,6 +119,8 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     runtime.shutdown_background();
     let report = report?;
     println!("\n{report}");
+    let is_too_large = options.scenario == Scenario::SmallMemory && report.peak_rss_mib > Some(1280);
+    ensure!(!is_too_large, "a worker took more than 1.25 GiB");
     Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -142,11 +159,20 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
     eprintln!("the standing views are ready after {:.1} s", began.elapsed().as_secs_f64());
 
     Run::under_load(cluster, workload, standing, options.rate, async |run| {
+        let capacity = options.scenario.prepare(run).await?;
         let began = Instant::now();
-        tokio::time::sleep(WARM_UP).await;
-        let built = options.scenario.play(run, views, options).await?;
-        // A change that a backfill held up goes on ageing after it.
-        run.catch_up().await?;
+        let play = async {
+            tokio::time::sleep(WARM_UP).await;
+            let built = options.scenario.play(run, views, options, capacity).await?;
+            // A change that a backfill held up goes on ageing after it.
+            run.catch_up().await.map(|()| built)
+        };
+        let built = tokio::select! {
+            Err(error) = trace(run, options.trace.as_deref()) => Err(error),
+            built = play => built,
+        }?;
+        // The checks needn't bear a scenario's load.
+        run.load.set_rate(options.rate);
         let ended = Instant::now();
 
         let new =
@@ -165,7 +191,7 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
 
 /// Leaves someone else's cluster as it was found, even after a scenario that was cut short.
 async fn tidy(cluster: &Cluster, scenario: Scenario) -> Result<()> {
-    if scenario != Scenario::Standard {
+    if matches!(scenario, Scenario::UncommittedBefore | Scenario::UncommittedMidScan) {
         cluster.query("ALTER SYSTEM SET hold_commits = off").await?;
     }
     Run::drop_tables(cluster).await

@@ -16,6 +16,7 @@ mod report;
 mod run;
 mod scenario;
 mod staleness;
+mod trace;
 
 pub use command::{Options, bench};
 pub use report::thousands;

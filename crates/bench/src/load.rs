@@ -68,7 +68,7 @@ pub(crate) async fn send_history(
 /// The live changes.
 pub(crate) struct Load {
     workload: Arc<Workload>,
-    rate: u64,
+    rate: AtomicU64,
     ledger: watch::Sender<Ledger>,
     /// The changes that have fallen due beyond the rate.
     bursts: AtomicU64,
@@ -93,18 +93,24 @@ impl Load {
     /// A load of `rate` changes a second, which fall due from now on.
     pub(crate) fn new(workload: Arc<Workload>, rate: u64) -> Self {
         let ledger = watch::Sender::new(Ledger { batches: Default::default(), through: Instant::now() });
-        Self { workload, rate, ledger, bursts: AtomicU64::new(0), progress: Default::default() }
+        Self { workload, rate: rate.into(), ledger, bursts: AtomicU64::new(0), progress: Default::default() }
+    }
+
+    /// Makes this many changes a second fall due from now on.
+    pub(crate) fn set_rate(&self, rate: u64) {
+        self.rate.store(rate, Relaxed);
     }
 
     /// Keeps the ledger, for ever.
     pub(crate) async fn tick(&self) -> Result<()> {
         let start = self.ledger.borrow().through;
-        let mut now = start;
+        let (mut now, mut steady) = (start, 0.0);
         loop {
             now += TICK;
             tokio::time::sleep_until(now.into()).await;
             let seconds = (now - start).as_secs_f64();
-            let due = (seconds * self.rate as f64) as u64 + self.bursts.load(Relaxed);
+            steady += TICK.as_secs_f64() * self.rate.load(Relaxed) as f64;
+            let due = steady as u64 + self.bursts.load(Relaxed);
             self.ledger.send_modify(|Ledger { batches, through }| {
                 for (table, batches) in Table::ALL.into_iter().zip(batches) {
                     let listed = batches.last().map_or(0, |batch| batch.changes.end);
@@ -138,6 +144,11 @@ impl Load {
         let (now, mut ledger) = (Instant::now(), self.ledger.subscribe());
         let ledger = ledger.wait_for(|ledger| ledger.through > now).await.expect("the ledger is ours");
         ledger.batches.each_ref().map(|batches| batches.len() as u64)
+    }
+
+    /// How many changes have fallen due.
+    pub(crate) fn due(&self) -> u64 {
+        self.ledger.borrow().batches.iter().filter_map(|batches| Some(batches.last()?.changes.end)).sum()
     }
 
     pub(crate) fn sent(&self) -> Offsets {

@@ -36,7 +36,8 @@ pub fn run(options: Options) -> Result<()> {
             style("Seamline").bold()
         );
         let threads = (std::thread::available_parallelism()?.get() / WORKERS).clamp(1, 4);
-        let mut local = Local::start(&Size { workers: WORKERS, threads, memory: "2GiB".into() }, None).await?;
+        let mut local =
+            Local::start(&Size { workers: WORKERS, threads, memory: "2GiB".into(), flags: Vec::new() }, None).await?;
         done(format!("Started a coordinator and {WORKERS} workers"));
         let url = local.url().to_owned();
         tokio::select! {

@@ -28,6 +28,8 @@ pub struct Size {
     pub threads: usize,
     /// The memory of each, such as `4GiB`.
     pub memory: String,
+    /// Any other flags for `seamline up`.
+    pub flags: Vec<&'static str>,
 }
 
 /// Some of the machine's cores.
@@ -88,7 +90,9 @@ impl Local {
         let dir = tempfile::Builder::new().prefix("seamline-").tempdir()?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["up", "--no-restart", "--port", "0", "--memory", &size.memory, "--dir"]).arg(dir.path());
-        command.args(["--workers", &size.workers.to_string(), "--threads", &size.threads.to_string()]);
+        command
+            .args(["--workers", &size.workers.to_string(), "--threads", &size.threads.to_string()])
+            .args(&size.flags);
         // In a group of its own, it doesn't hear the terminal's Ctrl-C: we decide when it stops.
         command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
         // SAFETY: between fork and exec there are only system calls.

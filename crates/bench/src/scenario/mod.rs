@@ -3,6 +3,8 @@
 //! A scenario only gets its views built, and fails if it didn't bring about the hardship that it is named for. Loading,
 //! measuring, checking and reporting are the same for all.
 
+mod hostile;
+mod pressure;
 mod uncommitted;
 
 use anyhow::Result;
@@ -21,16 +23,51 @@ pub enum Scenario {
     UncommittedBefore,
     /// The same, but the changes pile up in the middle of the scans
     UncommittedMidScan,
+    /// The load is 70% of the most that the cluster sustains
+    HeavyLoad,
+    /// The load jumps from 20% of that to 90% after ten seconds, and falls back after twenty more
+    LoadSteps,
+    /// First, self-joins on hot keys are created, which must be refused
+    Hostile,
+    /// First, SELECTs that are larger than memory are run
+    HugeReads,
+    /// Each worker has 1 GiB, and must stay within 1.25
+    SmallMemory,
+    /// The store takes 100 ms for a request, and 2 s for one in a hundred
+    SlowStore,
 }
 
 impl Scenario {
-    pub(crate) async fn play(self, run: &Run, views: &[View], options: &Options) -> Result<Vec<Built>> {
+    /// Sets the load that it starts with. Returns the cluster's capacity, if that matters.
+    pub(crate) async fn prepare(self, run: &Run) -> Result<f64> {
+        let share = match self {
+            Self::HeavyLoad => 0.7,
+            Self::LoadSteps => 0.2,
+            _ => return Ok(f64::NAN),
+        };
+        let capacity = pressure::capacity(run).await?;
+        run.load.set_rate((capacity * share) as u64);
+        Ok(capacity)
+    }
+
+    pub(crate) async fn play(self, run: &Run, views: &[View], options: &Options, capacity: f64) -> Result<Vec<Built>> {
+        let settings = options.limit.map(|limit| format!("SET backfill_rate_limit = {limit}")).unwrap_or_default();
+        let create = async {
+            if options.together {
+                try_join_all(views.iter().map(|view| run.create(view, &settings))).await
+            } else {
+                in_turn(run, views, &settings).await
+            }
+        };
         match self {
-            Self::Standard if options.together => try_join_all(views.iter().map(|view| run.create(view, ""))).await,
-            Self::Standard => in_turn(run, views, "").await,
-            Self::UncommittedBefore => uncommitted::before(run, views, options.uncommitted).await,
-            Self::UncommittedMidScan => uncommitted::mid_scan(run, views, options.uncommitted).await,
+            Self::Standard | Self::HeavyLoad | Self::SmallMemory | Self::SlowStore => {}
+            Self::UncommittedBefore => return uncommitted::before(run, views, options.uncommitted).await,
+            Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, options.uncommitted).await,
+            Self::LoadSteps => return pressure::in_steps(run, capacity, create).await,
+            Self::Hostile => hostile::views(run).await?,
+            Self::HugeReads => hostile::reads(run).await?,
         }
+        create.await
     }
 }
 

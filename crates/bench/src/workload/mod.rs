@@ -22,7 +22,7 @@ pub(crate) use view::{Aggregate, Query, Shape, Term};
 const CARRIERS: u64 = 50_000;
 const SHIPPERS: u64 = 100_000;
 const LANES: u64 = 5_000;
-const PINGS_PER_SHIPMENT: u64 = 5;
+pub(crate) const PINGS_PER_SHIPMENT: u64 = 5;
 pub(crate) const DAY_SECONDS: i64 = 24 * 60 * 60;
 /// The value that stands for NULL. It sorts last, as NULL does.
 pub(crate) const NULL: i64 = i64::MAX;

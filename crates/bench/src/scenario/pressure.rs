@@ -1,0 +1,56 @@
+//! Backfills under a live load near the most that the cluster can take, which is measured first.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use tokio::time::sleep;
+
+use crate::report::thousands;
+use crate::run::Run;
+
+/// Long enough for flushes and compaction to take their share.
+const SETTLING: Duration = Duration::from_secs(4);
+const MEASURING: Duration = Duration::from_secs(10);
+const BEFORE_THE_JUMP: Duration = Duration::from_secs(10);
+const AT_THE_TOP: Duration = Duration::from_secs(20);
+/// This many changes are kept waiting, so that the cluster is never idle.
+const BACKLOG: u64 = 1_000_000;
+
+/// The changes a second that the cluster takes when it is given all that it will. It has caught up afterwards.
+pub(super) async fn capacity(run: &Run) -> Result<f64> {
+    run.load.set_rate(0);
+    saturate(run, SETTLING).await;
+    let (began, before) = (Instant::now(), run.load.due());
+    saturate(run, MEASURING).await;
+    let capacity = (run.load.due() - before) as f64 / began.elapsed().as_secs_f64();
+    println!("the cluster sustains at most {} changes a second", thousands(capacity as u64));
+    run.catch_up().await?;
+    Ok(capacity)
+}
+
+async fn saturate(run: &Run, time: Duration) {
+    let began = Instant::now();
+    while began.elapsed() < time {
+        let sent: u64 = run.load.changes(run.load.sent()).expect("offsets of the ledger").iter().sum();
+        run.load.burst(BACKLOG.saturating_sub(run.load.due() - sent)).await;
+    }
+}
+
+/// Does `work` while the load goes from 20% of `capacity` to 90%, and back.
+pub(super) async fn in_steps<T>(run: &Run, capacity: f64, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let began = Instant::now();
+    let steps = async {
+        for (after, share) in [(BEFORE_THE_JUMP, 0.9), (AT_THE_TOP, 0.2)] {
+            sleep(after).await;
+            eprintln!("the load goes to {:.0}%", share * 100.0);
+            run.load.set_rate((capacity * share) as u64);
+        }
+        Ok(())
+    };
+    let work = async {
+        let outcome = work.await?;
+        ensure!(began.elapsed() > BEFORE_THE_JUMP, "the backfills ended before the load jumped: use more rows");
+        Ok(outcome)
+    };
+    Ok(tokio::try_join!(steps, work)?.1)
+}
