@@ -1,0 +1,66 @@
+"""Statements that ask for too much are refused or contained, and workers that only take scans."""
+
+import os
+import signal
+
+from harness import refused, until
+from harness.cluster import BINARY
+from harness.processes import spawn
+from shop import ORDERS, WITNESSES
+
+#: Ten billion pairs.
+HOSTILE = "SELECT a.id AS one, b.id AS other FROM hot a JOIN hot b USING (key)"
+
+
+def load_hot_key(cluster, rows=100_000):
+    cluster.sql("CREATE TABLE hot (id int PRIMARY KEY, key int)")
+    with cluster.connect() as connection, connection.cursor().copy("COPY hot FROM STDIN") as copy:
+        copy.write("".join(f"{number}\t7\n" for number in range(rows)))
+
+
+def test_a_join_with_billions_of_rows_is_refused_and_leaves_nothing_behind(cluster):
+    load_hot_key(cluster)
+    with refused("53000", "more selective key"):
+        cluster.sql(f"CREATE MATERIALIZED VIEW v AS {HOSTILE}")
+    assert cluster.view("v") is None
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM hot")
+    assert cluster.value("SELECT * FROM v") == 100_000
+
+
+def test_in_the_background_it_fails_with_the_views_queued_behind_it_and_stays_so_across_a_restart(cluster):
+    load_hot_key(cluster)
+    cluster.create_view("v", HOSTILE, rate=0)
+    cluster.create_view("w", "SELECT count(*) FROM v")
+    cluster.set_rate("DEFAULT", "v")
+    until(lambda: cluster.view("w").state == "failed", "the views have failed")
+    cluster.kill()
+    cluster.start()
+    assert "billions" in cluster.view("v").error
+    with refused("55000", "has failed"):
+        cluster.sql("SELECT * FROM w")
+    cluster.sql("DROP MATERIALIZED VIEW v CASCADE")
+
+
+def test_a_sort_that_is_larger_than_memory_spills(launch):
+    cluster = launch(workers=1, memory="128MiB")
+    load_hot_key(cluster, rows=2000)
+    pairs = "SELECT a.id * 2000 + b.id AS n FROM hot a JOIN hot b USING (key)"
+    assert cluster.value(f"{pairs} ORDER BY n DESC OFFSET 3999999") == 0
+
+
+def test_a_backfill_only_worker_takes_scans_and_can_be_stopped_in_their_midst(cluster, oracle):
+    oracle.load(ORDERS)
+    folder = cluster.folder / "extra"
+    flags = ["--name", "extra", "--dir", folder, "--store", cluster.folder / "store", "--port", "0"]
+    extra = spawn([BINARY, "worker", "--backfill-only", "--threads", "1", *flags], cluster.folder / "extra.log")
+    cluster.clients.callback(extra.kill)
+    listing = "SELECT state, partitions FROM seamline.nodes WHERE name = 'extra'"
+    until(lambda: cluster.sql(listing) == [("backfill-only", 0)], "it has joined")
+
+    oracle.create_views({"totals": WITNESSES["totals"]}, rate=50)
+    until(lambda: any(scan.worker == "extra" for scan in cluster.scans("totals")), "it has scanned")
+    os.kill(extra.pid, signal.SIGTERM)
+    assert extra.wait() == 0
+    cluster.set_rate("DEFAULT", "totals")
+    cluster.await_ready("totals")
+    oracle.check()
