@@ -27,6 +27,7 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(15);
 
 pub(crate) struct Governor {
     share: f64,
+    is_building: bool,
     /// Why it was last cut, and when.
     cut: Option<(&'static str, Duration)>,
     /// That of the last commit, and whether the share has yet to answer for it.
@@ -45,6 +46,7 @@ impl Governor {
         let zero = Duration::ZERO;
         Self {
             share: 1.0,
+            is_building: false,
             cut: None,
             latency: zero,
             is_news: false,
@@ -67,9 +69,12 @@ impl Governor {
         self.latency.max(self.waiting) < NO_SLACK || self.queue_closed_for >= LONGEST_QUEUE
     }
 
-    /// By how much commits should come sooner, to make up for their being slow.
-    pub(crate) fn lead(&self) -> Duration {
-        self.worst_latency.saturating_sub(LATENCY / 2).mul_f64(1.5)
+    /// By how much commits should come sooner than every `between`, to make up for their being slow. A backfill makes
+    /// one slow before any symptom shows, so a second is kept in hand while there are any.
+    pub(crate) fn lead(&self, between: Duration) -> Duration {
+        let in_hand =
+            between.saturating_sub(Duration::from_millis(1500)).min(Duration::from_secs(self.is_building.into()));
+        self.worst_latency.saturating_sub(LATENCY / 2).mul_f64(1.5).max(in_hand)
     }
 
     pub(crate) fn committed(&mut self, latency: Duration) {
@@ -87,7 +92,8 @@ impl Governor {
         self.waiting = waiting;
         self.queue_closed_for = if self.has_slack() { Duration::ZERO } else { self.queue_closed_for + lap.elapsed };
         let news = if std::mem::take(&mut self.is_news) { self.latency } else { Duration::ZERO };
-        if reports.iter().all(|report| report.builds.is_empty()) {
+        self.is_building = reports.iter().any(|report| !report.builds.is_empty());
+        if !self.is_building {
             // Whatever is wrong is not the doing of the next backfill, which gets its chance.
             self.share = 1.0;
             return;

@@ -61,6 +61,15 @@ impl Pace {
         self.sent
     }
 
+    pub(crate) fn finished(&self) -> Epoch {
+        self.finished
+    }
+
+    /// As the settings have it.
+    pub(crate) fn between_commits(&self) -> Duration {
+        self.settings.barrier_interval * self.settings.commit_every
+    }
+
     /// Returns the time since the last epoch was finished, and how much of it this one took.
     pub(crate) fn finish(&mut self, epoch: Epoch, now: Duration) -> (Duration, Duration) {
         assert_eq!(epoch, self.finished.next(), "epochs finish in order");
@@ -112,8 +121,7 @@ impl Pace {
         (self.sent, self.hurried, self.single_file) = (self.sent.next(), false, false);
         self.in_flight.push_back(now);
 
-        let between =
-            (barrier_interval * commit_every).saturating_sub(if early_commit { lead } else { Duration::ZERO });
+        let between = self.between_commits().saturating_sub(if early_commit { lead } else { Duration::ZERO });
         let due = self.timed_since_commit >= commit_every || now >= self.last_commit.1 + between;
         let commit = urgent || may_commit && due;
         if commit {

@@ -65,6 +65,8 @@ pub(crate) struct Run {
     /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
     pub(crate) catalog: Catalog,
     definitions: Vec<Definition>,
+    /// The unfinished views that those drop.
+    to_halt: Vec<RelationId>,
     pace: Pace,
     /// Without protection, it hears of nothing and so holds nothing back.
     pub(crate) governor: Governor,
@@ -86,6 +88,7 @@ impl Run {
             links,
             catalog,
             definitions: Vec::new(),
+            to_halt: Vec::new(),
             course: Course::Open,
             reports: BTreeMap::new(),
             committing: None,
@@ -150,7 +153,7 @@ impl Run {
                 if let &Definition::Drop(view) = definition
                     && builds::backfilling(&self.catalog, view).is_some()
                 {
-                    out.push(Action::Send(self.links.clone(), FromLeader::Halt(self.terms.generation, view)));
+                    self.to_halt.push(view);
                 }
             }
             self.define(definitions);
@@ -263,12 +266,23 @@ impl Run {
         )
     }
 
+    /// Stops the work of views whose drop is stuck behind running epochs. An epoch that commits is left to finish: the
+    /// drop could yet be undone, and must then not have cost the view its progress.
+    pub(crate) fn halts(&mut self) -> Vec<Action> {
+        if self.committing.as_ref().is_some_and(|committing| committing.epoch > self.pace.finished()) {
+            return Vec::new();
+        }
+        let halt = |view| Action::Send(self.links.clone(), FromLeader::Halt(self.terms.generation, view));
+        self.to_halt.drain(..).map(halt).collect()
+    }
+
     /// The barrier that is due, if one is.
     pub(crate) fn barrier(&mut self, now: Now, roster: &Roster) -> Option<Action> {
         if !self.goes_on() {
             return None;
         }
-        let (epoch, commit) = self.pace.next(now.elapsed, self.committing.is_some(), self.governor.lead())?;
+        let (epoch, commit) =
+            self.pace.next(now.elapsed, self.committing.is_some(), self.governor.lead(self.pace.between_commits()))?;
         if commit {
             self.committing = Some(Committing {
                 epoch,

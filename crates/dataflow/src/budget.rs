@@ -52,7 +52,7 @@ impl Budget {
         Self {
             brake,
             threads: host.threads as u32,
-            bytes: host.memory_bytes / 8,
+            bytes: host.tuning.output_bytes / 8,
             pairs: host.tuning.max_pairs / 16,
             is_enforced,
             views: unfinished.map(|view| (view, Account::default())).collect(),

@@ -134,7 +134,8 @@ impl Dataflow {
         for (id, block) in appends {
             self.state.append(id, block);
         }
-        for &view in cut_off.keys() {
+        for (&view, reason) in &cut_off {
+            tracing::warn!(?view, "a view is cut off: {reason}");
             self.remove(view);
             self.cut_off.insert(view);
         }

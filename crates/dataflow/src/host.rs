@@ -44,6 +44,8 @@ pub struct Tuning {
     /// The most pairs of rows that a join may form in one worker's backfill, unless its inputs are very large. The bounds
     /// for one epoch and for one read-ahead are fractions of it.
     pub max_pairs: u64,
+    /// The bounds on the output of one epoch and of one read-ahead are fractions of this.
+    pub output_bytes: u64,
 }
 
 impl Default for Tuning {
@@ -54,14 +56,15 @@ impl Default for Tuning {
             batch_rows: 1 << 17,
             sort_rows: 1 << 16,
             max_pairs: 1 << 30,
+            output_bytes: 2 << 30,
         }
     }
 }
 
 impl Tuning {
-    /// The defaults, with flushes and objects so small that those under way take a fraction of `memory_bytes`.
+    /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
-        let mut tuning = Self::default();
+        let mut tuning = Self { output_bytes: memory_bytes.max(64 << 20), ..Self::default() };
         let Sizes { flush_bytes, object_bytes, .. } = &mut tuning.sizes;
         *flush_bytes = (memory_bytes / 32).min(*flush_bytes);
         *object_bytes = (memory_bytes as usize / 64).min(*object_bytes);

@@ -39,19 +39,16 @@ impl Witness {
                     ranges.push(std::mem::replace(&mut rest.start, uncovered.end)..uncovered.start);
                 }
                 ranges.push(rest);
-                witness.covered.push(Scan {
-                    flow,
-                    inputs,
-                    ranges,
-                    max_rows: usize::MAX,
-                    ownership: exchange.ownership.clone(),
-                });
+                let (max_rows, page_rows, pairs_left) = (usize::MAX, usize::MAX, u64::MAX);
+                let ownership = exchange.ownership.clone();
+                witness.covered.push(Scan { flow, inputs, ranges, max_rows, page_rows, pairs_left, ownership });
             }
         }
         witness
     }
 
-    /// The attached flows' output over this worker's covered rows, computed afresh.
+    /// The attached flows' output over this worker's covered rows, computed afresh. It must fit in one of `host`'s
+    /// read-aheads.
     pub async fn due(&self, host: &Host) -> Result<Vec<(ArrangementId, Block)>> {
         let mut due = Vec::new();
         for scan in &self.covered {

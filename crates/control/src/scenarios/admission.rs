@@ -108,3 +108,10 @@ fn a_cancel_reaches_the_workers_while_barriers_are_jammed() {
     story.stall(RAN).wait(1000).skip().command(Command::Cancel(V)).expect("");
     assert_eq!(story.halted, [V]);
 }
+
+#[test]
+fn but_not_in_an_epoch_that_commits_without_it() {
+    let mut story = backfilling(true);
+    story.stall(|event| RAN(event) || UPLOADS(event)).command(Command::Flush).command(Command::Cancel(V));
+    assert_eq!(story.halted, []);
+}

@@ -79,8 +79,8 @@ impl Scan {
             let is_too_much = |cost: Cost| match page_rows {
                 _ if cost.pairs > self.pairs_left => true,
                 // The last resort may take more, as few rows are that heavy.
-                1 => cost.bytes > host.memory_bytes / 4,
-                _ => cost.bytes > host.memory_bytes / 16 || cost.pairs > host.tuning.max_pairs / 16,
+                1 => cost.bytes > host.tuning.output_bytes / 4,
+                _ => cost.bytes > host.tuning.output_bytes / 16 || cost.pairs > host.tuning.max_pairs / 16,
             };
             let meter = Meter::default();
             let attempt = self.attempt(host, &meter, page_rows);
@@ -99,7 +99,7 @@ impl Scan {
 
     async fn attempt(&self, host: &Host, meter: &Meter, page_rows: usize) -> Result<Scanned> {
         let is_enough = |Cost { time, bytes, pairs }| {
-            time >= ENOUGH_TIME || bytes >= host.memory_bytes / 64 || pairs >= host.tuning.max_pairs / 64
+            time >= ENOUGH_TIME || bytes >= host.tuning.output_bytes / 64 || pairs >= host.tuning.max_pairs / 64
         };
         let mut output = Output::new(host, meter, &self.flow, &self.ownership);
         let (mut ranges, mut rows_left) = (Vec::new(), self.max_rows);

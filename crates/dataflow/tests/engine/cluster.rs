@@ -42,9 +42,8 @@ pub struct Cluster {
     pub network: Arc<Network>,
     pub allowance: Allowance,
     objects: Arc<ThrottledStore<InMemory>>,
-    /// These two apply from the next restart.
+    /// It applies from the next restart.
     pub tuning: Tuning,
-    pub memory_bytes: u64,
     partition_count: usize,
     generation: Generation,
     epoch: Epoch,
@@ -83,7 +82,6 @@ impl Cluster {
             allowance: Allowance::default(),
             objects,
             tuning,
-            memory_bytes: 1 << 30,
             partition_count,
             generation: Generation(0),
             epoch: Epoch(0),
@@ -255,8 +253,8 @@ impl Cluster {
             foreground: Handle::current(),
             background: Handle::current(),
             threads: 2,
-            memory_bytes: self.memory_bytes,
-            processor_time: || model::PROCESSOR_TIME.get(),
+            memory_bytes: 1 << 30,
+            processor_time: || seamline_model::PROCESSOR_TIME.get(),
             tuning: self.tuning,
         }
     }

@@ -6,9 +6,9 @@ use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement, ViewState};
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_dataflow::Tuning;
+use seamline_model::Op;
 
 use crate::cluster::{Cluster, for_seeds};
-use crate::model::Op;
 
 fn scan(table: RelationId) -> Box<Plan> {
     Box::new(Plan::Scan { relation: table, columns: vec![0, 1] })
@@ -24,9 +24,9 @@ fn write(cluster: &mut Cluster, table: RelationId, keys: Range<i64>) {
 }
 
 /// A cluster with these bounds, a table of `rows` rows, and a view of it that is to come to no harm.
-async fn bounded(seed: u64, rows: i64, max_pairs: u64, memory_bytes: u64) -> (Cluster, RelationId) {
+async fn bounded(seed: u64, rows: i64, max_pairs: u64, output_bytes: u64) -> (Cluster, RelationId) {
     let mut cluster = Cluster::start(seed, 3, 6).await;
-    (cluster.tuning, cluster.memory_bytes) = (Tuning { max_pairs, ..Tuning::default() }, memory_bytes);
+    cluster.tuning = Tuning { max_pairs, output_bytes, ..Tuning::default() };
     cluster.restart(3).await;
     let table = cluster.create_table(2, &[0]);
     cluster.create_view(*scan(table), None, Placement::Owner);
