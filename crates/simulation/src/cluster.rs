@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use seamline_core::{Addresses, SqlState};
@@ -18,6 +19,7 @@ use crate::{clock, dice};
 
 const COORDINATORS: [Name; 3] = ["c1", "c2", "c3"];
 pub const WORKERS: [Name; 4] = ["w1", "w2", "w3", "w4"];
+pub const SCANNER: Name = "s1";
 
 /// All is so small that a few rows take every path.
 #[derive(Debug)]
@@ -27,10 +29,11 @@ struct Shape {
     tuning: Tuning,
     memory_bytes: u64,
     one_slot_queues: bool,
+    is_governed: bool,
 }
 
 impl Shape {
-    fn random() -> Self {
+    fn random(is_governed: bool) -> Self {
         let settings = Settings {
             partitions: dice::within(1..9),
             expected_workers: dice::pick(&[1, 2, 2, 3, 3]),
@@ -45,10 +48,17 @@ impl Shape {
             small_merge_rows: 30,
         };
         let (read_ahead_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
-        let tuning = Tuning { sizes, read_ahead_rows, batch_rows, sort_rows: batch_rows };
+        let tuning = Tuning { sizes, read_ahead_rows, batch_rows, sort_rows: batch_rows, ..Tuning::default() };
         // The least memory lets one write at a time into an epoch.
         let memory_bytes = dice::pick(&[2 << 10, 1 << 20, 1 << 30]);
-        Self { settings, coordinators: dice::within(1..4), tuning, memory_bytes, one_slot_queues: dice::chance(0.3) }
+        Self {
+            settings,
+            coordinators: dice::within(1..4),
+            tuning,
+            memory_bytes,
+            one_slot_queues: dice::chance(0.3),
+            is_governed,
+        }
     }
 }
 
@@ -69,11 +79,11 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn random() -> Self {
-        let shape = Shape::random();
+    pub fn random(is_governed: bool) -> Self {
+        let shape = Shape::random(is_governed);
         tracing::info!("{shape:?}");
         let names = COORDINATORS[..shape.coordinators].iter().chain(&WORKERS[..shape.settings.expected_workers]);
-        let restarts = names.map(|&name| (name, dice::millis(0..300))).collect();
+        let restarts = names.chain(is_governed.then_some(&SCANNER)).map(|&name| (name, dice::millis(0..300))).collect();
         let world = World::new(if shape.one_slot_queues { 2 << 10 } else { 1 << 20 });
         Self { world, shape, running: BTreeMap::new(), restarts, disks: Disks::random() }
     }
@@ -97,10 +107,10 @@ impl Cluster {
         self.running.values().map(|running| running.process.node).collect()
     }
 
-    /// The workers that are up, and not draining.
+    /// The workers that are up and not draining, but for the scanner.
     pub fn workers(&self) -> Vec<Name> {
         let staying = self.running.iter().filter(|(_, running)| running.worker.is_some() && running.main.is_none());
-        staying.map(|(name, _)| *name).collect()
+        staying.map(|(name, _)| *name).filter(|&name| name != SCANNER).collect()
     }
 
     /// Whether all nodes are up and staying, and all workers serve.
@@ -150,7 +160,7 @@ impl Cluster {
         let environment =
             process.environment(Probes { observer: Some(observer), one_slot_queues: shape.one_slot_queues });
         let (mut worker, mut main) = (None, None);
-        if WORKERS.contains(&name) {
+        if !COORDINATORS.contains(&name) {
             let host = Host {
                 store: Store::new(process.bucket(), self.disks.mount(name)).expect("a usable cache"),
                 compiler: Arc::new(Ops),
@@ -158,11 +168,13 @@ impl Cluster {
                 background: process.background().clone(),
                 threads: 1,
                 memory_bytes: shape.memory_bytes,
+                processor_time: if shape.is_governed { erratic_processor_time } else { || Duration::ZERO },
                 tuning: shape.tuning,
             };
             let _inside = process.foreground().enter();
             let addresses = Addresses { peer: name.into(), ..Addresses::default() };
-            worker = Some(Worker::start(name.into(), addresses, host, environment));
+            let start = if name == SCANNER { Worker::start_backfill_only } else { Worker::start };
+            worker = Some(start(name.into(), addresses, host, environment));
         } else {
             let coordinator =
                 Coordinator::new(name.into(), name.into(), shape.settings.clone(), process.bucket(), environment);
@@ -173,4 +185,10 @@ impl Cluster {
         }
         self.running.insert(name, Running { process, worker, main });
     }
+}
+
+/// Work is free, but for a rare piece that takes more than any budget.
+fn erratic_processor_time() -> Duration {
+    static SECONDS: AtomicU64 = AtomicU64::new(0);
+    Duration::from_secs(SECONDS.fetch_add(if dice::chance(0.02) { 2 } else { 0 }, Ordering::Relaxed))
 }

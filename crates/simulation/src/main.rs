@@ -9,6 +9,8 @@
 //! cargo run --bin simulate -- 1234        one seed, with the log of every node
 //! ```
 //!
+//! Seeds from [`GOVERNED`] on also have a scanner, and unfinished views that overrun their budgets.
+//!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
 mod audit;
@@ -29,6 +31,8 @@ use std::process::{Command, ExitCode};
 use clap::Parser;
 use parking_lot::Mutex;
 use tracing_subscriber::prelude::*;
+
+const GOVERNED: u64 = 1_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
 #[derive(Parser)]
@@ -79,7 +83,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     let log = (!quiet).then(|| log.with_writer(std::io::stderr));
     tracing_subscriber::registry().with(log).with(marks::FromLog).init();
     dice::seed(seed);
-    scenario::run();
+    scenario::run(seed >= GOVERNED);
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));
     ExitCode::SUCCESS
 }

@@ -31,6 +31,8 @@ marks! {
     BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 
     ObjectDeleted OrphanDeleted ReadOfLongReplacedObjects
+
+    ScannerScanned ViewOverranBudget ViewFailed ViewHalted
 }
 
 /// Branches that only the nodes' own log gives away.
@@ -40,6 +42,8 @@ const LOGGED: &[(&str, Mark)] = &[
     ("can't go on:", Mark::GenerationFailed),
     ("is run here instead", Mark::RemoteScanRunHere),
     ("a read-ahead is taking too long", Mark::ReadAheadRestarted),
+    ("is cut off: one epoch's", Mark::ViewOverranBudget),
+    ("is cut off: it was dropped", Mark::ViewHalted),
 ];
 
 static COUNTS: [AtomicU64; MARKS.len()] = [const { AtomicU64::new(0) }; MARKS.len()];

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::cluster::{Cluster, WORKERS};
+use crate::cluster::{Cluster, SCANNER, WORKERS};
 use crate::marks::Mark;
 use crate::world::{Ailment, Name, Service, Trouble};
 use crate::{clock, dice};
@@ -210,6 +210,7 @@ fn random_duration() -> Duration {
 pub fn strike_for_good(cluster: &mut Cluster) -> bool {
     const EVER: Duration = Duration::from_secs(3_600);
     let (world, workers, nodes) = (cluster.world, cluster.workers(), cluster.nodes());
+    let nodes = Vec::from_iter(nodes.into_iter().filter(|node| node.name != SCANNER));
     let leader = world.audit().entry().expect("a leader").leader.name.clone();
     let can_be_spared = |name: &Name| match workers.contains(name) {
         true => workers.len() > 1,

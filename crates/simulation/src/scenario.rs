@@ -41,8 +41,8 @@ struct Scenario {
     sessions: Vec<(Task, JoinHandle<bool>)>,
 }
 
-pub fn run() {
-    let mut scenario = Scenario { cluster: Cluster::random(), sessions: Vec::new() };
+pub fn run(is_governed: bool) {
+    let mut scenario = Scenario { cluster: Cluster::random(is_governed), sessions: Vec::new() };
     let mut nemesis = Nemesis::random();
     scenario.storm(&mut nemesis);
     scenario.calm();

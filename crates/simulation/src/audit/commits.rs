@@ -42,7 +42,11 @@ impl Committed {
     }
 
     pub fn unfinished(&self) -> impl Iterator<Item = (&Arc<Relation>, &View)> {
-        self.catalog.iter().filter(|(_, it)| !it.is_ready()).filter_map(|(_, it)| Some((it, it.view()?)))
+        self.catalog
+            .iter()
+            .filter(|(_, it)| !it.is_ready())
+            .filter_map(|(_, it)| Some((it, it.view()?)))
+            .filter(|(_, view)| !matches!(view.state, ViewState::Failed(_)))
     }
 }
 
@@ -103,7 +107,10 @@ impl Audit {
         tracing::info!("{committed}");
         if let Some(last) = self.latest() {
             compare_views(&last, &committed);
-            compare_scans(&last, &committed, &self.ledger.unpaused);
+            // A view that is cut off starts again.
+            if Mark::ViewOverranBudget.count() == 0 {
+                compare_scans(&last, &committed, &self.ledger.unpaused);
+            }
         }
         self.history.insert(epoch, Arc::new(committed));
         Mark::CommitChecked.hit();
@@ -158,6 +165,9 @@ fn compare_views(last: &Committed, next: &Committed) {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         let was_ready = before.is_some_and(|before| before.is_ready());
         assert!(relation.is_ready() || !was_ready, "{} is no longer ready", relation.name);
+        let has_failed = matches!(view.state, ViewState::Failed(_));
+        assert!(!has_failed || Mark::ViewOverranBudget.count() > 0, "{} fails without cause", relation.name);
+        Mark::ViewFailed.hit_if(has_failed);
         Mark::ViewCreated.hit_if(before.is_none());
         Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));
         let (ViewState::Ready { rows_scanned }, false) = (&view.state, was_ready) else { continue };

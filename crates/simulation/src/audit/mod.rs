@@ -54,6 +54,7 @@ impl Audit {
             background: runtime.handle().clone(),
             threads: 1,
             memory_bytes: u64::MAX,
+            processor_time: || std::time::Duration::ZERO,
             tuning: Tuning::default(),
         };
         let (ledger, entry, history, steps, objects) = Default::default();

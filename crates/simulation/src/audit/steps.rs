@@ -9,6 +9,7 @@ use seamline_dataflow::{Dataflow, Witness};
 use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
 use super::{Audit, at_once, contents};
+use crate::cluster::SCANNER;
 use crate::marks::Mark;
 
 #[derive(Default)]
@@ -34,6 +35,7 @@ impl Audit {
         let is_deposed = generation < entry.generation;
         Mark::DeposedWorkerStepped.hit_if(is_deposed);
         let scans = dataflow.scans().rows();
+        Mark::ScannerScanned.hit_if(scans.iter().any(|scan| scan.worker == SCANNER));
         let is_mixed = |scans: &[PartitionScan]| scans.iter().any(|scan| scan.done != scans[0].done);
         Mark::DoneAndUndoneOnOneWorker.hit_if(scans.chunk_by(|a, b| a.view == b.view).any(is_mixed));
         self.steps.scans.entry((generation, epoch)).or_default().extend(scans);
