@@ -86,8 +86,7 @@ The test of 500 seeds fails if any counter named here stays at zero.
 ## What it can't see
 
 Races between threads, as tasks interleave only where they wait. SQL, the gateways, and the real etcd, S3 and folder log.
-Types other than integers. Memory, and a full disk. A worker that is cut off from the bucket alone stalls commits until
-that heals, so the fault that never ends is never that one.
+Types other than integers. Memory, and a full disk.
 
 ## Results
 
