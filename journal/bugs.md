@@ -87,3 +87,11 @@
   It now allows one after a worker has been without the bucket for 3 s while another had it, and in exchange demands that
   commits resume when a worker loses the bucket for good. The probe is a read, so a worker that is refused only writes still stalls commits.
   Test: `test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_again`.
+
+## A backfill over a damaged object stops the whole cluster
+
+- **Symptom.** One generation after another failed, until the view was dropped.
+- **Found by** reading the code. Test: `test_a_backfill_that_reads_damaged_rows_fails_alone`.
+- **Cause.** Any error of a read-ahead ended the generation, and the next one resumed at the same position.
+- **Fix.** The view fails, with the reason. As that is final, a wrong checksum counts as damage only if three reads give the
+  same one; bytes that were garbled on their way are fetched again.

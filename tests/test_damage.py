@@ -80,6 +80,20 @@ def test_statements_that_read_damaged_rows_fail_alone(cluster, oracle, harm, sql
     assert recoveries(cluster) == 0
 
 
+@with_each_harm
+@pytest.mark.parametrize("placement", ["owner", "other"])
+def test_a_backfill_that_reads_damaged_rows_fails_alone(cluster, oracle, placement, harm, sqlstate, saying):
+    feed = harm_a_table(cluster, oracle, harm)
+    with churn(feed):
+        cluster.create_view("shouted", "SELECT upper(word) FROM secrets", placement=placement)
+        until(lambda: cluster.view("shouted").state == "failed", "the view has failed")
+        assert saying in cluster.view("shouted").error
+        with refused("55000", saying):
+            cluster.sql("SELECT * FROM shouted")
+        oracle.check_as_writes_flow(epochs=2)
+    assert recoveries(cluster) == 0
+
+
 def test_compaction_goes_on_around_a_damaged_run(cluster):
     """Nothing else reads this view's rows, as its flow only adds to them."""
     cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)")

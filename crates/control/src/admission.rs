@@ -103,7 +103,7 @@ impl Admission {
 /// Why a view's backfill should not go on, whatever its upkeep.
 pub(crate) fn hopeless(parts: &[&BuildProgress], store_free_bytes: Option<u64>) -> Option<String> {
     if let Some(reason) = parts.iter().find_map(|part| part.hopeless.as_ref()) {
-        return Some(format!("{reason}. Filter or aggregate before the join, or join on a more selective key"));
+        return Some(reason.clone());
     }
     // Merging its runs takes as much room again.
     let stored: u64 = parts.iter().map(|part| part.stored_bytes).sum();

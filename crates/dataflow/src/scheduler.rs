@@ -196,7 +196,9 @@ impl Running {
         let backfill = build.backfills.get_mut(&self.flow).filter(|backfill| backfill.awaits(self.ticket));
         match (backfill, scanned) {
             (None, _) => {}
-            (Some(_), Err(error)) if error.state == SqlState::REFUSED => build.hopeless = Some(error.message),
+            (Some(_), Err(error)) if error.state == SqlState::REFUSED || error.is_damage() => {
+                build.hopeless = Some(error.message)
+            }
             (Some(_), Err(error)) => return Err(error),
             (Some(backfill), Ok(scanned)) => {
                 let rows: u64 = scanned.ranges.iter().map(|(_, rows)| rows).sum();

@@ -142,10 +142,21 @@ impl Bucket {
 
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes> {
         let (path, range) = (path(extent.object), extent.offset..extent.offset + extent.len);
-        let error = match self.hedged(extent.len, || self.objects.get_range(&path, range.clone())).await {
-            Ok(bytes) if crc32fast::hash(&bytes) == extent.checksum => return Ok(bytes),
-            Ok(_) => damaged(extent),
-            Err(error) => self.diagnose(extent, error).await,
+        let mut wrong_checksums = Vec::new();
+        let error = loop {
+            match self.hedged(extent.len, || self.objects.get_range(&path, range.clone())).await {
+                Ok(bytes) => match crc32fast::hash(&bytes) {
+                    checksum if checksum == extent.checksum => return Ok(bytes),
+                    checksum => wrong_checksums.push(checksum),
+                },
+                Err(error) => break self.diagnose(extent, error).await,
+            }
+            // Bytes that were garbled on their way would not be so in the same way each time.
+            match wrong_checksums[..] {
+                [first, second, third] if first == second && second == third => break damaged(extent),
+                [_, _, _] => break unavailable(format!("object {} arrives garbled", extent.object)),
+                _ => {}
+            }
         };
         Err(self.noted(error))
     }

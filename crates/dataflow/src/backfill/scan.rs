@@ -28,6 +28,7 @@ const PAGE_BYTES: usize = 16 << 20;
 const ENOUGH_TIME: Duration = Duration::from_millis(500);
 /// By how much a page that was too much is cut.
 const SHRINK: usize = 8;
+const ADVICE: &str = "Filter or aggregate before the join, or join on a more selective key";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Scan {
@@ -88,10 +89,11 @@ impl Scan {
                 Ok((scanned, time)) => return scanned.map(|scanned| Scanned { time, ..scanned }),
                 Err(cost) => cost,
             };
+            let refusal = |reason: &str| SqlState::REFUSED.error(format!("{reason}. {ADVICE}"));
             if pairs > self.pairs_left {
-                return Err(SqlState::REFUSED.error("its joins would pair billions of rows"));
+                return Err(refusal("its joins would pair billions of rows"));
             } else if page_rows == 1 {
-                return Err(SqlState::REFUSED.error(format!("a single row or group yields over {} MiB", bytes >> 20)));
+                return Err(refusal(&format!("a single row or group yields over {} MiB", bytes >> 20)));
             }
             page_rows = page_rows.div_ceil(SHRINK);
         }
