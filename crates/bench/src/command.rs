@@ -34,6 +34,9 @@ pub struct Options {
     /// The new views to time, by name [default: all eight]
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     views: Vec<String>,
+    /// Create this many copies of each new view, for a longer run
+    #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    copies: usize,
     /// Create the new views all at once, instead of in turn
     #[arg(long)]
     pub(crate) together: bool,
@@ -64,6 +67,9 @@ pub struct Options {
     /// How many changes pile up in the scenarios that hold commits
     #[arg(long, default_value_t = 7_500_000)]
     pub(crate) uncommitted: u64,
+    /// How many times a node is killed or drained, in the scenarios that do so
+    #[arg(long, default_value_t = 10, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    pub(crate) faults: usize,
     /// Give each new view this fixed limit, in rows a second
     #[arg(long, value_name = "N")]
     pub(crate) limit: Option<u64>,
@@ -83,6 +89,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         export(&workload, &views, dir).with_context(|| format!("exporting to {}", dir.display()))?;
         return Ok(ExitCode::SUCCESS);
     }
+    let views: Vec<_> = (1..=options.copies).flat_map(|copy| views.iter().map(move |view| view.copy(copy))).collect();
     let cores = if options.connect.is_none() { Cores::set_aside(options.workers * options.threads)? } else { None };
     let runtime = tokio::runtime::Runtime::new()?;
     let report = runtime.block_on(async {
@@ -94,7 +101,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
             }
         };
         if let Some(url) = &options.connect {
-            let needs_its_own = matches!(options.scenario, Scenario::SmallMemory | Scenario::SlowStore);
+            let needs_its_own = options.scenario.needs_its_own_cluster();
             ensure!(!needs_its_own, "this scenario starts a cluster of its own, so it can't be used with --connect");
             let cluster = Cluster::discover(url).await?;
             Run::create_tables(&cluster, options.variant).await?;
@@ -106,12 +113,16 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         }
         let Options { workers, threads, scenario, .. } = options;
         let memory = if scenario == Scenario::SmallMemory { "1GiB" } else { &options.memory };
-        let flags = [(scenario == Scenario::SlowStore, "--slow-store"), (options.unprotected, "--protection=off")];
+        let flags = [
+            (scenario == Scenario::SlowStore, "--slow-store"),
+            (scenario == Scenario::KillLeader, "--coordinators=2"),
+            (options.unprotected, "--protection=off"),
+        ];
         let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then_some(flag)).collect();
         let place = if cores.is_some() { "on cores of their own" } else { "sharing too few cores with the load" };
         println!("{workers} workers x {threads} threads with {memory} each, {place}");
         let mut local = Local::start(&Size { workers, threads, memory: memory.into(), flags }, cores).await?;
-        let cluster = Cluster::discover(local.url()).await?;
+        let cluster = local.cluster().await?;
         Run::create_tables(&cluster, options.variant).await?;
         let report = local.guard(measure(cluster)).await?;
         Ok(Report { peak_rss_mib: Some(local.peak_rss_mib()), ..report })

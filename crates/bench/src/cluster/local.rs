@@ -3,7 +3,6 @@
 //! It never outlives this process, however that ends. Its nodes aren't restarted, so a crash can't pass unseen.
 
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,7 +14,8 @@ use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
-use super::until;
+use super::processes::{Node, Processes};
+use super::{Cluster, until};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(20);
 
@@ -68,6 +68,7 @@ pub struct Local {
     up: Child,
     dir: TempDir,
     url: String,
+    processes: Option<Arc<Processes>>,
     peak_rss_kib: Arc<AtomicU64>,
     watch: Option<JoinHandle<anyhow::Error>>,
 }
@@ -75,13 +76,6 @@ pub struct Local {
 #[derive(Deserialize)]
 struct Listing {
     nodes: Vec<Node>,
-}
-
-#[derive(Deserialize)]
-struct Node {
-    name: String,
-    pid: u32,
-    sql: Option<String>,
 }
 
 impl Local {
@@ -93,17 +87,10 @@ impl Local {
         command
             .args(["--workers", &size.workers.to_string(), "--threads", &size.threads.to_string()])
             .args(&size.flags);
-        // In a group of its own, it doesn't hear the terminal's Ctrl-C: we decide when it stops.
-        command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
-        // SAFETY: between fork and exec there are only system calls.
-        unsafe {
-            command.pre_exec(move || {
-                check(libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGTERM))?;
-                cores.map_or(Ok(()), |cores| cores.confine())
-            });
-        }
+        bind(command.stdin(Stdio::null()).stdout(Stdio::null()), libc::SIGTERM, cores);
         let up = command.spawn().context("starting `seamline up`")?;
-        let mut local = Self { up, dir, url: String::new(), peak_rss_kib: Arc::default(), watch: None };
+        let mut local =
+            Self { up, dir, url: String::new(), processes: None, peak_rss_kib: Arc::default(), watch: None };
 
         let listing = local.dir.path().join("cluster.json");
         until("the cluster serves SQL", async || match local.up.try_wait()? {
@@ -113,13 +100,19 @@ impl Local {
         .await?;
         let Listing { nodes } = serde_json::from_slice(&fs::read(listing)?)?;
         local.url = nodes.iter().find_map(|node| node.sql.clone()).context("the cluster has no workers")?;
-        local.watch = Some(tokio::spawn(watch(nodes, local.dir.path().to_owned(), local.peak_rss_kib.clone())));
+        let processes = local.processes.insert(Arc::new(Processes::new(nodes, cores))).clone();
+        local.watch = Some(tokio::spawn(watch(processes, local.peak_rss_kib.clone())));
         Ok(local)
     }
 
     /// The PostgreSQL URL of its first worker.
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    /// Its workers, and a hold on its processes.
+    pub(crate) async fn cluster(&self) -> Result<Cluster> {
+        Ok(Cluster { processes: self.processes.clone(), ..Cluster::discover(&self.url).await? })
     }
 
     /// The most memory that any one worker has been seen to hold, mapped files aside.
@@ -148,11 +141,11 @@ impl Drop for Local {
 }
 
 /// Samples the workers' memory until some node is gone, and then says which, with the end of its log.
-async fn watch(nodes: Vec<Node>, dir: PathBuf, peak_rss_kib: Arc<AtomicU64>) -> anyhow::Error {
+async fn watch(processes: Arc<Processes>, peak_rss_kib: Arc<AtomicU64>) -> anyhow::Error {
     loop {
-        for node in &nodes {
+        for node in processes.running.lock().values() {
             let Ok(status) = fs::read_to_string(format!("/proc/{}/status", node.pid)) else {
-                let log = fs::read_to_string(dir.join(format!("{}.log", node.name))).unwrap_or_default();
+                let log = fs::read_to_string(node.log()).unwrap_or_default();
                 let lines: Vec<_> = log.lines().collect();
                 return anyhow!(
                     "{} died. Its log ends:\n{}",
@@ -170,6 +163,19 @@ async fn watch(nodes: Vec<Node>, dir: PathBuf, peak_rss_kib: Arc<AtomicU64>) -> 
     }
 }
 
-fn check(result: i32) -> io::Result<()> {
+/// Has a child run on `cores`, and get `signal` when this thread ends.
+pub(super) fn bind(command: &mut Command, signal: libc::c_int, cores: Option<Cores>) {
+    // In a group of its own, it doesn't hear the terminal's Ctrl-C: we decide when it stops.
+    command.process_group(0);
+    // SAFETY: between fork and exec there are only system calls.
+    unsafe {
+        command.pre_exec(move || {
+            check(libc::prctl(libc::PR_SET_PDEATHSIG, signal))?;
+            cores.map_or(Ok(()), |cores| cores.confine())
+        });
+    }
+}
+
+pub(super) fn check(result: i32) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -1,12 +1,15 @@
 //! The cluster from outside: its workers' SQL and Flight ports, and one of our own if none is given.
 
 mod local;
+mod processes;
 mod producer;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use local::{Cores, Local, Size};
+pub(crate) use processes::Processes;
 pub(crate) use producer::{Producer, Progress};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, SimpleQueryRow};
@@ -19,6 +22,7 @@ const RETRY: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Cluster {
     workers: Vec<Worker>,
+    processes: Option<Arc<Processes>>,
 }
 
 #[derive(Clone)]
@@ -42,7 +46,12 @@ impl Cluster {
             workers.push(Worker { sql, flight: format!("http://{}", text(&row, 1)?) });
         }
         ensure!(!workers.is_empty(), "the cluster at {url} has no workers");
-        Ok(Self { workers })
+        Ok(Self { workers, processes: None })
+    }
+
+    /// Its processes, if it is our own.
+    pub(crate) fn processes(&self) -> Option<&Processes> {
+        self.processes.as_deref()
     }
 
     /// How many workers it has.

@@ -3,6 +3,7 @@
 //! A scenario only gets its views built, and fails if it didn't bring about the hardship that it is named for. Loading,
 //! measuring, checking and reporting are the same for all.
 
+mod faults;
 mod hostile;
 mod pressure;
 mod uncommitted;
@@ -10,6 +11,7 @@ mod uncommitted;
 use anyhow::Result;
 use futures::future::try_join_all;
 
+use self::faults::Fault;
 use crate::command::Options;
 use crate::run::{Built, Run};
 use crate::workload::View;
@@ -35,9 +37,19 @@ pub enum Scenario {
     SmallMemory,
     /// The store takes 100 ms for a request, and 2 s for one in a hundred
     SlowStore,
+    /// All views are built at once, while each worker in turn is killed and comes back empty, --faults times
+    KillWorker,
+    /// The same, but the leader is killed, and a standby takes over
+    KillLeader,
+    /// The same, but each worker in turn drains, and joins again
+    JoinDrain,
 }
 
 impl Scenario {
+    pub(crate) fn needs_its_own_cluster(self) -> bool {
+        matches!(self, Self::SmallMemory | Self::SlowStore | Self::KillWorker | Self::KillLeader | Self::JoinDrain)
+    }
+
     /// Sets the load that it starts with. Returns the cluster's capacity, if that matters.
     pub(crate) async fn prepare(self, run: &Run) -> Result<f64> {
         let share = match self {
@@ -66,6 +78,9 @@ impl Scenario {
             Self::LoadSteps => return pressure::in_steps(run, capacity, create).await,
             Self::Hostile => hostile::views(run).await?,
             Self::HugeReads => hostile::reads(run).await?,
+            Self::KillWorker => return faults::repeat(run, views, Fault::KillWorker, options.faults).await,
+            Self::KillLeader => return faults::repeat(run, views, Fault::KillLeader, options.faults).await,
+            Self::JoinDrain => return faults::repeat(run, views, Fault::Drain, options.faults).await,
         }
         create.await
     }

@@ -115,6 +115,12 @@ impl View {
         ]
     }
 
+    /// The same view under a numbered name. The first copy is the view itself.
+    pub(crate) fn copy(&self, number: usize) -> Self {
+        let name = if number == 1 { self.name.clone() } else { format!("{}_{number}", self.name) };
+        Self { sql: self.sql.replacen(&self.name, &name, 1), name, ..self.clone() }
+    }
+
     /// The tables that its rows come from.
     pub(crate) fn tables(&self) -> impl Iterator<Item = Table> + use<> {
         [self.query.from].into_iter().chain(self.query.join)
