@@ -13,7 +13,11 @@ pub const PER_NODE: u16 = 4;
 pub const DEFAULT: u16 = 4567;
 
 /// Below those that Linux gives to outgoing connections, one of which could take a node's port while it restarts.
-const FREE: Range<u16> = 10_000..32_768;
+fn free() -> Range<u16> {
+    let outgoing = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let lowest = outgoing.split_whitespace().next().and_then(|port| port.parse().ok());
+    10_000..lowest.filter(|&port| port >= 12_000).unwrap_or(32_768) / PER_NODE * PER_NODE
+}
 
 /// The first of a node's ports.
 #[derive(Clone, Copy)]
@@ -28,7 +32,7 @@ impl Ports {
         }
         let mut tries = 0;
         loop {
-            let ports = Self(rand::random_range(FREE) / PER_NODE * PER_NODE);
+            let ports = Self(rand::random_range(free()) / PER_NODE * PER_NODE);
             // The UDP port of the same number is held until we exit, so that no other Seamline chooses these between
             // now and the node's start.
             match UdpSocket::bind((ip, ports.0)).and_then(|claim| ports.try_bind(ip).map(|_| claim)) {
