@@ -22,6 +22,10 @@ use crate::pace::Pace;
 use crate::roster::Roster;
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings, commands};
 
+/// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
+/// one before.
+const STUCK_AFTER: Duration = Duration::from_secs(4);
+
 /// Who asked something.
 pub(crate) type Asker = (LinkId, Ticket);
 
@@ -297,8 +301,13 @@ impl Run {
                 self.course = Course::Closed;
             }
         }
-        let allowance =
-            Allowance { share: self.governor.share(), is_enforced: self.protection, scanners: roster.scanners() };
+        let may_scan = self.committing.as_ref().is_none_or(|it| now.elapsed < it.barrier_at.elapsed + STUCK_AFTER);
+        let allowance = Allowance {
+            share: self.governor.share(),
+            may_scan,
+            is_enforced: self.protection,
+            scanners: roster.scanners(),
+        };
         let barrier = Barrier { epoch, at: now.wall, commit, definitions: take(&mut self.definitions), allowance };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }

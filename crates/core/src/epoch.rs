@@ -55,6 +55,8 @@ pub struct Barrier {
 pub struct Allowance {
     /// Above 0, and 1 for all that they can use.
     pub share: f64,
+    /// Whether scans may be started. They aren't while a commit is stuck, as a failure would undo all that they did.
+    pub may_scan: bool,
     /// Whether their work in an epoch has a budget. Only to see what happens without one is it ever false.
     pub is_enforced: bool,
     /// The workers that are there to take scans.
@@ -74,7 +76,7 @@ pub struct Scanner {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { share: 1.0, is_enforced: true, scanners: Vec::new() }
+        Self { share: 1.0, may_scan: true, is_enforced: true, scanners: Vec::new() }
     }
 }
 

@@ -92,6 +92,9 @@ impl Scheduler {
     /// Starts as many read-aheads as there is room for, between two epochs. Says whether any wait for a flush.
     pub fn launch(&mut self, views: &mut Views, state: &State) -> bool {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
+        if !self.allowance.may_scan {
+            return false;
+        }
         let unflushed: u64 = unfinished(views).map(|view| state.unflushed_bytes_of(view)).sum();
         if unflushed + finished_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes() {
             return backfills(views).any(Backfill::has_unclaimed);

@@ -12,6 +12,14 @@ fn a_slow_commit_cuts_the_share_before_it_ends_and_quick_ones_restore_it() {
 }
 
 #[test]
+fn scans_wait_while_a_commit_is_stuck() {
+    let mut story = backfilling(false);
+    assert!(story.stall(UPLOADS).wait(3500).may_scan);
+    assert!(!story.wait(2000).may_scan);
+    assert!(story.resume().wait(250).may_scan);
+}
+
+#[test]
 fn each_symptom_is_named_and_none_stops_a_backfill_for_good() {
     let throttled = |symptoms, cause: &str| {
         let mut story = backfilling(true);

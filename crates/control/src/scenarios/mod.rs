@@ -44,8 +44,9 @@ struct Story {
     trace: Vec<String>,
     status: Option<Status>,
     halted: Vec<RelationId>,
-    /// That of the last barrier.
+    /// Those of the last barrier.
     share: f64,
+    may_scan: bool,
     reassured_at: Duration,
 }
 
@@ -69,6 +70,7 @@ impl Story {
             status: None,
             halted: Vec::new(),
             share: 1.0,
+            may_scan: true,
             reassured_at: Duration::ZERO,
         }
     }
@@ -266,7 +268,7 @@ impl Story {
             self.catalog.apply(definition);
         }
         self.trace.push(line);
-        self.share = barrier.allowance.share;
+        (self.share, self.may_scan) = (barrier.allowance.share, barrier.allowance.may_scan);
 
         let mut news = Vec::new();
         for &link in workers {

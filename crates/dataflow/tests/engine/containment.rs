@@ -164,6 +164,21 @@ fn a_small_share_slows_scans_in_proportion_and_views_take_turns() {
 }
 
 #[test]
+fn no_scan_starts_while_the_leader_forbids_it() {
+    for_seeds(2, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 100, 1 << 30, 1 << 30).await;
+        cluster.allowance.may_scan = false;
+        let view = cluster.create_view(*scan(table), None, Placement::Owner);
+        for _ in 0..10 {
+            cluster.epoch().await;
+        }
+        assert_eq!(cluster.rows_scanned[&view], 0);
+        cluster.allowance.may_scan = true;
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
 fn a_view_that_is_halted_on_one_worker_is_cut_off_on_all() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
