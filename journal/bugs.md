@@ -95,3 +95,20 @@
 - **Cause.** Any error of a read-ahead ended the generation, and the next one resumed at the same position.
 - **Fix.** The view fails, with the reason. As that is final, a wrong checksum counts as damage only if three reads give the
   same one; bytes that were garbled on their way are fetched again.
+
+## A backfill runs far ahead of a commit that is stuck
+
+- **Symptom.** After a loss of power, a backfill went back from 24,090 rows to 7,816: 14.6 s of its work, where 10 are promised.
+- **Found by** `seamline chaos` on [real machines](real-machines.md), when all lost power while the bucket was out.
+- **Cause.** Epochs go on while a commit waits for the store, and so did scans. Only memory bounded them, which a small or
+  rate-limited view never reaches. The governor's least share wouldn't have stopped such a view either.
+- **Fix.** Once the commit in flight is 4 s old, barriers forbid new scans. Counting from the last commit that succeeded would
+  have starved backfills on a store whose commits always take that long.
+  Tests: `scans_wait_while_a_commit_is_stuck` and `no_scan_starts_while_the_leader_forbids_it`.
+
+## A node can't come back, as its port is taken
+
+- **Symptom.** A killed coordinator of `up --port 0` was started again, and ended with `Address already in use`.
+- **Found by** `seamline bench --scenario kill-leader`, on a machine that gives outgoing connections ports from 16,384 up.
+- **Cause.** Free ports were chosen below 32,768, which is only the default start of that range. The coordinator's were inside it.
+- **Fix.** The range is read from the kernel.
