@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
+use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Partition, Result};
 
 use crate::block::{Pick, unpack};
 use crate::consolidate::{add_up, matters};
 use crate::order::{self, Columns, gallop};
-use crate::run::{Entry, Place};
+use crate::run::{Entry, FETCHES_AT_ONCE, Place};
 use crate::{Block, Layout, Sorted, Store, Trace};
 
 /// The rows of some keys, added up, in the order of the keys and then in their own.
@@ -77,6 +78,7 @@ impl Trace {
     pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
         let mut located = Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new() };
         let (places, probes) = (keys.rows(&self.layout.of_key()), Probes::new(keys));
+        let mut missing = Vec::new();
         for run in self.runs.iter().filter(|_| !keys.is_empty()) {
             let (mut wanted, mut entries) = (0..keys.len(), &run.entries[..]);
             while let Some(entry) = entries.split_off_first() {
@@ -87,13 +89,22 @@ impl Trace {
                     within = wanted.start..gallop(wanted.clone(), |key| places.key(key) < entry.bounds.end);
                 }
                 if !within.is_empty() {
-                    located.search(entry.load(store).await?, Some(entry), &probes, within);
+                    match entry.at_hand(store) {
+                        Some(block) => located.search(block, Some(entry), &probes, within),
+                        None => {
+                            missing.push(async move { entry.load(store).await.map(|block| (block, entry, within)) })
+                        }
+                    }
                 } else if let Some(next) = wanted.clone().next().map(|key| places.key(key)) {
                     entries = &entries[entries.partition_point(|entry| entry.bounds.end <= next)..];
                 } else {
                     break;
                 }
             }
+        }
+        let mut fetched = stream::iter(missing).buffered(FETCHES_AT_ONCE);
+        while let Some((block, entry, within)) = fetched.try_next().await? {
+            located.search(block, Some(entry), &probes, within);
         }
         Ok(located)
     }

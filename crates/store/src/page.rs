@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
 use crate::block::{Pick, unpack, unpack_sorted};
+use crate::run::FETCHES_AT_ONCE;
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
 /// All the rows from the start of a range to some place in it.
@@ -30,6 +32,16 @@ pub enum Cut {
 }
 
 impl Trace {
+    /// Brings about the first `rows` of `range` into the cache, many blocks at a time, ahead of reading them in pages.
+    pub async fn prefetch(&self, store: &Store, range: &Range<Key>, rows: usize) -> Result<()> {
+        let (share, mut fetches) = (rows as f64 / self.stored_rows().max(1) as f64, Vec::new());
+        for run in &self.runs {
+            let entries = run.entries_within(range).iter().take((run.entries.len() as f64 * share).ceil() as usize);
+            fetches.extend(entries.filter(|entry| entry.at_hand(store).is_none()).map(|entry| entry.load(store)));
+        }
+        stream::iter(fetches).buffered(FETCHES_AT_ONCE).try_for_each(async |_| Ok(())).await
+    }
+
     /// Finds the rows from the start of `range`, until its end or until about `max_rows`. It always gets somewhere.
     pub async fn page(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {
         let mut page = Page::new(&self.layout, range, cut);

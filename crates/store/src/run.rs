@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::block::Size;
 use crate::{Block, Key, Layout, Store};
 
+/// A bucket is slow to answer, but answers many requests at once.
+pub(crate) const FETCHES_AT_ONCE: usize = 32;
+
 /// While a copy of this is alive, its worker reports the object as held, and the collector spares it.
 pub(crate) type Hold = Arc<ObjectName>;
 
@@ -47,6 +50,14 @@ impl Entry {
         match &self.place {
             Place::Memory(block) => Ok(block.clone()),
             Place::Stored(extent) => store.block(*extent).await,
+        }
+    }
+
+    /// The block, if it can be had without the bucket.
+    pub fn at_hand(&self, store: &Store) -> Option<Block> {
+        match &self.place {
+            Place::Memory(block) => Some(block.clone()),
+            Place::Stored(extent) => store.cache.get(*extent),
         }
     }
 

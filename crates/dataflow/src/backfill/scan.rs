@@ -75,6 +75,8 @@ impl Scan {
 
     /// Fails with `REFUSED` if the backfill has no hope.
     pub async fn run(&self, host: &Host) -> Result<Scanned> {
+        let span = self.ranges[0].start.clone()..self.ranges[self.ranges.len() - 1].end.clone();
+        self.inputs[0].prefetch(&host.store, &span, self.max_rows).await?;
         let mut page_rows = self.page_rows.min(self.max_rows).min(self.inputs[0].rows_in(PAGE_BYTES));
         loop {
             let is_too_much = |cost: Cost| match page_rows {

@@ -1,7 +1,8 @@
 //! Merges stored runs, so that reads visit few of them and the store's size follows the live rows.
 //!
 //! Runs fall into tiers by size, each four times the last, and four runs of a tier are merged: a row is rewritten once
-//! for each tier. Two more rules reclaim space that tiers alone would leave for ever: see [`due`].
+//! for each tier. Among large runs, where a merge costs most and lookups gain no more, it is eight.
+//! Two more rules reclaim space that tiers alone would leave for ever: see [`due`].
 //!
 //! A run that turns out to be damaged is never merged again, and harms only those who need its rows.
 
@@ -14,7 +15,9 @@ use super::{Arrangement, Shared};
 use crate::run::{Entry, Run};
 use crate::{Cut, Key, Store, Trace};
 
-const FAN_IN: usize = 4;
+const SMALL_FAN_IN: u64 = 4;
+const LARGE_FAN_IN: u64 = 8;
+const LARGE_ROWS: u64 = 1 << 21;
 /// How much of a run is checked at a time.
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -107,9 +110,10 @@ fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -
 
     let mut tiers = BTreeMap::<_, Vec<_>>::new();
     for run in runs {
-        tiers.entry(run.size.rows.max(256).ilog(FAN_IN as u64)).or_default().push(run.clone());
+        let fan_in = if run.size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
+        tiers.entry((fan_in, run.size.rows.max(256).ilog(fan_in))).or_default().push(run.clone());
     }
-    due.extend(tiers.into_values().filter(|tier| tier.len() >= FAN_IN));
+    due.extend(tiers.into_iter().filter(|((fan_in, _), tier)| tier.len() as u64 >= *fan_in).map(|(_, tier)| tier));
 
     // A small run can be all that keeps a large shared object alive.
     let strands = |run: &Arc<Run>| {

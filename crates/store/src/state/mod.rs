@@ -42,7 +42,7 @@ pub struct Sizes {
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { block_bytes: 2 << 20, object_bytes: 32 << 20, flush_bytes: 32 << 20, small_merge_rows: 1 << 19 }
+        Self { block_bytes: 2 << 20, object_bytes: 16 << 20, flush_bytes: 32 << 20, small_merge_rows: 1 << 19 }
     }
 }
 

@@ -1,18 +1,21 @@
 //! Writes runs. Many small ones share an object and a large one spans several, so the number of objects follows the
 //! bytes written and not the number of arrangements.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use seamline_core::{Extent, Generation, ObjectName, Result, WorkerIndex};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
 use crate::bucket::FORMAT;
 use crate::run::{Entry, Hold, Place, Run};
-use crate::{Block, Cut, Key, Layout, Sorted, Store, Trace, joined, persevere};
+use crate::{Block, Cut, Key, Layout, Page, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
 
@@ -61,12 +64,31 @@ impl Objects {
         (names.holds.iter().filter_map(|hold| Some(*hold.upgrade()?)).collect(), names.next.sequence)
     }
 
-    /// Stores the sum of each trace as one run, or as none if it comes to nothing.
+    /// Stores the sum of each trace as one run, or as none if it comes to nothing. Pages are found in order, and then
+    /// merged on all the threads of the caller's pool.
     pub async fn write(&self, traces: Vec<Trace>) -> Result<Vec<Option<Arc<Run>>>> {
         let mut writer = Writer { objects: self, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() };
-        let mut runs = Vec::new();
-        for trace in &traces {
-            runs.push(writer.merge(trace).await?);
+        let (mut runs, mut merging) = (vec![Run::default(); traces.len()], VecDeque::new());
+        let threads = Handle::current().metrics().num_workers();
+        for (index, trace) in traces.iter().enumerate() {
+            let (block_rows, mut range) = (trace.rows_in(self.sizes.block_bytes), Key::everything());
+            while !range.is_empty() {
+                let page = persevere(|| trace.page(&self.store, &range, block_rows, Cut::Anywhere)).await?;
+                range.start = page.end.clone();
+                let layout = trace.layout.clone();
+                merging.push_back((
+                    index,
+                    AbortOnDropHandle::new(tokio::spawn(async move { Ok(Merged::of(&layout, &page)) })),
+                ));
+                if merging.len() >= threads {
+                    writer.append_next(&mut merging, &mut runs).await?;
+                }
+                // Epochs share these threads.
+                tokio::task::yield_now().await;
+            }
+        }
+        while !merging.is_empty() {
+            writer.append_next(&mut merging, &mut runs).await?;
         }
         writer.close_object();
         writer.wait_for_uploads(0).await?;
@@ -85,35 +107,42 @@ struct Writer<'a> {
     uploads: JoinSet<Result<()>>,
 }
 
+/// A page, added up and packed.
+struct Merged {
+    block: Block,
+    bounds: Range<Key>,
+    highest: Option<Key>,
+}
+
+/// Pages being merged, in order, each with the index of its run.
+type Merging = VecDeque<(usize, AbortOnDropHandle<Result<Option<Merged>>>)>;
+
+impl Merged {
+    fn of(layout: &Layout, page: &Page) -> Option<Self> {
+        let sorted = page.sorted(None);
+        let (rows, last) = (sorted.rows(layout), sorted.len().checked_sub(1)?);
+        let block = Block::pack(&sorted);
+        Some(Self { bounds: Key::enclosing(rows.key(0), rows.key(last)), highest: block.highest_key(layout), block })
+    }
+}
+
 impl Writer<'_> {
-    async fn merge(&mut self, trace: &Trace) -> Result<Run> {
-        let mut run = Run::default();
-        let block_rows = trace.rows_in(self.objects.sizes.block_bytes);
-        let mut range = Key::everything();
-        while !range.is_empty() {
-            let page = persevere(|| trace.page(&self.objects.store, &range, block_rows, Cut::Anywhere)).await?;
-            let rows = page.sorted(None);
-            if !rows.is_empty() {
-                self.append(&trace.layout, &rows, &mut run);
-            }
-            range.start = page.end;
-            self.wait_for_uploads(UPLOADS_AT_ONCE).await?;
-            // Epochs share these threads.
-            tokio::task::yield_now().await;
+    async fn append_next(&mut self, merging: &mut Merging, runs: &mut [Run]) -> Result<()> {
+        let (index, merged) = merging.pop_front().expect("a page being merged");
+        if let Some(merged) = joined(merged.await)? {
+            self.append(merged, &mut runs[index]);
         }
-        Ok(run)
+        self.wait_for_uploads(UPLOADS_AT_ONCE).await
     }
 
-    fn append(&mut self, layout: &Layout, sorted: &Sorted, run: &mut Run) {
+    fn append(&mut self, Merged { block, bounds, highest }: Merged, run: &mut Run) {
         let (object, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), FORMAT.to_vec()));
-        let (block, rows) = (Block::pack(sorted), sorted.rows(layout));
         let (offset, len) = (bytes.len() as u64, block.bytes().len() as u64);
         let place = Place::Stored(Extent { object: **object, offset, len, checksum: crc32fast::hash(block.bytes()) });
         bytes.extend_from_slice(block.bytes());
-        let bounds = Key::enclosing(rows.key(0), rows.key(sorted.len() - 1));
         run.entries.push(Entry { bounds, place, gone: BTreeSet::new() });
         run.size += block.size();
-        run.highest = run.highest.take().max(block.highest_key(layout));
+        run.highest = run.highest.take().max(highest);
         if run.holds.last() != Some(object) {
             run.holds.push(object.clone());
         }
