@@ -121,6 +121,17 @@ impl Located {
         (sorted.keys_at(layout, &firsts.into()), located)
     }
 
+    /// The same rows, quicker to read twice. Keys that have one row each are added up now, and others are left.
+    pub fn gathered(self, keys: &Sorted) -> Self {
+        if !self.layout.rest().is_empty() || self.picks.len() < 2 {
+            return self;
+        }
+        let found = self.all(None);
+        let ranges = found.keys.iter().zip(0..).map(|(&key, row)| (key, row..row + 1)).collect();
+        let block = Block::pack(&Sorted::trusted(found.partitions(keys), found.changes));
+        Self { picks: vec![Pick { block, ranges }], ..self }
+    }
+
     /// Where the same `keys` lie after these changes.
     pub fn with(&self, keys: &Sorted, changes: &Sorted) -> Self {
         let mut located = self.clone();
