@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Decima
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
 use seamline_core::{Changes, Error, Ownership, terms};
-use seamline_store::Sorted;
+use seamline_store::{Combiner, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -51,18 +51,20 @@ pub(crate) struct Output<'a> {
 }
 
 /// A sink's rows that are not yet in pieces.
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Buffer {
-    unsorted: Vec<Changes>,
-    /// Batches that shrank as they were added up, as an aggregate's do. They will shrink more together.
-    shrunk: Vec<Changes>,
-    /// Once one hasn't shrunk, adding up first is not tried again.
+    waiting: Vec<Changes>,
+    /// The sum of earlier rows, if they are an aggregate's.
+    combined: Option<Combiner>,
+    /// Once a batch has hardly shrunk, combining is not tried again.
     is_diverse: bool,
+    /// What the meter has been told that all this holds.
+    bytes: usize,
 }
 
 impl<'a> Output<'a> {
     pub fn new(host: &'a Host, meter: &'a Meter, flow: &'a Flow, ownership: &'a Ownership) -> Self {
-        let buffers = vec![Buffer::default(); flow.sinks.len()];
+        let buffers = flow.sinks.iter().map(|_| Buffer::default()).collect();
         Self { host, meter, flow, ownership, buffers, errors: BTreeMap::new(), pieces: Vec::new() }
     }
 
@@ -73,10 +75,11 @@ impl<'a> Output<'a> {
         for (index, sink) in self.flow.sinks.iter().enumerate() {
             let changes = sink.steps.iter().fold(changes.clone(), |changes, step| self.apply(step, changes));
             self.meter.hold(changes.bytes() as i64);
-            let unsorted = &mut self.buffers[index].unsorted;
-            unsorted.extend((!changes.is_empty()).then_some(changes));
-            if unsorted.iter().map(Changes::len).sum::<usize>() >= self.host.tuning.sort_rows {
-                self.sort(index, false);
+            self.buffers[index].bytes += changes.bytes();
+            let waiting = &mut self.buffers[index].waiting;
+            waiting.extend((!changes.is_empty()).then_some(changes));
+            if waiting.iter().map(Changes::len).sum::<usize>() >= self.host.tuning.sort_rows && !self.combine(index) {
+                self.sort(index);
             }
         }
     }
@@ -89,7 +92,7 @@ impl<'a> Output<'a> {
     }
 
     pub fn finish(mut self) -> Vec<Piece> {
-        (0..self.flow.sinks.len()).for_each(|sink| self.sort(sink, true));
+        (0..self.flow.sinks.len()).for_each(|sink| self.sort(sink));
         if !self.errors.is_empty() {
             let states = StringArray::from_iter_values(self.errors.keys().map(|(state, _)| state));
             let messages = StringArray::from_iter_values(self.errors.keys().map(|(_, message)| message));
@@ -120,25 +123,29 @@ impl<'a> Output<'a> {
         Changes { columns, weights: changes.weights }
     }
 
-    fn sort(&mut self, sink: usize, is_last: bool) {
-        let (target, buffer) = (&self.flow.sinks[sink].target, &mut self.buffers[sink]);
-        if !(is_last || buffer.is_diverse) {
-            let changes = Changes::concat(&std::mem::take(&mut buffer.unsorted));
-            let sum = Sorted::add_up(&target.layout, &changes);
-            self.meter.hold(sum.bytes() as i64 - changes.bytes() as i64);
-            buffer.is_diverse = sum.len() * 3 > changes.len() * 2;
-            buffer.shrunk.push(sum);
-            if !buffer.is_diverse
-                && buffer.shrunk.iter().map(Changes::len).sum::<usize>() < self.host.tuning.read_ahead_rows
-            {
-                return;
-            }
+    /// Adds up a sink's waiting rows if that is worth it, and says whether there is room for more.
+    fn combine(&mut self, sink: usize) -> bool {
+        let buffer = &mut self.buffers[sink];
+        if buffer.combined.is_none() && !buffer.is_diverse {
+            buffer.combined = Combiner::new(&self.flow.sinks[sink].target.layout);
         }
-        let parts = [std::mem::take(&mut buffer.shrunk), std::mem::take(&mut buffer.unsorted)].concat();
+        let Some(combiner) = &mut buffer.combined else { return false };
+        let (before, added) = (combiner.rows(), buffer.waiting.iter().map(Changes::len).sum::<usize>());
+        let added_bytes: usize = buffer.waiting.iter().map(Changes::bytes).sum();
+        buffer.waiting.drain(..).for_each(|changes| combiner.add(&changes));
+        let freed = added_bytes - added_bytes * (combiner.rows() - before) / added;
+        buffer.bytes -= freed;
+        self.meter.hold(-(freed as i64));
+        buffer.is_diverse = (combiner.rows() - before) * 10 > added * 9;
+        !buffer.is_diverse && combiner.rows() < self.host.tuning.read_ahead_rows
+    }
+
+    fn sort(&mut self, sink: usize) {
+        let buffer = &mut self.buffers[sink];
+        self.meter.hold(-(std::mem::take(&mut buffer.bytes) as i64));
+        let parts: Vec<_> = buffer.waiting.drain(..).chain(buffer.combined.take().map(Combiner::finish)).collect();
         if !parts.is_empty() {
-            let changes = Changes::concat(&parts);
-            self.meter.hold(-(changes.bytes() as i64));
-            self.push(target, &changes);
+            self.push(&self.flow.sinks[sink].target, &Changes::concat(&parts));
         }
     }
 

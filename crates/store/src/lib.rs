@@ -16,6 +16,7 @@ pub mod log;
 mod block;
 mod bucket;
 mod cache;
+mod combiner;
 mod consolidate;
 mod layout;
 mod lookup;
@@ -31,6 +32,7 @@ mod trace;
 
 pub use block::Block;
 pub use bucket::Bucket;
+pub use combiner::Combiner;
 pub use layout::Layout;
 pub use lookup::{Found, Located};
 pub use manifest::{ArrangementId, Manifest};

@@ -32,11 +32,6 @@ impl Sorted {
         Self { partitions: partitions.into(), changes }.filter(&matters)
     }
 
-    /// Adds up any changes, at less cost than if they were also partitioned.
-    pub fn add_up(layout: &Layout, changes: &Changes) -> Changes {
-        Self::in_partitions(layout, &vec![0; changes.len()], changes).changes
-    }
-
     /// The sum of any number of batches.
     pub fn merge(layout: &Layout, parts: &[Self]) -> Self {
         let mut parts: Vec<_> = parts.iter().filter(|part| !part.is_empty()).cloned().collect();

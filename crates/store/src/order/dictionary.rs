@@ -6,15 +6,31 @@ use foldhash::HashMap;
 #[derive(Default)]
 pub(crate) struct Dictionary<'a> {
     pub entries: Vec<&'a [u8]>,
-    short: HashMap<(u64, u64, u8), u32>,
+    short: HashMap<Short, u32>,
     long: HashMap<&'a [u8], u32>,
+    /// Short strings that were met lately, each with its code plus one.
+    recent: [(Short, u32); RECENT],
 }
+
+/// A string's two [`ends`], and its length.
+type Short = (u64, u64, u8);
+
+const RECENT: usize = 32;
 
 impl<'a> Dictionary<'a> {
     /// The index of `string` among the entries.
-    #[inline]
+    #[inline(always)]
     pub fn code(&mut self, string: &'a [u8]) -> u32 {
-        let short = ends(string).map(|(front, back)| (front, back, string.len() as u8));
+        let Some((front, back)) = ends(string) else { return self.look_up(string, None) };
+        let short = (front, back, string.len() as u8);
+        let slot = ((front ^ back.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 59) as usize % RECENT;
+        if self.recent[slot].0 != short || self.recent[slot].1 == 0 {
+            self.recent[slot] = (short, self.look_up(string, Some(short)) + 1);
+        }
+        self.recent[slot].1 - 1
+    }
+
+    fn look_up(&mut self, string: &'a [u8], short: Option<Short>) -> u32 {
         let known = match &short {
             Some(short) => self.short.get(short),
             None => self.long.get(string),
