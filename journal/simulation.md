@@ -17,6 +17,10 @@ aren't: tokio's `watch` wakes its waiters in a random order, and 12 of 20 seeds 
 needs `--cfg tokio_unstable` for the whole build. Instead the simulation stands in for libc's `getrandom`, and a fresh
 process fixes tokio's counters; then 0 of 20 differed. That also lets every check be a plain assertion. It relies on Linux.
 
+That wasn't all. On a busy machine, 2 runs in 500 still told another story. A process's two runtimes were built again
+until their clocks began within a millisecond of each other, and each extra try moved tokio's counters. Now the
+simulation stands in for `clock_gettime` too, and nothing is tried twice.
+
 **The audit sits inside the log and the bucket,** so an acknowledgement is compared with what is committed at that very
 instant. Writers keep to rows of their own, so the expected tables follow from the committed offsets with no search.
 

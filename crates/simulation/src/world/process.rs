@@ -12,7 +12,6 @@ use seamline_node::{Environment, Probes};
 use seamline_store::Bucket;
 use seamline_store::log::CommitLog;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::time::Instant;
 
 use super::network::Port;
 use super::{Name, Trouble, World};
@@ -58,14 +57,7 @@ impl Process {
         let node = Node { name, world, port: Port::default(), started_at: OnceLock::new(), has_news: true.into() };
         let node = &*Box::leak(Box::new(node));
         world.listeners.lock().insert(name, node);
-        // A stopped clock starts at the real time. Instants pass between the two runtimes, so those have to agree to
-        // the millisecond, whatever else this machine is doing.
-        loop {
-            let (foreground, background) = (Threads::new(), Threads::new());
-            if background.born - foreground.born < Duration::from_millis(1) {
-                return Self { node, foreground, background };
-            }
-        }
+        Self { node, foreground: Threads::new(), background: Threads::new() }
     }
 
     pub fn foreground(&self) -> &Handle {
@@ -122,7 +114,6 @@ impl Drop for Process {
 
 struct Threads {
     runtime: Runtime,
-    born: Instant,
     ran_until: Duration,
     was_paused: bool,
 }
@@ -130,7 +121,7 @@ struct Threads {
 impl Threads {
     fn new() -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().expect("a runtime");
-        Self { born: runtime.block_on(async { Instant::now() }), runtime, ran_until: clock::now(), was_paused: false }
+        Self { runtime, ran_until: clock::now(), was_paused: false }
     }
 
     fn lag(&self) -> Duration {
