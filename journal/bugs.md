@@ -112,3 +112,12 @@
 - **Found by** `seamline bench --scenario kill-leader`, on a machine that gives outgoing connections ports from 16,384 up.
 - **Cause.** Free ports were chosen below 32,768, which is only the default start of that range. The coordinator's were inside it.
 - **Fix.** The range is read from the kernel.
+
+## Late reports that blame every member leave one out 15 s later
+
+- **Symptom.** On a cluster that had been healthy for 14 s, a worker lost its partitions, and its streams ended.
+- **Found by** the simulation, seed 106, after a change to the store had shifted its timing.
+- **Cause.** Two workers had blamed each other, and both reports came after the next generation had begun with both. With
+  nobody fit, both stayed. Their exclusions then ended a moment apart. The earlier fix ended exclusions only at a generation's start.
+- **Fix.** A member's exclusion also ends whenever the leader decides to keep it.
+  Test: `late_reports_that_blame_all_members_leave_none_out_later`.

@@ -129,10 +129,11 @@ impl Leader {
             run.abandon();
         }
         let candidates = self.roster.candidates(now);
-        if let Phase::Running(run) = &mut self.phase
-            && run.links != candidates
-        {
-            run.close();
+        match &mut self.phase {
+            // If all have been blamed, all are kept, and must not be left out one by one as the blame wears off.
+            Phase::Running(run) if run.links == candidates => self.roster.enlist(&candidates, run.terms.generation),
+            Phase::Running(run) => run.close(),
+            Phase::Gathering { .. } | Phase::Raising { .. } => {}
         }
 
         // Reads go to the last commit's members, so a worker stays until a commit names its successors.

@@ -91,6 +91,17 @@ fn when_all_were_left_out_and_all_are_tried_again_none_is_left_out_later() {
 }
 
 #[test]
+fn late_reports_that_blame_all_members_leave_none_out_later() {
+    let mut story = Story::running(true);
+    let first = story.generation;
+    story.report("a", Progress::Failed("a bystander's report".into())).wait(1_000);
+    story.say("a", ToLeader::Progress(first, Progress::Unreachable("b".into()))).wait(1);
+    story.say("b", ToLeader::Progress(first, Progress::Unreachable("a".into()))).wait(1_000);
+    let together = story.generation;
+    assert_eq!(story.wait(20_000).generation, together);
+}
+
+#[test]
 fn a_leader_that_cannot_write_to_the_log_lets_a_standby_take_over() {
     let mut story = Story::running(true);
     story.arrive("standby", introduce("standby", Role::Standby)).stall(LOG).wait(10_000);
