@@ -32,7 +32,7 @@ gave a scanning worker the position and a standing replica, fed by the owner at 
 | cost | changes cross the network once | rows in memory are sent with each scan of their partition, and the output returns through the owner |
 
 Only the second was built, so this is reasoning and not measurement. Its cost is bounded, as runs in memory are flushed
-at 64 MiB whether or not commits are held; the replica then points to them. That is why 7.5M uncommitted changes are no
+at a few dozen MiB whether or not commits are held; the replica then points to them. That is why 7.5M uncommitted changes are no
 special case.
 
 **A read-ahead starts from a sealed epoch, not a committed one.** Otherwise each stage would wait for the commit of the

@@ -16,7 +16,8 @@ we compared formats on a 20M-row table with six newer runs, on one core:
 | bit-packed, our own | 13 | 199 | 1,771 | 31 |
 
 Row stores scan 15 to 100 times slower, and any codec ruins lookups. Raw IPC is the fastest library format on every
-count, at three to four times the size. We start with it, behind `store/src/block.rs`.
+count, at three to four times the size. We started with it, behind one module, and have since moved to packing:
+see [backfill-speed.md](backfill-speed.md).
 
 ## Decisions
 

@@ -56,7 +56,7 @@ struct Buffer {
     waiting: Vec<Changes>,
     /// The sum of earlier rows, if they are an aggregate's.
     combined: Option<Combiner>,
-    /// Once a batch has hardly shrunk, combining is not tried again.
+    /// Once most of a batch has been new, sorting is the quicker way, and combining is not tried again.
     is_diverse: bool,
     /// What the meter has been told that all this holds.
     bytes: usize,
@@ -136,7 +136,7 @@ impl<'a> Output<'a> {
         let freed = added_bytes - added_bytes * (combiner.rows() - before) / added;
         buffer.bytes -= freed;
         self.meter.hold(-(freed as i64));
-        buffer.is_diverse = (combiner.rows() - before) * 10 > added * 9;
+        buffer.is_diverse = (combiner.rows() - before) * 2 > added;
         !buffer.is_diverse && combiner.rows() < self.host.tuning.read_ahead_rows
     }
 

@@ -145,8 +145,8 @@ impl Identity<'_> {
         self.numbers.resize_with(self.numbers.len().max(self.level), HashMap::default);
         let numbers = &mut self.numbers[self.level - 1];
         let number = |&word: &u128| {
-            let next = numbers.len() as u32;
-            *numbers.entry([word as u64, (word >> 64) as u64]).or_insert(next)
+            let (identity, next) = ([word as u64, (word >> 64) as u64], numbers.len() as u32);
+            numbers.get(&identity).copied().unwrap_or_else(|| *numbers.entry(identity).or_insert(next))
         };
         self.words.iter().map(number).collect()
     }
