@@ -5,8 +5,8 @@
 //! the faults stop, and the [`scenario`] requires everything to finish.
 //!
 //! ```text
-//! cargo run --bin simulate -- 0..20000    many seeds, on all cores
-//! cargo run --bin simulate -- 1234        one seed, with the log of every node
+//! cargo run -p seamline-simulation -- 0..20000    many seeds, on all cores
+//! cargo run -p seamline-simulation -- 1234        one seed, with the log of every node
 //! ```
 //!
 //! Seeds from [`GOVERNED`] on also have a scanner, and unfinished views that overrun their budgets.
@@ -109,6 +109,6 @@ fn sweep(seeds: Range<u64>, jobs: usize, fail_fast: bool) -> ExitCode {
     totals.lock().iter().for_each(|(mark, count)| println!("{count:>9} {mark}"));
     let failed = failed.into_inner();
     let Some(first) = failed.iter().min() else { return ExitCode::SUCCESS };
-    eprintln!("{} failed. To replay the first: cargo run --bin simulate -- {first}", failed.len());
+    eprintln!("{} failed. To replay the first: cargo run -p seamline-simulation -- {first}", failed.len());
     ExitCode::FAILURE
 }
