@@ -84,7 +84,7 @@
   it has it again. Judging by a late upload would not do: a worker that can't read its state keeps all the others from uploading.
   A first version sent one request for each probe, and the simulation showed it leaving out workers whose store was only flaky.
   The simulation also demanded that no outage of the bucket cause a recovery, which is this very bug when only one worker has it.
-  It now allows one after a worker has been without the bucket for 3 s while another had it, and in exchange demands that
+  It now allows one ([as reviewed](simulation.md#checks-that-were-wrong)) after a worker has been without the bucket for 3 s while another had it, and in exchange demands that
   commits resume when a worker loses the bucket for good. The probe is a read, so a worker that is refused only writes still stalls commits.
   Test: `test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_again`.
 

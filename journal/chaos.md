@@ -46,7 +46,8 @@ rows are of a later commit (`3fb8130`). None had a violation or an untested prom
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and
   relaxed it twice. The third symptom showed that they were one fault of the system: looking in `seamline.views` is the
-  obvious way to resolve a `40003`. The original checks are back.
+  obvious way to resolve a `40003`. The original checks are back. A reviewer compared them with the first version,
+  and found the same logic.
 - Nodes that "crashed" were the harness's doing. Other clusters on the machine took a node's ports while it was down,
   so each run now has a loopback address of its own. A paused node got SIGHUP when the calling shell exited, so each has
   its own process group.

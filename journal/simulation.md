@@ -83,9 +83,24 @@ The test of 500 seeds fails if any counter named here stays at zero.
 - Seeds with only gentle faults had to stay in their first generation, and 8 of 2,500 didn't. In each, the leader couldn't
   store a catalog for 5 s and let a standby try, as it is meant to. Now a takeover is allowed only after such a failure,
   and any other recovery still fails the seed.
-- Seed 10939 didn't finish a backfill in 60 s, as it had 2,450 rows to scan at 40 a second. A limit that would take more
-  than 30 s is now lifted when faults stop; the 60 s stand. That seed did show that a limit holds only on average over a
+- Seed 10939 didn't finish a backfill in 60 s, as it had 2,450 rows to scan at 40 a second. A limit that would take
+  too long is now lifted when faults stop; the 60 s stand. That seed did show that a limit holds only on average over a
   view with many equal rows: they are one stored row, so 1,067 went at once, and the scan then waited to pay for them.
+- Gentle seeds forbade the recovery that [leaves out a worker without the store](bugs.md).
+- Seeds in which views overrun their budgets must let those views start again, or fail.
+
+**Reviewed** by someone who had written none of them. Each old check did ask for more than is promised. But each replacement
+gave away more than it had to, and is now tighter:
+
+| it allowed | now |
+| --- | --- |
+| any takeover in a seed whose leader had once logged a failed request | only of a leader whose bucket had really been failing for 3 s, within 6 s of that |
+| any recovery in a seed that had once stranded a worker | two for each stranding, to leave it out and to take it back, within 6 s of it |
+| lifting limits that needed 30 s of the 60 | only those that need over 50 s; the rest is for commits |
+| after one view's overrun, any view to fail and any scan to go back | only that view, and failures of those that read it |
+
+The reviewer's first version failed seeds 2511 and 3418, wrongly: a stranded worker is still out while all lack the bucket,
+and is taken back when that ends.
 
 ## What it can't see
 

@@ -28,3 +28,4 @@ The second shows that paused scans are not enough: pausing leaves no read-ahead 
   transaction stays open. Collection then went by the oldest epoch being read, so the test failed, and it was replaced by one that
   measures with no reader open, and with two that end one after the other. On review the first demand was right and its
   replacement less strict. The collector was [fixed](bugs.md), and the demand is back as a test of its own.
+  A second reviewer found it strict: with a transaction open, it allows twice the rewrites no more room than the other test does with none.

@@ -14,6 +14,7 @@
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
 mod audit;
+mod causes;
 mod clients;
 mod clock;
 mod cluster;

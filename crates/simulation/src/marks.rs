@@ -1,7 +1,10 @@
 //! Counts of the rare things that a simulation is for. One that never happens in many seeds isn't being tested.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+use seamline_core::RelationId;
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::layer::{Context, Layer};
 
@@ -66,15 +69,26 @@ pub fn all() -> impl Iterator<Item = (Mark, u64)> {
     MARKS.iter().map(|&mark| (mark, mark.count()))
 }
 
+/// The views that have overrun their budgets, as the log names them.
+static OVERRUN: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+pub fn has_overrun(view: RelationId) -> bool {
+    OVERRUN.lock().contains(&format!("{view:?}"))
+}
+
 /// Counts the [`LOGGED`] marks.
 pub struct FromLog;
 
 impl<S: Subscriber> Layer<S> for FromLog {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         if *event.metadata().level() == Level::WARN {
-            event.record(&mut |_: &tracing::field::Field, value: &dyn std::fmt::Debug| {
+            let overruns = Mark::ViewOverranBudget.count();
+            event.record(&mut |field: &tracing::field::Field, value: &dyn std::fmt::Debug| {
                 let text = format!("{value:?}");
                 LOGGED.iter().for_each(|(phrase, mark)| mark.hit_if(text.contains(phrase)));
+                if field.name() == "view" && Mark::ViewOverranBudget.count() > overruns {
+                    OVERRUN.lock().insert(text);
+                }
             });
         }
     }

@@ -3,7 +3,6 @@
 //! Each seed has only some kinds of fault, so that the mild ones aren't always drowned by the harsh. Besides striking
 //! at random, the nemesis lies in wait for the moments that are too short to be hit by chance.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::cluster::{Cluster, SCANNER, WORKERS};
@@ -34,7 +33,7 @@ enum Fault {
     Skew,
 }
 
-/// These cost time, but give no cause for a recovery, unless one worker alone is left without the bucket.
+/// These cost time, but give no cause for a recovery, with the exceptions in [`crate::causes`].
 const GENTLE: [Fault; 6] = [
     Fault::Lag,
     Fault::Starvation,
@@ -72,9 +71,6 @@ const CUES: [Mark; 4] = [Mark::ViewCreated, Mark::StageEnded, Mark::ViewReady, M
 /// A fault that comes this soon after another finds the cluster still dealing with that.
 const BURST_GAP_MS: u64 = 300;
 
-/// A worker that has been without the bucket for this long may be left out, if another has it.
-const STRANDING: Duration = Duration::from_secs(3);
-
 pub struct Nemesis {
     faults: Vec<Fault>,
     longest_gap_ms: u64,
@@ -82,8 +78,6 @@ pub struct Nemesis {
     cues_seen: u64,
     /// A crash that is to come.
     crash: Option<(Duration, Name)>,
-    /// The workers that are without the bucket, and since when.
-    without_bucket: BTreeMap<Name, Duration>,
 }
 
 impl Nemesis {
@@ -91,14 +85,7 @@ impl Nemesis {
         let harsh = if dice::chance(0.12) { &[][..] } else { &HARSH };
         let faults = GENTLE.iter().chain(harsh).copied().filter(|_| dice::chance(0.5)).collect();
         let longest_gap_ms = dice::pick(&[3_000, 6_000, 10_000]);
-        Self {
-            faults,
-            longest_gap_ms,
-            next_at: dice::millis(0..6_000),
-            cues_seen: 0,
-            crash: None,
-            without_bucket: BTreeMap::new(),
-        }
+        Self { faults, longest_gap_ms, next_at: dice::millis(0..6_000), cues_seen: 0, crash: None }
     }
 
     pub fn is_gentle(&self) -> bool {
@@ -106,7 +93,6 @@ impl Nemesis {
     }
 
     pub fn step(&mut self, cluster: &mut Cluster) {
-        self.note_stranding(cluster);
         let cues = CUES.into_iter().map(Mark::count).sum();
         let is_cued = std::mem::replace(&mut self.cues_seen, cues) < cues;
         if is_cued && self.faults.contains(&Fault::Crash) && dice::chance(0.2) && !cluster.nodes().is_empty() {
@@ -122,15 +108,6 @@ impl Nemesis {
             self.next_at = clock::now() + dice::millis(0..longest_gap_ms);
             self.strike(cluster, dice::pick(&self.faults));
         }
-    }
-
-    fn note_stranding(&mut self, cluster: &Cluster) {
-        let workers = cluster.workers();
-        let lacking = workers.iter().filter(|name| cluster.world.ails(Service::Bucket, name, Ailment::Down));
-        let since = |&name| (name, self.without_bucket.get(name).copied().unwrap_or(clock::now()));
-        self.without_bucket = lacking.map(since).collect();
-        let has_lasted = self.without_bucket.values().any(|&since| clock::now() >= since + STRANDING);
-        Mark::WorkerStranded.hit_if(has_lasted && self.without_bucket.len() < workers.len());
     }
 
     fn strike(&mut self, cluster: &mut Cluster, fault: Fault) {

@@ -7,6 +7,7 @@ use tokio::task::JoinHandle;
 
 use crate::audit::ledger::{PRODUCERS, Table};
 use crate::audit::{Audit, at_once};
+use crate::causes::Causes;
 use crate::clients::Task;
 use crate::cluster::Cluster;
 use crate::marks::Mark;
@@ -39,20 +40,21 @@ const WORKLOAD: [(Task, u64); 12] = [
 struct Scenario {
     cluster: Cluster,
     sessions: Vec<(Task, JoinHandle<bool>)>,
+    /// Kept while all faults have been gentle.
+    causes: Option<Causes>,
 }
 
 pub fn run(is_governed: bool) {
-    let mut scenario = Scenario { cluster: Cluster::random(is_governed), sessions: Vec::new() };
+    let cluster = Cluster::random(is_governed);
     let mut nemesis = Nemesis::random();
+    let mut scenario = Scenario { cluster, sessions: Vec::new(), causes: nemesis.is_gentle().then(Causes::default) };
     scenario.storm(&mut nemesis);
     scenario.calm();
-    if nemesis.is_gentle() {
-        assert!(Mark::GenerationReplaced.count() == 0 || Mark::WorkerStranded.count() > 0, "a recovery without cause");
-        // A leader that can't store a catalog lets a standby try.
-        assert!(Mark::LeaderReplaced.count() == 0 || Mark::CatalogNotStored.count() > 0, "a takeover without cause");
+    if scenario.causes.take().is_some() && Mark::GenerationReplaced.count() + Mark::LeaderReplaced.count() == 0 {
         Mark::DroppedWithoutRecovery.hit_if(Mark::DroppedMidBackfill.count() > 0);
     }
     scenario.bereave();
+    assert!(is_governed || Mark::ViewOverranBudget.count() == 0, "a view is cut off, though work is free");
     Mark::Seed.hit();
 }
 
@@ -162,6 +164,7 @@ impl Scenario {
 
     fn step(&mut self) {
         self.cluster.step();
+        self.causes.iter_mut().for_each(|causes| causes.check(&self.cluster));
         self.sessions.retain(|(_, session)| !session.is_finished());
     }
 

@@ -16,7 +16,7 @@ use seamline_store::{ArrangementId, Manifest};
 use super::ledger::Table;
 use super::{Audit, at_once, contents};
 use crate::clock;
-use crate::marks::Mark;
+use crate::marks::{Mark, has_overrun};
 
 /// A commit that has passed its checks.
 pub struct Committed {
@@ -46,7 +46,7 @@ impl Committed {
             .iter()
             .filter(|(_, it)| !it.is_ready())
             .filter_map(|(_, it)| Some((it, it.view()?)))
-            .filter(|(_, view)| !matches!(view.state, ViewState::Failed(_)))
+            .filter(|(_, view)| !has_failed(view))
     }
 }
 
@@ -107,10 +107,7 @@ impl Audit {
         tracing::info!("{committed}");
         if let Some(last) = self.latest() {
             compare_views(&last, &committed);
-            // A view that is cut off starts again.
-            if Mark::ViewOverranBudget.count() == 0 {
-                compare_scans(&last, &committed, &self.ledger.unpaused);
-            }
+            compare_scans(&last, &committed, &self.ledger.unpaused);
         }
         self.history.insert(epoch, Arc::new(committed));
         Mark::CommitChecked.hit();
@@ -129,6 +126,10 @@ impl Audit {
         };
         manifests.iter().enumerate().filter_map(part).collect()
     }
+}
+
+fn has_failed(view: &View) -> bool {
+    matches!(view.state, ViewState::Failed(_))
 }
 
 /// Each row as often as its weight says, without any hidden key, sorted.
@@ -165,9 +166,10 @@ fn compare_views(last: &Committed, next: &Committed) {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         let was_ready = before.is_some_and(|before| before.is_ready());
         assert!(relation.is_ready() || !was_ready, "{} is no longer ready", relation.name);
-        let has_failed = matches!(view.state, ViewState::Failed(_));
-        assert!(!has_failed || Mark::ViewOverranBudget.count() > 0, "{} fails without cause", relation.name);
-        Mark::ViewFailed.hit_if(has_failed);
+        let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
+        let has_cause = has_overrun(id) || relation.upstream().iter().any(upstream_has_failed);
+        assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
+        Mark::ViewFailed.hit_if(has_failed(view));
         Mark::ViewCreated.hit_if(before.is_none());
         Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));
         let (ViewState::Ready { rows_scanned }, false) = (&view.state, was_ready) else { continue };
@@ -188,7 +190,9 @@ fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>
     let after: BTreeMap<_, _> = next.scans.iter().map(|scan| (place(scan), scan)).collect();
     assert_eq!(after.len(), next.scans.len(), "a partition has two scans");
     for before in &last.scans {
-        if !next.unfinished().any(|(relation, _)| relation.name == before.view) {
+        // A view that is cut off starts again.
+        let is_cut_off = next.catalog.find(&before.view).is_some_and(|(id, _)| has_overrun(id));
+        if is_cut_off || !next.unfinished().any(|(relation, _)| relation.name == before.view) {
             continue;
         }
         let after = after.get(&place(before)).unwrap_or_else(|| panic!("{before:?} has been lost"));

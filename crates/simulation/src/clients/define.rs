@@ -20,7 +20,7 @@ const MAX_ROWS: usize = 80;
 const RATE_LIMITS: [Option<u64>; 8] = [None, None, Some(0), Some(2), Some(8), Some(8), Some(20), Some(40)];
 /// A backfill has to finish without help if it is allowed this many rows a second, and all its rows in this time.
 const AMPLE_RATE: u64 = 8;
-const AMPLE_SECONDS: u64 = 30;
+const AMPLE_SECONDS: u64 = 50;
 
 impl Session {
     pub(super) async fn create_tables(&self) -> Result<()> {

@@ -1,0 +1,81 @@
+//! Under gentle faults a cluster keeps its leader and its generation. Each exception needs a cause of its own, close
+//! before it, and that is judged by what really ails the bucket and not by what the nodes say.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::clock;
+use crate::cluster::Cluster;
+use crate::marks::Mark;
+use crate::world::{Ailment, Name, Service};
+
+/// A node whose bucket has failed it for this long may give way to another.
+const LASTING: Duration = Duration::from_secs(3);
+/// How long after its cause a takeover or a recovery may come.
+const AFTERMATH: Duration = Duration::from_secs(6);
+
+#[derive(Default)]
+pub struct Causes {
+    /// The workers that are without the bucket, and since when.
+    lacking: BTreeMap<Name, Duration>,
+    /// Those of them that may be left out, as another has had it meanwhile.
+    stranded: Vec<Name>,
+    recoveries_until: Duration,
+    recoveries: u64,
+    /// The nodes whose requests to the bucket may fail, and since when.
+    failing: BTreeMap<Name, Duration>,
+    replaceable_until: BTreeMap<Name, Duration>,
+    leader: Option<Name>,
+    takeovers: u64,
+}
+
+impl Causes {
+    pub fn check(&mut self, cluster: &Cluster) {
+        self.check_recoveries(cluster);
+        self.check_takeovers(cluster);
+    }
+
+    /// A stranded worker is left out once, and taken back once.
+    fn check_recoveries(&mut self, cluster: &Cluster) {
+        let workers = cluster.workers();
+        let is_lacking = |name: &Name| cluster.world.ails(Service::Bucket, name, Ailment::Down);
+        let mut stranded = lasting(&mut self.lacking, workers.iter().copied().filter(is_lacking));
+        stranded.retain(|name| self.lacking.len() < workers.len() || self.stranded.contains(name));
+        for name in &stranded {
+            Mark::WorkerStranded.hit_if(!self.stranded.contains(name));
+            self.recoveries_until = clock::now() + AFTERMATH;
+        }
+        self.stranded = stranded;
+
+        let recoveries = Mark::GenerationReplaced.count();
+        if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
+            assert!(clock::now() < self.recoveries_until, "a recovery without cause");
+            assert!(recoveries <= 2 * Mark::WorkerStranded.count(), "more recoveries than stranded workers need");
+        }
+    }
+
+    /// A leader that can't store a catalog lets a standby try.
+    fn check_takeovers(&mut self, cluster: &Cluster) {
+        let names = Vec::from_iter(cluster.nodes().iter().map(|node| node.name));
+        let ails = |name, ailment| cluster.world.ails(Service::Bucket, name, ailment);
+        let is_failing = |name: &Name| ails(name, Ailment::Down) || ails(name, Ailment::Flaky);
+        for name in lasting(&mut self.failing, names.iter().copied().filter(is_failing)) {
+            self.replaceable_until.insert(name, clock::now() + AFTERMATH);
+        }
+
+        let takeovers = Mark::LeaderReplaced.count();
+        if std::mem::replace(&mut self.takeovers, takeovers) < takeovers {
+            let until = self.leader.and_then(|leader| self.replaceable_until.get(leader));
+            let has_cause = until.is_some_and(|&until| clock::now() < until) && Mark::CatalogNotStored.count() > 0;
+            assert!(has_cause, "a takeover without cause");
+        }
+        let audit = cluster.world.audit();
+        self.leader = audit.entry().and_then(|entry| names.into_iter().find(|&name| name == entry.leader.name));
+    }
+}
+
+/// Notes who is `ailing` now, and returns those who have been for long.
+fn lasting(since: &mut BTreeMap<Name, Duration>, ailing: impl Iterator<Item = Name>) -> Vec<Name> {
+    *since = ailing.map(|name| (name, since.get(name).copied().unwrap_or(clock::now()))).collect();
+    since.iter().filter(|(_, since)| clock::now() >= **since + LASTING).map(|(name, _)| *name).collect()
+}
