@@ -207,7 +207,7 @@ impl Dataflow {
                 view: name(*id),
                 upstream: name(upstream),
                 worker: self.names[worker].clone(),
-                helpers: backfill.helpers.clone(),
+                scanners: backfill.scanners.clone(),
                 layout: self.state.trace(rows_of(upstream)).layout().clone(),
                 progress: backfill.progress().clone(),
             }));

@@ -10,14 +10,26 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Decima
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
 use seamline_core::{Changes, Error, Ownership, terms};
-use seamline_store::{Combiner, Sorted};
+use seamline_store::{ArrangementId, Combiner, Layout, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
 use crate::exchange::Piece;
-use crate::graph::{Flow, Target};
 use crate::meter::Meter;
 use crate::scalar::{Scalar, truth};
+
+/// One use of a flow's output.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sink {
+    pub steps: Vec<Step>,
+    pub target: Target,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub id: ArrangementId,
+    pub layout: Arc<Layout>,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Step {
@@ -42,7 +54,8 @@ pub(crate) enum Measure {
 pub(crate) struct Output<'a> {
     pub host: &'a Host,
     pub meter: &'a Meter,
-    flow: &'a Flow,
+    sinks: &'a [Sink],
+    errors_target: &'a Target,
     ownership: &'a Ownership,
     /// One for each sink.
     buffers: Vec<Buffer>,
@@ -63,16 +76,22 @@ struct Buffer {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(host: &'a Host, meter: &'a Meter, flow: &'a Flow, ownership: &'a Ownership) -> Self {
-        let buffers = flow.sinks.iter().map(|_| Buffer::default()).collect();
-        Self { host, meter, flow, ownership, buffers, errors: BTreeMap::new(), pieces: Vec::new() }
+    pub fn new(
+        host: &'a Host,
+        meter: &'a Meter,
+        sinks: &'a [Sink],
+        errors_target: &'a Target,
+        ownership: &'a Ownership,
+    ) -> Self {
+        let buffers = sinks.iter().map(|_| Buffer::default()).collect();
+        Self { host, meter, sinks, errors_target, ownership, buffers, errors: BTreeMap::new(), pieces: Vec::new() }
     }
 
     pub fn emit(&mut self, changes: &Changes) {
         if changes.is_empty() {
             return;
         }
-        for (index, sink) in self.flow.sinks.iter().enumerate() {
+        for (index, sink) in self.sinks.iter().enumerate() {
             let changes = sink.steps.iter().fold(changes.clone(), |changes, step| self.apply(step, changes));
             self.meter.hold(changes.bytes() as i64);
             self.buffers[index].bytes += changes.bytes();
@@ -92,13 +111,13 @@ impl<'a> Output<'a> {
     }
 
     pub fn finish(mut self) -> Vec<Piece> {
-        (0..self.flow.sinks.len()).for_each(|sink| self.sort(sink));
+        (0..self.sinks.len()).for_each(|sink| self.sort(sink));
         if !self.errors.is_empty() {
             let states = StringArray::from_iter_values(self.errors.keys().map(|(state, _)| state));
             let messages = StringArray::from_iter_values(self.errors.keys().map(|(_, message)| message));
             let weights = self.errors.values().copied().collect();
             let errors = Changes { columns: vec![Arc::new(states), Arc::new(messages)], weights };
-            self.push(&self.flow.errors, &errors);
+            self.push(self.errors_target, &errors);
         }
         self.pieces
     }
@@ -127,7 +146,7 @@ impl<'a> Output<'a> {
     fn combine(&mut self, sink: usize) -> bool {
         let buffer = &mut self.buffers[sink];
         if buffer.combined.is_none() && !buffer.is_diverse {
-            buffer.combined = Combiner::new(&self.flow.sinks[sink].target.layout);
+            buffer.combined = Combiner::new(&self.sinks[sink].target.layout);
         }
         let Some(combiner) = &mut buffer.combined else { return false };
         let (before, added) = (combiner.rows(), buffer.waiting.iter().map(Changes::len).sum::<usize>());
@@ -145,7 +164,7 @@ impl<'a> Output<'a> {
         self.meter.hold(-(std::mem::take(&mut buffer.bytes) as i64));
         let parts: Vec<_> = buffer.waiting.drain(..).chain(buffer.combined.take().map(Combiner::finish)).collect();
         if !parts.is_empty() {
-            self.push(&self.flow.sinks[sink].target, &Changes::concat(&parts));
+            self.push(&self.sinks[sink].target, &Changes::concat(&parts));
         }
     }
 

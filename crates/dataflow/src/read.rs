@@ -12,18 +12,14 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::ViewState;
 use seamline_core::cluster::Read;
 use seamline_core::expr::Selection;
-use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Changes, Commit, Error, Member, RelationId, Result, SqlState};
 use seamline_store::{ArrangementId, Key};
-use serde::{Deserialize, Serialize};
 
 use crate::graph::{Graphs, errors_of, rows_of};
-use crate::host::run_on;
 use crate::request::{Ask, Reply};
-use crate::selection::{Selected, Selector};
+use crate::selection::{PageRead, Selected, Selector};
 use crate::{Caller, Host, Request};
 
-/// Scans of more rows than this give way to epochs.
-const LARGE_READ_ROWS: u64 = 1 << 20;
 /// The most rows in a batch that a read returns.
 const BATCH_ROWS: usize = 8192;
 
@@ -135,27 +131,5 @@ impl Reader {
             }
         }
         read.clone().run(&self.host).await
-    }
-}
-
-/// One page of a read.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct PageRead {
-    manifest: Extent,
-    arrangement: ArrangementId,
-    selector: Selector,
-    columns: Vec<usize>,
-    from: Key,
-}
-
-impl PageRead {
-    pub async fn run(self, host: &Host) -> Result<Selected> {
-        let Some(trace) = host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).cloned() else {
-            return Ok(Selected { rows: None, next: None });
-        };
-        let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
-        let lent = host.clone();
-        let page = async move { self.selector.page(&lent, &trace, self.from, Some(&self.columns)).await };
-        run_on(if is_large { &host.background } else { &host.foreground }, page).await
     }
 }

@@ -2,16 +2,17 @@
 //! of any generation, gives the same answer.
 
 use std::fmt;
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use seamline_core::Result;
+use seamline_core::{Result, Scanner, SqlState};
+use seamline_store::persevere;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
 use crate::backfill::scan::{Scan, Scanned};
 use crate::host::run_on;
-use crate::read::PageRead;
-use crate::selection::Selected;
+use crate::selection::{PageRead, Selected};
 
 /// A page of a read, or a backfill's scan.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +51,19 @@ pub async fn serve(host: &Host, request: Request) -> Result<Response> {
         }
     };
     Ok(Response(reply))
+}
+
+/// Runs a scan at `scanner`, if there is one and it answers, and otherwise here.
+pub(crate) async fn scan_at(host: &Host, scan: Scan, scanner: Option<(Arc<dyn Caller>, Scanner)>) -> Result<Scanned> {
+    if let Some((caller, Scanner { name, address, .. })) = scanner {
+        match caller.call(&address, Request(Ask::Scan(scan.with_replicas()))).await.map(|response| response.0) {
+            Ok(Reply::Scanned(scanned)) => return Ok(Scanned { scanner: Some(name), ..scanned }),
+            Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a scan")),
+            Err(error) if error.state == SqlState::REFUSED => return Err(error),
+            Err(error) => tracing::warn!(address, %error, "a scan failed there, and is run here instead"),
+        }
+    }
+    persevere(|| scan.run(host)).await
 }
 
 impl fmt::Debug for Request {

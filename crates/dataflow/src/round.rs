@@ -145,7 +145,7 @@ async fn update(
     updates: &[Update],
     ownership: &Ownership,
 ) -> Result<Vec<Piece>> {
-    let mut output = Output::new(host, meter, flow, ownership);
+    let mut output = Output::new(host, meter, &flow.sinks, &flow.errors, ownership);
     for update in updates {
         flow.operator.update(update, &mut output).await?;
     }

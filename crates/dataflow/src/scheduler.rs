@@ -19,6 +19,7 @@ use seamline_store::{State, Trace};
 use crate::backfill::scan::{Scan, Scanned};
 use crate::backfill::{Backfill, Pace, Ticket};
 use crate::host::run_on;
+use crate::request::scan_at;
 use crate::view::View;
 use crate::{Caller, Host};
 
@@ -117,7 +118,7 @@ impl Scheduler {
         let mut outcome = Poll::Pending;
         self.running.retain_mut(|running| {
             let Poll::Ready(scanned) = running.result.poll_unpin(context) else { return true };
-            let own = scanned.as_ref().ok().filter(|scanned| running.scanner.is_none() || scanned.helper.is_none());
+            let own = scanned.as_ref().ok().filter(|scanned| running.scanner.is_none() || scanned.scanner.is_none());
             self.processor.spend(own.map_or(0, |scanned| scanned.time.as_micros() as i64));
             if !matches!(outcome, Poll::Ready(Err(_))) {
                 outcome = Poll::Ready(running.finish(views, scanned));
@@ -184,7 +185,7 @@ impl Scheduler {
         };
         let other = scanner.or(self.other.as_ref().filter(|_| build.placement == Placement::Other)).cloned();
         let (host, other) = (self.host.clone(), other.map(|other| (self.caller.clone(), other)));
-        let result = run_on(&self.host.background, async move { scan.run_at(&host, other).await }).boxed();
+        let result = run_on(&self.host.background, async move { scan_at(&host, scan, other).await }).boxed();
         Some(Running { view: id, flow, ticket, scanner: scanner.map(|scanner| scanner.name.clone()), reserved, result })
     }
 }

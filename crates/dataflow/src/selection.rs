@@ -3,15 +3,18 @@
 use arrow::array::UInt32Array;
 use arrow::compute::take;
 use seamline_core::expr::{Expr, Pin, Selection};
-use seamline_core::{Changes, Result};
-use seamline_store::{Block, Cut, Key, Layout, Sorted, Trace};
+use seamline_core::{Changes, Extent, Result};
+use seamline_store::{ArrangementId, Block, Cut, Key, Layout, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::host::run_on;
 use crate::scalar::{Scalar, truth};
 
 /// With more keys than this, a scan is no worse.
 const MAX_PINNED_KEYS: usize = 100_000;
+/// Scans of more rows than this give way to epochs.
+const LARGE_READ_ROWS: u64 = 1 << 20;
 const PAGE_BYTES: usize = 8 << 20;
 
 /// A [`Selection`], with its pins turned into keys where they can be.
@@ -59,6 +62,28 @@ impl Selector {
             rows: (!rows.is_empty()).then(|| columns.map_or(rows.clone(), |columns| rows.project(columns))),
             next,
         })
+    }
+}
+
+/// One page of a read.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PageRead {
+    pub manifest: Extent,
+    pub arrangement: ArrangementId,
+    pub selector: Selector,
+    pub columns: Vec<usize>,
+    pub from: Key,
+}
+
+impl PageRead {
+    pub async fn run(self, host: &Host) -> Result<Selected> {
+        let Some(trace) = host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).cloned() else {
+            return Ok(Selected { rows: None, next: None });
+        };
+        let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
+        let lent = host.clone();
+        let page = async move { self.selector.page(&lent, &trace, self.from, Some(&self.columns)).await };
+        run_on(if is_large { &host.background } else { &host.foreground }, page).await
     }
 }
 

@@ -119,9 +119,9 @@ pub struct Scans(pub(crate) Arc<Vec<UpstreamScan>>);
 pub(crate) struct UpstreamScan {
     pub view: String,
     pub upstream: String,
-    /// Who scans, but for the partitions that have `helpers`.
+    /// Who scans, but for the partitions that have `scanners`.
     pub worker: String,
-    pub helpers: BTreeMap<Partition, String>,
+    pub scanners: BTreeMap<Partition, String>,
     pub layout: Arc<Layout>,
     pub progress: BTreeMap<Partition, Progress>,
 }
@@ -135,7 +135,7 @@ impl Scans {
                 view: scan.view.clone(),
                 upstream: scan.upstream.clone(),
                 partition,
-                worker: scan.helpers.get(&partition).unwrap_or(&scan.worker).clone(),
+                worker: scan.scanners.get(&partition).unwrap_or(&scan.worker).clone(),
                 position: (!done && *position != Key::start_of(partition)).then(|| scan.layout.describe(position)),
                 done,
                 rows_scanned: progress.rows_scanned,

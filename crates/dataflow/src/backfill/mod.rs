@@ -58,7 +58,7 @@ pub(crate) struct Backfill {
     pub pairs: u64,
     pub page_rows: usize,
     /// The partitions whose last scan ran on another worker, with its name.
-    pub helpers: BTreeMap<Partition, String>,
+    pub scanners: BTreeMap<Partition, String>,
 }
 
 /// Names a read-ahead.
@@ -97,7 +97,7 @@ impl Backfill {
 
     /// Goes on from committed positions.
     pub fn resume(input: &Trace, progress: BTreeMap<Partition, Progress>) -> Self {
-        let (unclaimed, running, finished, helpers) = Default::default();
+        let (unclaimed, running, finished, scanners) = Default::default();
         let mut backfill = Self {
             progress,
             unclaimed,
@@ -106,7 +106,7 @@ impl Backfill {
             input_rows: input.net_rows(),
             pairs: 0,
             page_rows: usize::MAX,
-            helpers,
+            scanners,
         };
         backfill.abandon_read_aheads();
         backfill
@@ -125,9 +125,9 @@ impl Backfill {
                 assert_eq!(progress.uncovered.start, range.start, "a range was skipped, or scanned twice");
                 progress.uncovered.start = range.end.clone();
                 progress.rows_scanned += rows;
-                match scanned.helper.clone() {
-                    Some(helper) => self.helpers.insert(range.start.partition(), helper),
-                    None => self.helpers.remove(&range.start.partition()),
+                match scanned.scanner.clone() {
+                    Some(scanner) => self.scanners.insert(range.start.partition(), scanner),
+                    None => self.scanners.remove(&range.start.partition()),
                 };
             }
             let region = Region::inside(scanned.ranges.into_iter().map(|(range, _)| range).collect());

@@ -11,8 +11,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Ownership, Result, Scanner, SqlState};
-use seamline_store::{Key, Trace, persevere};
+use seamline_core::{Ownership, Result, SqlState};
+use seamline_store::{Key, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -20,7 +20,6 @@ use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::meter::{Cost, Meter};
 use crate::output::Output;
-use crate::request::{Ask, Caller, Reply, Request};
 
 /// Wide rows are scanned fewer at a time.
 const PAGE_BYTES: usize = 16 << 20;
@@ -54,25 +53,12 @@ pub(crate) struct Scanned {
     pub pairs: u64,
     pub time: Duration,
     /// The name of the worker that ran it, unless that is the owner.
-    pub helper: Option<String>,
+    pub scanner: Option<String>,
     /// What the next read-ahead should start with.
     pub page_rows: usize,
 }
 
 impl Scan {
-    /// Runs it at `helper`, if there is one and it answers, and otherwise here.
-    pub async fn run_at(self, host: &Host, helper: Option<(Arc<dyn Caller>, Scanner)>) -> Result<Scanned> {
-        if let Some((caller, Scanner { name, address, .. })) = helper {
-            match caller.call(&address, Request(Ask::Scan(self.with_replicas()))).await.map(|response| response.0) {
-                Ok(Reply::Scanned(scanned)) => return Ok(Scanned { helper: Some(name), ..scanned }),
-                Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a scan")),
-                Err(error) if error.state == SqlState::REFUSED => return Err(error),
-                Err(error) => tracing::warn!(address, %error, "a scan failed there, and is run here instead"),
-            }
-        }
-        persevere(|| self.run(host)).await
-    }
-
     /// Fails with `REFUSED` if the backfill has no hope.
     pub async fn run(&self, host: &Host) -> Result<Scanned> {
         let span = self.ranges[0].start.clone()..self.ranges[self.ranges.len() - 1].end.clone();
@@ -105,7 +91,7 @@ impl Scan {
         let is_enough = |Cost { time, bytes, pairs }| {
             time >= ENOUGH_TIME || bytes >= host.tuning.output_bytes / 64 || pairs >= host.tuning.max_pairs / 64
         };
-        let mut output = Output::new(host, meter, &self.flow, &self.ownership);
+        let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, &self.ownership);
         let (mut ranges, mut rows_left) = (Vec::new(), self.max_rows);
         for range in &self.ranges {
             let (mut rest, mut net_rows) = (range.clone(), 0);
@@ -126,10 +112,11 @@ impl Scan {
         let bytes = pieces.iter().map(|piece| piece.block.bytes().len() as u64).sum();
         let cost @ Cost { pairs, time, .. } = meter.read();
         let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
-        Ok(Scanned { ranges, pieces, bytes, pairs, time, helper: None, page_rows })
+        Ok(Scanned { ranges, pieces, bytes, pairs, time, scanner: None, page_rows })
     }
 
-    fn with_replicas(&self) -> Self {
+    /// The same scan, for another worker to run.
+    pub fn with_replicas(&self) -> Self {
         // Whole partitions, as a join probes its right input by keys that may begin before a position.
         let (first, last) = (self.ranges[0].start.partition(), self.ranges[self.ranges.len() - 1].start.partition());
         let partitions = Key::start_of(first)..Key::start_of(last + 1);

@@ -8,9 +8,9 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_store::{ArrangementId, Layout};
 
-use super::{Flow, Graph, Sink, Target, errors_of, rows_of};
+use super::{Flow, Graph, errors_of, rows_of};
 use crate::operator::{Join, Operator, TopN};
-use crate::output::Step;
+use crate::output::{Sink, Step, Target};
 use crate::scalar::Scalar;
 
 pub(super) fn lower(view: RelationId, plan: &Plan, upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>) -> Graph {

@@ -24,7 +24,7 @@ use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::operator::Operator;
-use crate::output::Step;
+use crate::output::{Sink, Target};
 
 /// The type of the last column, and the key, of a table that was given no key.
 pub(crate) const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
@@ -59,19 +59,6 @@ pub(crate) struct Flow {
     pub round: u32,
     /// The flows of a stage are backfilled together, once all earlier stages of their view are complete.
     pub stage: u32,
-}
-
-/// One use of a flow's output.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Sink {
-    pub steps: Vec<Step>,
-    pub target: Target,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Target {
-    pub id: ArrangementId,
-    pub layout: Arc<Layout>,
 }
 
 impl Graph {

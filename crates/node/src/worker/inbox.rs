@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use super::producers::Key;
 use super::recovering;
-use super::seat::Reporter;
+use super::reporter::Reporter;
 
 /// The most bytes of writes in one worker's epoch, unless one write alone is larger.
 const MAX_EPOCH_BYTES: u64 = 16 << 20;

@@ -9,6 +9,7 @@ mod exchange;
 mod follow;
 mod inbox;
 mod producers;
+mod reporter;
 mod seat;
 mod snapshots;
 mod status;

@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use seamline_control::message::{Progress, Start, ToLeader};
-use seamline_core::{Barrier, Epoch, Generation, Result, SqlState, WorkerIndex};
+use seamline_control::message::{Progress, Start};
+use seamline_core::{Barrier, Epoch, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Assignment, Brake, Dataflow, Host, Scans};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -18,19 +18,10 @@ use tokio_util::sync::CancellationToken;
 use super::exchange::{Arrivals, Arriving, Mesh};
 use super::inbox::Inbox;
 use super::producers::Producers;
+use super::reporter::Reporter;
 use super::{Calls, Shared};
 use crate::network::{Link, Purpose, Sender};
 use crate::{Environment, Probes};
-
-/// Sends the leader news of one generation.
-#[derive(Clone)]
-pub(super) struct Reporter(Generation, Sender);
-
-impl Reporter {
-    pub(super) fn report(&self, progress: Progress) {
-        self.1.post(&ToLeader::Progress(self.0, progress));
-    }
-}
 
 pub(super) struct Seat {
     pub(super) terms: Start,

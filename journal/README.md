@@ -1,0 +1,15 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+
+| | |
+| --- | --- |
+| [job-and-target](job-and-target.md) | what is measured, and the size that shaped the design |
+| [backfill-rule](backfill-rule.md) | the one backfill, and the known bugs that it rules out |
+| [backfill-speed](backfill-speed.md) | where a backfill's time went |
+| [state-store](state-store.md) | weighted columnar runs |
+| [commit-log](commit-log.md), [recovery](recovery.md), [rebalancing](rebalancing.md) | commits, generations and ownership |
+| [sql](sql.md), [clients](clients.md) | PostgreSQL's semantics, and what clients are told |
+| [benchmark](benchmark.md) | how answers are checked and staleness is measured |
+| [testing-the-seam](testing-the-seam.md), [simulation](simulation.md), [chaos](chaos.md) | how it is tested |
+| [bugs](bugs.md) | every bug that those found |
