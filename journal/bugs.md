@@ -121,3 +121,13 @@
   nobody fit, both stayed. Their exclusions then ended a moment apart. The earlier fix ended exclusions only at a generation's start.
 - **Fix.** A member's exclusion also ends whenever the leader decides to keep it.
   Test: `late_reports_that_blame_all_members_leave_none_out_later`.
+
+## A write that has timed out lands after a later `FLUSH`
+
+- **Symptom.** An `INSERT` timed out during a recovery, with `40003`. The client ran `FLUSH`, found no row, and a second later
+  the row was there. One that follows our own advice would have written it twice.
+- **Found by** an independent check by hand, in 7 tries of 12. `seamline chaos` lets an unanswered write land at any time.
+- **Cause.** The session ran each write as a task of its own, which went on retrying after the client had been answered.
+- **Fix.** An interrupt drops the attempt. What is already in a worker's inbox is in an epoch no later than the `FLUSH`'s.
+  A command or a scanner's write that is still on the wire can yet be overtaken, by a `FLUSH` through another worker.
+  Test: `test_a_flush_settles_a_write_that_timed_out_during_a_recovery`.

@@ -7,6 +7,7 @@ import signal
 import threading
 import time
 
+import psycopg
 import pytest
 
 from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, churn, in_background, patiently, until
@@ -67,6 +68,22 @@ def test_a_killed_workers_partitions_go_to_the_others_until_it_is_back(cluster, 
             shutil.rmtree(victim.dir)
         cluster.revive(victim)
         assert cluster.shares() == {"worker-0": 4, "worker-1": 4, "worker-2": 4}
+
+
+def test_a_flush_settles_a_write_that_timed_out_during_a_recovery(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    for attempt in range(4):
+        victim, count = cluster.node("worker-1"), f"SELECT count(*) FROM t WHERE id = {attempt}"
+        with cluster.connect() as session:
+            session.execute("SET statement_timeout = 50")
+            cluster.stop(victim, signal.SIGKILL)
+            with pytest.raises(psycopg.Error):
+                session.execute(f"INSERT INTO t VALUES ({attempt})")
+        patiently(cluster.sql, "FLUSH")
+        settled = cluster.value(count)
+        cluster.pass_commits(2)
+        assert cluster.value(count) == settled
+        cluster.revive(victim)
 
 
 @pytest.mark.parametrize("cluster", [{"restart": True}], indirect=True, ids=["restart"])

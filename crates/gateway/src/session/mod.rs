@@ -249,19 +249,21 @@ impl Session {
         Ok(outcome.relations)
     }
 
-    /// Makes a change. Once sent it can't be called back, so an interrupt only ends the wait for its outcome.
-    async fn apply<T: Send + 'static>(
+    /// Makes a change. Once sent it can't be called back, so an interrupt leaves its outcome unknown.
+    async fn apply<T>(
         &mut self,
-        change: impl Future<Output = Result<T>> + Send + 'static,
+        change: impl Future<Output = Result<T>>,
         statements: usize,
         interrupt: &Interrupt,
     ) -> Result<T> {
         self.recent = None;
         // Until then, an interrupt is in time.
         interrupt.guard(async { Ok(()) }).await?;
+        // An interrupt drops the change. What was submitted stands, but nothing is submitted after the client has been
+        // answered, so a `FLUSH` then settles the outcome.
         let result = tokio::select! {
             biased;
-            result = tokio::spawn(change) => joined(result),
+            result = change => result,
             cause = interrupt.raised() => {
                 let message = format!("{} while waiting for its commit; it may still take effect", cause.message);
                 Err(SqlState::OUTCOME_UNKNOWN.error(message))
