@@ -4,6 +4,9 @@
 //! flush, and so the most that they can put ahead of a commit. As scans run at the lowest priority, that is usually
 //! all that it takes. A small share also limits their processor time.
 //!
+//! The governor hears of a slow commit only when the harm is done, so the window is also no more than the worker has
+//! lately been able to flush in a second and a half.
+//!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
 use std::collections::BTreeMap;
@@ -27,6 +30,7 @@ type Views = BTreeMap<RelationId, View>;
 
 /// The window is this many flushes, so that one is filled while another is written.
 const FLUSHES_AHEAD: u64 = 3;
+const SECONDS_FOR_A_FLUSH: f64 = 0.5;
 /// Each stops at a sixty-fourth of the memory.
 const MOST_READ_AHEADS: usize = 16;
 /// Below this share, processor time is limited in proportion.
@@ -42,6 +46,8 @@ pub(crate) struct Scheduler {
     owners: usize,
     ownership: Arc<Ownership>,
     allowance: Allowance,
+    /// A third of the window.
+    flush_bytes: u64,
     processor: Pace,
     running: Vec<Running>,
     next_ticket: Ticket,
@@ -69,6 +75,7 @@ impl Scheduler {
         ownership: Arc<Ownership>,
     ) -> Self {
         Self {
+            flush_bytes: host.tuning.sizes.flush_bytes,
             host,
             caller,
             other,
@@ -87,7 +94,12 @@ impl Scheduler {
         self.allowance = barrier.allowance.clone();
         self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < SHARE_OF_ALL_THREADS));
         self.processor.fill(barrier.at);
-        state.flush_early(unfinished(views), self.flush_bytes());
+        let most = self.host.tuning.sizes.flush_bytes as f64;
+        let speed = state.flush_bytes_per_second().filter(|_| self.allowance.is_enforced);
+        // Smaller flushes than this would only seem slower still, in a store that takes a while to answer.
+        let in_time = speed.map_or(most, |speed| (speed as f64 * SECONDS_FOR_A_FLUSH).max(most / 16.0));
+        self.flush_bytes = in_time.min(most * self.allowance.share).ceil() as u64;
+        state.flush_early(unfinished(views), self.flush_bytes);
     }
 
     /// Starts as many read-aheads as there is room for, between two epochs. Says whether any wait for a flush.
@@ -97,7 +109,7 @@ impl Scheduler {
             return false;
         }
         let unflushed: u64 = unfinished(views).map(|view| state.unflushed_bytes_of(view)).sum();
-        if unflushed + finished_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes() {
+        if unflushed + finished_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes {
             return backfills(views).any(Backfill::has_unclaimed);
         }
         while let Some(scanner) = self.vacancy() {
@@ -134,11 +146,7 @@ impl Scheduler {
             let backfills = || view.build.iter().flat_map(|build| build.backfills.values());
             backfills().all(Backfill::is_scanned) && !backfills().all(Backfill::is_done)
         };
-        views.values().any(ends_stage) || finished_bytes(views) >= self.flush_bytes()
-    }
-
-    fn flush_bytes(&self) -> u64 {
-        (self.host.tuning.sizes.flush_bytes as f64 * self.allowance.share).ceil() as u64
+        views.values().any(ends_stage) || finished_bytes(views) >= self.flush_bytes
     }
 
     /// The threads' worth of time that scans may take.

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use seamline_core::{RelationId, Result, Upload};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::{Arrangement, Shared};
 use crate::run::Run;
@@ -30,6 +31,7 @@ pub(super) struct Checkpoint {
 
 pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Flush>) -> Result<()> {
     while let Some(Flush { runs, checkpoint }) = queue.recv().await {
+        let (began, all_bytes) = (Instant::now(), runs.iter().map(|(_, runs)| super::bytes(runs)).sum::<u64>());
         let traces: Vec<_> = runs.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())).collect();
         for ((arrangement, flushed), stored) in runs.into_iter().zip(shared.objects.write(traces).await?) {
             let mut runs = arrangement.runs.lock();
@@ -37,6 +39,14 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
             runs.flushing -= flushed.len();
             runs.stored.extend(stored);
             shared.unflushed_bytes.fetch_sub(flushed.iter().map(|run| run.packed_bytes()).sum(), Ordering::Relaxed);
+        }
+        if all_bytes >= shared.objects.sizes.flush_bytes / 64 {
+            let speed = (all_bytes as f64 / began.elapsed().as_secs_f64().max(1e-6)) as u64;
+            // A slower flush is believed at once.
+            let last = shared.flush_speed.load(Ordering::Relaxed);
+            shared
+                .flush_speed
+                .store(if last == 0 { speed } else { speed.min(last.saturating_mul(2)) }, Ordering::Relaxed);
         }
         if let Some(checkpoint) = checkpoint {
             write_manifest(&shared, checkpoint).await?;

@@ -63,6 +63,8 @@ struct Shared {
     objects: Objects,
     arrangements: Mutex<BTreeMap<ArrangementId, Arc<Arrangement>>>,
     unflushed_bytes: AtomicU64,
+    /// See [`State::flush_bytes_per_second`]; 0 until it is known.
+    flush_speed: AtomicU64,
     /// Touched by each flush and each compaction, as either may make a compaction due.
     stored: watch::Sender<()>,
 }
@@ -111,6 +113,7 @@ impl State {
             objects: Objects::new(store, generation, worker, sizes),
             arrangements: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
+            flush_speed: AtomicU64::new(0),
             stored: watch::Sender::new(()),
         });
         let (flushes, queue) = mpsc::unbounded_channel();
@@ -173,6 +176,11 @@ impl State {
     /// The same, of one relation.
     pub fn unflushed_bytes_of(&self, relation: RelationId) -> u64 {
         self.of(relation).iter().map(|arrangement| bytes(&arrangement.runs.lock().memory)).sum()
+    }
+
+    /// How fast flushes have gone of late, once any was large enough to tell.
+    pub fn flush_bytes_per_second(&self) -> Option<u64> {
+        Some(self.shared.flush_speed.load(Ordering::Relaxed)).filter(|&speed| speed > 0)
     }
 
     /// The most stored runs in any one arrangement of the relations that `count`.
