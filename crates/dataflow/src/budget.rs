@@ -14,9 +14,9 @@ use seamline_store::Sorted;
 use crate::Host;
 use crate::meter::{Cost, Meter};
 
-/// What is left of the five seconds after the time between commits and an upload.
-const TIME: Duration = Duration::from_millis(1500);
-const TIME_FOR_A_CHANGE: Duration = Duration::from_micros(10);
+/// A commit may wait for two epochs, and for its upload.
+const TIME: Duration = Duration::from_secs(1);
+const TIME_FOR_A_CHANGE: Duration = Duration::from_micros(5);
 /// A view may fan each change out this many times, on top of its fixed share.
 const FAN_OUT: u64 = 4;
 
