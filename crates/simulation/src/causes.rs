@@ -46,6 +46,15 @@ impl Causes {
             self.recoveries_until = clock::now() + AFTERMATH;
         }
         self.stranded = stranded;
+        // Taking it back needs a commit first, which has to wait while a member is without the bucket.
+        if clock::now() < self.recoveries_until
+            && let Some(latest) = cluster.world.audit().latest()
+        {
+            let is_member = |name: &Name| latest.commit.members.iter().any(|member| member.name == *name);
+            if !workers.iter().all(is_member) && self.lacking.keys().any(is_member) {
+                self.recoveries_until = clock::now() + AFTERMATH;
+            }
+        }
 
         let recoveries = Mark::GenerationReplaced.count();
         if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
