@@ -131,3 +131,13 @@
 - **Fix.** An interrupt drops the attempt. What is already in a worker's inbox is in an epoch no later than the `FLUSH`'s.
   A command or a scanner's write that is still on the wire can yet be overtaken, by a `FLUSH` through another worker.
   Test: `test_a_flush_settles_a_write_that_timed_out_during_a_recovery`.
+
+## A scan over a view with equal rows outruns its rate limit
+
+- **Symptom.** A view limited to 100 rows a second had scanned 1,654 after 13.6 s, in jumps of nearly 300.
+- **Found by** `seamline chaos` on [real machines](real-machines.md), in a view over a `UNION ALL`.
+- **Cause.** Equal rows are stored once, with a weight. A page was sized in stored rows but counted by weight. The excess was a
+  debt to be waited out afterwards, and a new generation forgot it.
+- **Fix.** A page counts for no more rows than it has stored, which is also what it costs. Nothing changes for a table. Holding the
+  result back until it was paid for would have kept the count of copies, but also every change meanwhile, in memory.
+  Test: `copies_of_one_row_do_not_carry_a_scan_past_its_rate_limit`.

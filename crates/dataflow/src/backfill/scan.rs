@@ -45,7 +45,7 @@ pub(crate) struct Scan {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Scanned {
-    /// The start of each range that was reached, with the sum of its rows' weights.
+    /// The start of each range that was reached, with the rows that it had.
     pub ranges: Vec<(Range<Key>, u64)>,
     /// The flow's output over them.
     pub pieces: Vec<Piece>,
@@ -99,7 +99,8 @@ impl Scan {
                 let advance =
                     self.flow.operator.scan(&self.inputs, &rest, rows_left.min(page_rows), &mut output).await?;
                 rest.start = advance.end;
-                net_rows += advance.net_rows;
+                // Copies of a row are stored as one, which can't be scanned a part at a time to suit a rate limit.
+                net_rows += advance.net_rows.min(advance.rows_read as i64);
                 tokio::task::yield_now().await;
                 rows_left = if is_enough(meter.read()) { 0 } else { rows_left.saturating_sub(advance.rows_read) };
             }

@@ -139,6 +139,23 @@ fn rate_limits_are_kept_down_to_one_row_a_second_and_to_none() {
 }
 
 #[test]
+fn copies_of_one_row_do_not_carry_a_scan_past_its_rate_limit() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 4).await;
+        write(&mut cluster, table, 0..200, Some(7));
+        let copies = cluster.create_view(Plan::Scan { relation: table, columns: vec![1, 1] }, None, Placement::Owner);
+        cluster.finish_backfills().await;
+        let view = cluster.create_view(totals(copies), Some(8), Placement::Owner);
+        for epochs in 1..=200 {
+            cluster.epoch().await;
+            let scanned = cluster.rows_scanned.get(&view).copied().unwrap_or(0);
+            assert!(scanned <= 2 * epochs, "{scanned} rows in {epochs} epochs");
+        }
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
 fn no_row_is_scanned_twice_or_never_as_partitions_move_mid_scan() {
     for_seeds(20, |seed| async move {
         let (mut cluster, table) = loaded(seed, 2, 6).await;
