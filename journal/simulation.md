@@ -95,12 +95,14 @@ gave away more than it had to, and is now tighter:
 | it allowed | now |
 | --- | --- |
 | any takeover in a seed whose leader had once logged a failed request | only of a leader whose bucket had really been failing for 3 s, within 6 s of that |
-| any recovery in a seed that had once stranded a worker | two for each stranding, to leave it out and to take it back, within 6 s of it |
+| any recovery in a seed that had once stranded a worker | two for each stranding, to leave it out and to take it back; the first within 6 s of it |
 | lifting limits that needed 30 s of the 60 | only those that need over 50 s; the rest is for commits |
 | after one view's overrun, any view to fail and any scan to go back | only that view, and failures of those that read it |
 
 The reviewer's first version failed seeds 2511 and 3418, wrongly: a stranded worker is still out while all lack the bucket,
 and is taken back when that ends.
+It also set a time for the return, which an ailing bucket can put off at will (seeds 9220 and 1000025). Now a later recovery
+is allowed while a worker is out, still within the two.
 
 ## What it can't see
 

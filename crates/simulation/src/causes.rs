@@ -46,19 +46,13 @@ impl Causes {
             self.recoveries_until = clock::now() + AFTERMATH;
         }
         self.stranded = stranded;
-        // Taking it back needs a commit first, which has to wait while a member is without the bucket.
-        if clock::now() < self.recoveries_until
-            && let Some(latest) = cluster.world.audit().latest()
-        {
-            let is_member = |name: &Name| latest.commit.members.iter().any(|member| member.name == *name);
-            if !workers.iter().all(is_member) && self.lacking.keys().any(is_member) {
-                self.recoveries_until = clock::now() + AFTERMATH;
-            }
-        }
 
         let recoveries = Mark::GenerationReplaced.count();
         if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
-            assert!(clock::now() < self.recoveries_until, "a recovery without cause");
+            // Taking one back needs a commit first, and an ailing bucket can put that off for any time.
+            let latest = cluster.world.audit().latest();
+            let is_out = |name: &Name| latest.iter().any(|it| it.commit.members.iter().all(|it| it.name != *name));
+            assert!(clock::now() < self.recoveries_until || workers.iter().any(is_out), "a recovery without cause");
             assert!(recoveries <= 2 * Mark::WorkerStranded.count(), "more recoveries than stranded workers need");
         }
     }
