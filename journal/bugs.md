@@ -141,3 +141,12 @@
 - **Fix.** A page counts for no more rows than it has stored, which is also what it costs. Nothing changes for a table. Holding the
   result back until it was paid for would have kept the count of copies, but also every change meanwhile, in memory.
   Test: `copies_of_one_row_do_not_carry_a_scan_past_its_rate_limit`.
+
+## A join in the middle of heavy backfills breaks the five seconds
+
+- **Symptom.** Staleness reached 5.3 s and 6.5 s when a worker joined, in 2 of 32 joins at 200M rows on four cores.
+- **Found by** `seamline bench --scenario join-drain` and `kill-worker`; see [real machines](real-machines.md#recovery-in-a-long-run).
+- **Cause.** Each generation has a new governor, which began with the full share and no memory of slow commits, just when one
+  cache is empty and the producers are behind. This was reasoned from the code and borne out by the fix, not profiled.
+- **Fix.** A generation that starts amid backfills gives them a sixteenth at first, and commits as if the last commit had taken 2 s.
+  Both wear off by the usual rules. Test: `after_a_join_backfills_start_small_and_commits_come_sooner`.

@@ -56,6 +56,12 @@ impl Governor {
         }
     }
 
+    /// For a generation that starts amid backfills. Its caches may be empty and its producers are behind, so its first
+    /// commits will be slow, before any symptom has shown.
+    pub(crate) fn wary() -> Self {
+        Self { share: 1.0 / 16.0, worst_latency: Duration::from_secs(2), ..Self::new() }
+    }
+
     pub(crate) fn share(&self) -> f64 {
         self.share
     }

@@ -83,8 +83,9 @@ pub(crate) struct Run {
 
 impl Run {
     pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
+        let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
         Self {
-            governor: Governor::new(),
+            governor: if is_building && settings.protection { Governor::wary() } else { Governor::new() },
             protection: settings.protection,
             pace: Pace::new(settings, terms.epoch(), now),
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },

@@ -20,6 +20,15 @@ fn scans_wait_while_a_commit_is_stuck() {
 }
 
 #[test]
+fn after_a_join_backfills_start_small_and_commits_come_sooner() {
+    let mut story = backfilling(true);
+    story.connect("c").wait(300).skip().wait(1000);
+    assert!(story.share < 0.5);
+    assert!(story.trace.iter().any(|line| line.starts_with("committed")), "{:?}", story.trace);
+    assert_eq!(story.wait(2000).share, 1.0);
+}
+
+#[test]
 fn each_symptom_is_named_and_none_stops_a_backfill_for_good() {
     let throttled = |symptoms, cause: &str| {
         let mut story = backfilling(true);
