@@ -42,6 +42,23 @@ rows are of a later commit (`3fb8130`). None had a violation or an untested prom
 | folder, seed 7: 5 workers, 7 partitions, early commit off | 80 | 6.6 | 13 | 0.6 s, 3.2 s | 3.6 s |
 | etcd and SeaweedFS, seed 3780696574 | 101 | 6.6 | 22 | 0.6 s, 3.4 s | 0.6 s |
 
+## Repeated by a second checker
+
+Someone else who had not read the engine ran `seamline chaos --faults N` with fresh seeds, on dev builds. Each was run once, and
+none had a violation or an untested promise.
+
+| commit | run | faults | lone kills | to the next commit: median, worst | worst staleness |
+| --- | --- | --- | --- | --- | --- |
+| `92b260e` | folder, seed 905025667 | 200 | 36 | 0.6 s, 3.4 s | 1.7 s |
+| `92b260e` | etcd and SeaweedFS, seed 1617232921 | 100 | 18 | 0.6 s, 3.3 s | 1.6 s |
+
+Some commits earlier, they tried by script what the checker leaves out: cancelling a `CREATE` or letting it time out, `ALTER`,
+`DROP TABLE ... CASCADE`, `ON CONFLICT`, `53000` and `--backfill-only`. In the midst of each came `kill -9` of the client's worker, another,
+the leader or all nodes, or a hang. All of those held, as did `72000` and reads with no coordinator.
+
+One promise did not: that `FLUSH` and a look settle a `40003`. A write that timed out during a recovery landed after the look, in
+7 of 9 such cases; after the [fix](bugs.md), in 0 of 9. The checker can't see this, as it lets an open write land at any later time.
+
 ## Wrong guesses
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and
