@@ -150,3 +150,12 @@
   cache is empty and the producers are behind. This was reasoned from the code and borne out by the fix, not profiled.
 - **Fix.** A generation that starts amid backfills gives them a sixteenth at first, and commits as if the last commit had taken 2 s.
   Both wear off by the usual rules. Test: `after_a_join_backfills_start_small_and_commits_come_sooner`.
+
+## Workers are left out, and taken back, on stale news of the store
+
+- **Symptom.** Needless recoveries, in 14 of 20,000 new seeds. A worker that lacked the store was taken back while it still
+  lacked it; or was left out in the midst of an outage for all.
+- **Cause.** Being left out lasted only while another worker had the store. And "has it" meant "has not yet said otherwise",
+  which is up to 3 s old.
+- **Fix.** Only its own good probe brings a worker back, and leaving it out takes a recent good probe of another.
+  Tests: `a_worker_that_lacks_the_store_is_left_out...` and `a_worker_is_not_left_out_for_an_outage_that_the_others_have_yet_to_notice`.

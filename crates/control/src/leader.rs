@@ -187,7 +187,7 @@ impl Leader {
         match message {
             ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Trouble(trouble) => node.trouble = trouble,
-            ToLeader::Probed(answered) => node.lacks_store = !answered,
+            ToLeader::Probed(answered) => node.probed(answered, now),
             ToLeader::Drain => node.draining = true,
             ToLeader::Command(ticket, command) => self.commands.push((now, (link, ticket), command)),
             ToLeader::Status(ticket) => {

@@ -21,12 +21,24 @@ pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
     pub(crate) trouble: Option<String>,
-    pub(crate) lacks_store: bool,
+    lacks_store: bool,
+    /// When it last said that the store had answered.
+    answered_at: Duration,
     /// Since when it has lacked the store while another worker has had it.
     stranded_since: Option<Duration>,
+    is_stranded: bool,
     pub(crate) draining: bool,
     pub(crate) excluded_until: Duration,
     first_generation: Option<Generation>,
+}
+
+impl Node {
+    pub(crate) fn probed(&mut self, answered: bool, now: Duration) {
+        self.lacks_store = !answered;
+        if answered {
+            self.answered_at = now;
+        }
+    }
 }
 
 pub(crate) struct Roster {
@@ -47,7 +59,7 @@ impl Roster {
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction) {
         self.absent.remove(&introduction.name);
         let (reads, trouble, draining, excluded_until, first_generation) = Default::default();
-        let (lacks_store, stranded_since) = (false, None);
+        let (lacks_store, answered_at, stranded_since, is_stranded) = Default::default();
         self.nodes.insert(
             link,
             Node {
@@ -55,7 +67,9 @@ impl Roster {
                 reads,
                 trouble,
                 lacks_store,
+                answered_at,
                 stranded_since,
+                is_stranded,
                 draining,
                 excluded_until,
                 first_generation,
@@ -79,7 +93,7 @@ impl Roster {
         for member in members {
             let node = self.nodes.get_mut(member).expect("a candidate");
             node.first_generation.get_or_insert(generation);
-            node.excluded_until = Duration::ZERO;
+            (node.excluded_until, node.is_stranded) = (Duration::ZERO, false);
         }
     }
 
@@ -95,13 +109,22 @@ impl Roster {
     /// Leaves out the workers that are stranded without the store, for as long as they are, and returns their links.
     pub(crate) fn exclude_stranded(&mut self, now: Duration) -> Vec<LinkId> {
         let is_fit = |node: &Node| !node.lacks_store && !node.draining && node.excluded_until <= now;
-        let another_has_it = self.links(Role::Worker).iter().any(|link| is_fit(&self.nodes[link]));
+        let fit = self.links(Role::Worker).into_iter().map(|link| &self.nodes[&link]).filter(|node| is_fit(node));
+        let last_answered = fit.map(|node| node.answered_at).max();
         let mut stranded = Vec::new();
         for (link, node) in &mut self.nodes {
-            node.stranded_since = (node.lacks_store && another_has_it).then(|| node.stranded_since.unwrap_or(now));
-            if node.stranded_since.is_some_and(|since| now >= since + STRANDING) {
-                node.excluded_until = node.excluded_until.max(now + STRANDING);
+            let is_alone = node.lacks_store && last_answered.is_some();
+            node.stranded_since = is_alone.then(|| node.stranded_since.unwrap_or(now));
+            // The others take seconds to notice an outage, so only their recent answers show that they are spared.
+            let has_lasted = |since| now >= since + STRANDING && last_answered >= Some(since + STRANDING / 2);
+            if node.stranded_since.is_some_and(has_lasted) {
+                node.is_stranded = true;
                 stranded.push(*link);
+            }
+            // An outage for all, meanwhile, is no reason to take it back.
+            node.is_stranded &= node.lacks_store;
+            if node.is_stranded {
+                node.excluded_until = node.excluded_until.max(now + STRANDING);
             }
         }
         stranded

@@ -123,11 +123,21 @@ fn a_lost_workers_reads_hold_garbage_back_for_a_while() {
 fn a_worker_that_lacks_the_store_is_left_out_until_it_has_it_unless_all_lack_it() {
     let mut story = Story::running(true);
     story.stall(UPLOADS).say("a", ToLeader::Probed(false)).wait(2000).say("b", ToLeader::Probed(false)).wait(10_000);
-    story.say("a", ToLeader::Probed(true)).wait(3000);
+    story.say("a", ToLeader::Probed(true)).wait(2000).say("a", ToLeader::Probed(true)).wait(1000);
     let starts = |story: &Story| {
         Vec::from_iter(story.trace.iter().filter_map(|line| line.strip_prefix("start ")?.get(..6))).join(" ")
     };
     assert_eq!(starts(&story), "");
     assert_eq!(starts(story.wait(100).resume().wait(60_000)), "aaaaaa");
+    assert_eq!(starts(story.skip().say("a", ToLeader::Probed(false)).wait(10_000)), "", "taken back in an outage");
+    story.say("a", ToLeader::Probed(true));
     assert_eq!(starts(story.skip().say("b", ToLeader::Probed(true)).wait(3100)), "aaabbb");
+}
+
+#[test]
+fn a_worker_is_not_left_out_for_an_outage_that_the_others_have_yet_to_notice() {
+    let mut story = Story::running(true);
+    let first = story.generation;
+    story.say("b", ToLeader::Probed(false)).wait(500).say("a", ToLeader::Probed(true)).wait(3000);
+    assert_eq!(story.say("a", ToLeader::Probed(false)).wait(10_000).generation, first);
 }
