@@ -103,6 +103,8 @@ The reviewer's first version failed seeds 2511 and 3418, wrongly: a stranded wor
 and is taken back when that ends.
 It also set a time for the return, which an ailing bucket can put off at will (seeds 9220 and 1000025). Now a later recovery
 is allowed while a worker is out, still within the two.
+And it began a worker's 3 s anew after any respite, though the 91 ms of seed 119472 can lie between two probes. Only one of a
+second, the probes' spacing, does so now.
 
 ## What it can't see
 

@@ -2,6 +2,7 @@
 //! before it, and that is judged by what really ails the bucket and not by what the nodes say.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::clock;
@@ -11,19 +12,23 @@ use crate::world::{Ailment, Name, Service};
 
 /// A node whose bucket has failed it for this long may give way to another.
 const LASTING: Duration = Duration::from_secs(3);
+/// Workers probe the bucket this often, and so may miss a shorter respite.
+const PROBE_GAP: Duration = Duration::from_secs(1);
 /// How long after its cause a takeover or a recovery may come.
 const AFTERMATH: Duration = Duration::from_secs(6);
 
+type Spells = BTreeMap<Name, Range<Duration>>;
+
 #[derive(Default)]
 pub struct Causes {
-    /// The workers that are without the bucket, and since when.
-    lacking: BTreeMap<Name, Duration>,
+    /// When each worker was last without the bucket.
+    lacking: Spells,
     /// Those of them that may be left out, as another has had it meanwhile.
     stranded: Vec<Name>,
     recoveries_until: Duration,
     recoveries: u64,
-    /// The nodes whose requests to the bucket may fail, and since when.
-    failing: BTreeMap<Name, Duration>,
+    /// When each node's requests to the bucket last could fail.
+    failing: Spells,
     replaceable_until: BTreeMap<Name, Duration>,
     leader: Option<Name>,
     takeovers: u64,
@@ -39,8 +44,9 @@ impl Causes {
     fn check_recoveries(&mut self, cluster: &Cluster) {
         let workers = cluster.workers();
         let is_lacking = |name: &Name| cluster.world.ails(Service::Bucket, name, Ailment::Down);
-        let mut stranded = lasting(&mut self.lacking, workers.iter().copied().filter(is_lacking));
-        stranded.retain(|name| self.lacking.len() < workers.len() || self.stranded.contains(name));
+        let lacking = Vec::from_iter(workers.iter().copied().filter(is_lacking));
+        let mut stranded = lasting(&mut self.lacking, &lacking, PROBE_GAP);
+        stranded.retain(|name| lacking.len() < workers.len() || self.stranded.contains(name));
         for name in &stranded {
             Mark::WorkerStranded.hit_if(!self.stranded.contains(name));
             self.recoveries_until = clock::now() + AFTERMATH;
@@ -62,7 +68,8 @@ impl Causes {
         let names = Vec::from_iter(cluster.nodes().iter().map(|node| node.name));
         let ails = |name, ailment| cluster.world.ails(Service::Bucket, name, ailment);
         let is_failing = |name: &Name| ails(name, Ailment::Down) || ails(name, Ailment::Flaky);
-        for name in lasting(&mut self.failing, names.iter().copied().filter(is_failing)) {
+        let failing = Vec::from_iter(names.iter().copied().filter(is_failing));
+        for name in lasting(&mut self.failing, &failing, Duration::ZERO) {
             self.replaceable_until.insert(name, clock::now() + AFTERMATH);
         }
 
@@ -77,8 +84,10 @@ impl Causes {
     }
 }
 
-/// Notes who is `ailing` now, and returns those who have been for long.
-fn lasting(since: &mut BTreeMap<Name, Duration>, ailing: impl Iterator<Item = Name>) -> Vec<Name> {
-    *since = ailing.map(|name| (name, since.get(name).copied().unwrap_or(clock::now()))).collect();
-    since.iter().filter(|(_, since)| clock::now() >= **since + LASTING).map(|(name, _)| *name).collect()
+/// Notes who is `ailing` now, and returns those who have been for long. A spell outlives a shorter break than `respite`.
+fn lasting(spells: &mut Spells, ailing: &[Name], respite: Duration) -> Vec<Name> {
+    let now = clock::now();
+    ailing.iter().for_each(|name| spells.entry(name).or_insert(now..now).end = now);
+    spells.retain(|name, spell| ailing.contains(name) || now < spell.end + respite);
+    ailing.iter().copied().filter(|name| now >= spells[name].start + LASTING).collect()
 }
