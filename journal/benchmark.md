@@ -50,3 +50,22 @@ ordinary, paused view shows for the same partition.
 To see that they can fail, replicas were made to leave out the runs that are still in memory. Both scenarios, at the size
 that `./test` runs them, then failed, though before the oracle had its turn: reading the new view met a row that had been
 retracted but never added.
+
+## Being fair to the peers
+
+A slow peer flatters us, so each doubt went the peer's way. DuckDB first read a Parquet file for each million rows. At 50M
+rows that cost it 1.35 and 1.37 s of each core, against 1.27 and 1.26 with one file for each table, so it now gets one.
+Keeping the order of rows, and caching the files' metadata, made no difference that we could see.
+
+We had looked because DuckDB took 9.1 s for 200M rows on one machine, where about 6 were expected. The files were the wrong
+guess for most of that: on the next VM, of the same kind, the baseline too ran twice as fast. So figures are only compared when
+one machine produced them in turn.
+
+Flink gets CSV files with only the columns that a view reads, is told that `tracking` only grows, and doesn't wait for a last
+checkpoint. Its answers are discarded unchecked, and RocksDB, which is slower, isn't run.
+
+## Variants
+
+A variant changes how a value is drawn or typed, or adds columns that are functions of others, so the one oracle checks
+them all. NULL is the largest `i64`, which sorts where PostgreSQL puts it. The price: a composite key's first column
+follows from its second. The engine isn't told that, and must sort, join and group by both.
