@@ -44,13 +44,21 @@ rows are of a later commit (`3fb8130`). None had a violation or an untested prom
 
 ## Repeated by a second checker
 
-Someone else who had not read the engine ran `seamline chaos --faults N` with fresh seeds, on dev builds. Each was run once, and
-none had a violation or an untested promise.
+Someone else who had not read the engine ran `seamline chaos --faults N` with fresh seeds, on dev builds. Each was run once.
+**One had a violation**, the last; none had an untested promise.
 
 | commit | run | faults | lone kills | to the next commit: median, worst | worst staleness |
 | --- | --- | --- | --- | --- | --- |
 | `92b260e` | folder, seed 905025667 | 200 | 36 | 0.6 s, 3.4 s | 1.7 s |
 | `92b260e` | etcd and SeaweedFS, seed 1617232921 | 100 | 18 | 0.6 s, 3.3 s | 1.6 s |
+| `f082e07` | etcd and SeaweedFS, seed 1159464896 | 100 | 19 | 0.6 s, 3.3 s | 1.4 s |
+| `f082e07` | folder, seed 3163294428 | 200 | 38 | 0.6 s, 3.3 s | 1.7 s |
+| `afab167` | etcd and SeaweedFS, seed 2004520362 | 100 | 20 | 0.6 s, 3.3 s | 1.7 s |
+| `afab167` | folder, seed 1721437912 | 201 | 31 | 0.6 s, 3.3 s | **6.2 s** |
+
+**Open: promise 21 broke once,** for 24 batches of one producer. A brief cut had a worker left out for 15 s, which outlasted the cut.
+A join then ended all streams, and the producer connected again to that worker. It held the stream for its 6 s of waiting, while the
+others went on committing. Nothing was lost or wrong. A worker that is left out should refuse at once.
 
 Some commits earlier, they tried by script what the checker leaves out: cancelling a `CREATE` or letting it time out, `ALTER`,
 `DROP TABLE ... CASCADE`, `ON CONFLICT`, `53000` and `--backfill-only`. In the midst of each came `kill -9` of the client's worker, another,

@@ -122,15 +122,12 @@ Types other than integers. Memory, and a full disk.
 | third, at `d7758e3` | **none**, in 7 min 36 s |
 | fourth, at `be690ad`, with packed blocks and a new sort | **none**, in two parts of 3,000 and 17,000 seeds |
 | new seeds, `100000..120000`, at `92b260e`, by the reviewer, with the tighter checks | **18**, see below; and none in `1000000..1002000` |
+| the same, at `afab167` | **1**, the check that was wrong about seed 119472; and none in `1000000..1002000` |
+| `100000..120000` at `e20ad4f`, which changes only that check | **none** |
 
 The third checked 1.68 million epochs of unfinished views, 1.39 million commits and 607,000 reads, through 86,000 crashes,
 32,000 takeovers and 61,000 recoveries mid-backfill. All 13 mistakes were caught, the most elusive by seed 259.
 No seed has yet shown a wrong row or a lost write. A seed's story changes with the code, so each bug also has a direct test.
 
-Of the 18, four were the reviewer's wrong time for a return, and pass without it. The other **14 are open**. Each is a needless
-recovery, when a worker's own lack of the bucket overlaps an outage for all. That costs time, and the seed ends there.
-
-- Ten have too many recoveries (101362, 101447, 101831, 102065, 103562, 105729, 107274, 107350, 111546, 118493). In the first three,
-  a worker is taken back while it still lacks the bucket, and is then left out again.
-- Four have one without cause (102471, 108186, 119472, 119586). In the first, a worker is left out during an outage for all, having
-  lacked the bucket alone for just under 3 s before it.
+Of the 18, four were the reviewer's wrong time for a return, and pass without it. One was seed 119472. The other 13 were
+needless recoveries, when a worker's own lack of the bucket overlapped an outage for all, and are [fixed](bugs.md).
