@@ -54,7 +54,7 @@ Both were built, and timed alternately in one process on 1M rows with Zipf keys.
 | carrier, day | 691,544 / 421,708 | **54** | 119 |
 
 We had expected hashing to win wherever it shrinks the output. It loses once its table leaves the cache, even counting
-some 90 ns downstream for each row that it saves. So a flow hashes until most of a batch is new, and then sorts. The
+an estimated 90 ns downstream for each row that it saves. So a flow hashes until most of a batch is new, and then sorts. The
 design that sorted twice instead is in commit `8effd06`.
 
 ## Tried, with no effect that we could measure

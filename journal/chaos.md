@@ -56,9 +56,10 @@ Someone else who had not read the engine ran `seamline chaos --faults N` with fr
 | `afab167` | etcd and SeaweedFS, seed 2004520362 | 100 | 20 | 0.6 s, 3.3 s | 1.7 s |
 | `afab167` | folder, seed 1721437912 | 201 | 31 | 0.6 s, 3.3 s | **6.2 s** |
 
-**Open: promise 21 broke once,** for 24 batches of one producer. A brief cut had a worker left out for 15 s, which outlasted the cut.
+**Promise 21 broke once,** for 24 batches of one producer. A brief cut had a worker left out for 15 s, which outlasted the cut.
 A join then ended all streams, and the producer connected again to that worker. It held the stream for its 6 s of waiting, while the
-others went on committing. Nothing was lost or wrong. A worker that is left out should refuse at once.
+others went on committing. Nothing was lost or wrong. A worker that is left out now passes streams on, as a scanner does.
+Test: `a_worker_that_is_left_out_passes_streams_on`.
 
 Some commits earlier, they tried by script what the checker leaves out: cancelling a `CREATE` or letting it time out, `ALTER`,
 `DROP TABLE ... CASCADE`, `ON CONFLICT`, `53000` and `--backfill-only`. In the midst of each came `kill -9` of the client's worker, another,

@@ -52,8 +52,13 @@ impl Shared {
     pub(super) async fn produce(&self, key: Key) -> Result<Box<dyn Producer>> {
         let home_in =
             |ownership: &Ownership| ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
-        let mut link = if self.is_scanner() {
-            let commit = &self.snapshots.latest().await?.commit;
+        let mut link = if self.is_scanner() || self.seat().is_err() {
+            // Without a seat, it still passes streams on to a generation that is running without it.
+            let latest = self.snapshots.latest().await?;
+            let commit = &latest.commit;
+            if latest.generation != commit.generation || commit.members.iter().any(|it| it.name == self.me.name) {
+                return Err(recovering());
+            }
             let home = &commit.members[home_in(&commit.ownership)];
             self.environment.dial(&home.address, Purpose::Produce(commit.generation, key.0, key.1)).await?
         } else {

@@ -107,6 +107,23 @@ async fn a_worker_that_has_heartbeats_but_cannot_be_dialed_is_left_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_worker_that_is_left_out_passes_streams_on() {
+    let (rig, a, b) = Rig::start().await;
+    rig.close_port("a");
+    for name in PRODUCERS {
+        b.produce(TABLE, name).await.unwrap();
+    }
+    b.command(Command::Flush).await.unwrap();
+    assert!(!a.is_serving());
+
+    let came_at = Instant::now();
+    let mut stream = a.produce(TABLE, PRODUCERS[0]).await.unwrap();
+    assert!(came_at.elapsed() < Duration::from_secs(1));
+    stream.send(1, row(1)).await.unwrap().await.unwrap();
+    assert_eq!(rows(&b).await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_takes_over_from_a_silent_leader_but_not_from_one_that_holds_commits() {
     let (rig, a, _b) = Rig::start().await;
     let standby = rig.coordinator("standby");
