@@ -59,7 +59,8 @@ Someone else who had not read the engine ran `seamline chaos --faults N` with fr
 **Promise 21 broke once,** for 24 batches of one producer. A brief cut had a worker left out for 15 s, which outlasted the cut.
 A join then ended all streams, and the producer connected again to that worker. It held the stream for its 6 s of waiting, while the
 others went on committing. Nothing was lost or wrong. A worker that is left out now passes streams on, as a scanner does.
-Test: `a_worker_that_is_left_out_passes_streams_on`.
+Test: `a_worker_that_is_left_out_passes_streams_on`. With that fix (`4a8f077`) the same seed ran 201 faults with no violation,
+and the simulation's seeds 100000..120000 passed.
 
 Some commits earlier, they tried by script what the checker leaves out: cancelling a `CREATE` or letting it time out, `ALTER`,
 `DROP TABLE ... CASCADE`, `ON CONFLICT`, `53000` and `--backfill-only`. In the midst of each came `kill -9` of the client's worker, another,

@@ -1,6 +1,8 @@
 """An S3 bucket in SeaweedFS, behind a relay that can hold requests back; and the etcd that goes with it."""
 
 import contextlib
+import os
+import random
 import shutil
 import signal
 import socket
@@ -13,8 +15,13 @@ from .waiting import in_background, until
 
 
 def free_ports(count):
-    with contextlib.ExitStack() as stack:
-        return [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
+    """Ports of this test process's own, below the range from which any outgoing connection could take them first."""
+    first = 5000 + 100 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
+    free = []
+    for port in random.SystemRandom().sample(range(first, first + 100), 100):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            free.append(port)
+    return free[:count]
 
 
 class Relay:
