@@ -19,8 +19,7 @@ const RECENT: Duration = Duration::from_secs(5);
 pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
     let next = |(id, view): (RelationId, &View)| {
         let upstream: Vec<_> = view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).collect();
-        let has_failed = |view: &View| matches!(view.state, ViewState::Failed(_));
-        let state = match upstream.iter().find(|upstream| upstream.view().is_some_and(has_failed)) {
+        let state = match upstream.iter().find(|upstream| upstream.failure().is_some()) {
             Some(failed) => ViewState::Failed(format!("it reads \"{}\", which has failed", failed.name)),
             None if has_slack && upstream.iter().all(|upstream| upstream.is_ready()) => {
                 ViewState::Backfilling { stage: 0 }

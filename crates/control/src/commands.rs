@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use seamline_core::catalog::{Definition, Relation};
 use seamline_core::cluster::{Command, Outcome};
+use seamline_core::source::{Slot, SourceState, rejects_of, rejects_table};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 type Decision = (Vec<Definition>, Outcome);
@@ -12,6 +13,19 @@ type Decision = (Vec<Definition>, Outcome);
 pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
     match command {
         Command::Create { relation, if_not_exists } => create(catalog, relation, if_not_exists),
+        Command::CreateSource { relation, slot, if_not_exists } => {
+            create_source(catalog, relation, slot.map(|slot| *slot), if_not_exists)
+        }
+        Command::SetSourceState(id, state) => {
+            let source = catalog.get(id).and_then(|table| table.source.as_ref());
+            let moves_on = source.is_some_and(|source| match source.state {
+                SourceState::Copying => true,
+                SourceState::Ready => matches!(state, SourceState::Stopped(_)),
+                SourceState::Stopped(_) => false,
+            });
+            Ok((Vec::from_iter(moves_on.then_some(Definition::SetSourceState(id, state))), Outcome::default()))
+        }
+        Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Drop { names, views, if_exists, cascade } => {
             let (mut named, mut notices) = (BTreeSet::new(), Vec::new());
             for name in names {
@@ -32,7 +46,7 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         Command::SetRateLimit(name, limit) => {
             Ok((vec![Definition::SetRateLimit(find(catalog, &name, true)?, limit)], Outcome::default()))
         }
-        Command::Flush | Command::HoldCommits(_) => Ok(Decision::default()),
+        Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
     }
 }
 
@@ -50,12 +64,45 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
     Ok((vec![Definition::Create(id, relation)], Outcome { relations: vec![id], notices: Vec::new() }))
 }
 
+fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_not_exists: bool) -> Result<Decision> {
+    let rejects = rejects_table(&table.name);
+    let mut set_slot = None;
+    if let Some((name, slot)) = table.source.as_mut().and_then(|source| source.slot.as_mut()).zip(slot) {
+        let is_shared = |(name, other): &(&String, &Slot)| {
+            other.database == slot.database && catalog.followers(name).next().is_some()
+        };
+        if let Some((shared, _)) = catalog.slots().iter().find(is_shared) {
+            name.clone_from(shared);
+        }
+        set_slot = Some(Definition::SetSlot(name.clone(), Some(slot)));
+    }
+    let is_namesake = rejects.name == table.name;
+    let (mut definitions, outcome) = create(catalog, table, if_not_exists)?;
+    if let [id] = outcome.relations[..] {
+        if is_namesake || catalog.find(&rejects.name).is_some() {
+            let taken =
+                format!("relation \"{}\" already exists, and the source needs it for its rejects", rejects.name);
+            return Err(SqlState::DUPLICATE_RELATION.error(taken));
+        }
+        definitions.extend([Definition::Create(rejects_of(id), rejects)].into_iter().chain(set_slot));
+    }
+    Ok((definitions, outcome))
+}
+
 fn remove(
     catalog: &Catalog,
     mut doomed: BTreeSet<RelationId>,
     cascade: bool,
     mut notices: Vec<String>,
 ) -> Result<Decision> {
+    for (id, table) in catalog.iter().filter(|(_, table)| table.source.is_some()) {
+        if doomed.contains(&id) {
+            doomed.insert(rejects_of(id));
+        } else if doomed.contains(&rejects_of(id)) {
+            let needed = format!("cannot drop the rejects of table {}, which go with it; use DELETE", table.name);
+            return Err(SqlState::HAS_DEPENDENTS.error(needed));
+        }
+    }
     // A view comes after all that it reads, so one pass finds views on views too.
     for (id, view) in catalog.iter() {
         let Some(upstream) = view.upstream().into_iter().find(|upstream| doomed.contains(upstream)) else { continue };

@@ -207,6 +207,8 @@ impl Leader {
                     Progress::Uploaded(upload) => out.extend(run.uploaded(now, worker, upload)),
                     Progress::Hurry(after) => run.hurry(after),
                     Progress::Awaited(epoch) => run.await_commit(epoch),
+                    Progress::SourceTrouble(table, Some(why)) => drop(run.sources_down.insert((table, worker), why)),
+                    Progress::SourceTrouble(table, None) => drop(run.sources_down.remove(&(table, worker))),
                     Progress::Unreachable(_) | Progress::Failed(_) => run.abandon(),
                 }
             }
@@ -317,6 +319,9 @@ impl Leader {
             ),
             nodes,
             commits: self.recent_commits.iter().cloned().collect(),
+            sources_down: (self.run().iter().flat_map(|run| &run.sources_down))
+                .map(|((table, _), why)| (*table, why.clone()))
+                .collect(),
             commits_are_held: self.run().is_some_and(Run::holds_commits),
         }
     }

@@ -66,6 +66,8 @@ pub enum Progress {
     Hurry(Epoch),
     /// A statement is waiting for the commit of this epoch.
     Awaited(Epoch),
+    /// Why it can't reach this table's source, or that it can again.
+    SourceTrouble(RelationId, Option<String>),
     /// It can't connect to the member with this name.
     Unreachable(String),
     /// It can't go on, for this reason.

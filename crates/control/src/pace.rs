@@ -35,6 +35,8 @@ pub(crate) struct Pace {
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
     forced: bool,
     pub(crate) held: bool,
+    /// The sources that are in the middle of a transaction, which not even a forced commit may cut in two.
+    pub(crate) open_transactions: usize,
 }
 
 impl Pace {
@@ -53,6 +55,7 @@ impl Pace {
             awaited: start,
             forced: true,
             held: false,
+            open_transactions: 0,
             settings,
         }
     }
@@ -107,7 +110,7 @@ impl Pace {
     pub(crate) fn next(&mut self, now: Duration, committing: bool, lead: Duration) -> Option<(Epoch, bool)> {
         let Settings { barrier_interval, commit_every, early_commit, .. } = self.settings;
         let timed = now >= self.deadline()?;
-        let may_commit = !committing && (self.forced || !self.held);
+        let may_commit = !committing && self.open_transactions == 0 && (self.forced || !self.held);
         let urgent = may_commit && (self.forced || early_commit && self.awaited > self.last_commit.0);
         if !(timed || urgent || self.hurried && self.finished == self.sent) {
             return None;

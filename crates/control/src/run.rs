@@ -79,6 +79,8 @@ pub(crate) struct Run {
     reports: BTreeMap<Epoch, Vec<EpochReport>>,
     uncommitted: Uncommitted,
     committing: Option<Committing>,
+    /// Why a worker can't reach a table's source.
+    pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
 }
 
 impl Run {
@@ -97,6 +99,7 @@ impl Run {
             course: Course::Open,
             reports: BTreeMap::new(),
             committing: None,
+            sources_down: BTreeMap::new(),
         }
     }
 
@@ -146,8 +149,15 @@ impl Run {
     }
 
     pub(crate) fn command(&mut self, asker: Asker, command: Command, out: &mut Vec<Action>) {
-        if let Command::HoldCommits(held) = command {
-            self.pace.held = held;
+        if let Command::HoldCommits(held) | Command::HoldForSource(_, held) = command {
+            match command {
+                Command::HoldForSource(generation, _) if generation != self.terms.generation => {
+                    return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
+                }
+                Command::HoldForSource(_, true) => self.pace.open_transactions += 1,
+                Command::HoldForSource(_, false) => self.pace.open_transactions -= 1,
+                _ => self.pace.held = held,
+            }
             return match &mut self.committing {
                 Some(last) if held => last.contents.answers.push((asker, Ok(Outcome::default()))),
                 _ => out.push(answer(asker, Ok(Outcome::default()))),

@@ -10,6 +10,7 @@ use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
+use crate::source::{Slot, Source, SourceState};
 
 /// A table's or view's identity. Ids only rise, so a view's is above those of all that it reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,6 +47,8 @@ pub struct Relation {
     pub columns: Vec<Column>,
     /// Where its rows come from.
     pub kind: Kind,
+    /// The system that writes to it, if it is a table and clients don't.
+    pub source: Option<Box<Source>>,
 }
 
 /// Where a relation's rows come from.
@@ -116,6 +119,22 @@ impl Relation {
     /// Whether it can be read, and backfilled from.
     pub fn is_ready(&self) -> bool {
         self.view().is_none_or(|view| matches!(view.state, ViewState::Ready { .. }))
+            && self.source.as_ref().is_none_or(|source| source.state == SourceState::Ready)
+    }
+
+    /// Why it will never be ready, if that is so.
+    pub fn failure(&self) -> Option<&str> {
+        match (&self.kind, self.source.as_deref()) {
+            (Kind::View(View { state: ViewState::Failed(reason), .. }), _)
+            | (_, Some(Source { state: SourceState::Stopped(reason), .. })) => Some(reason),
+            _ => None,
+        }
+    }
+
+    /// Whether it mirrors a table without a key. A deletion then names a row by all its values, and removes one copy.
+    pub fn is_bag(&self) -> bool {
+        matches!(&self.kind, Kind::Table { key } if key.is_empty())
+            && self.source.as_ref().is_some_and(|source| source.slot.is_some())
     }
 
     /// The tables and views that it reads.
@@ -135,18 +154,23 @@ pub enum Definition {
     SetState(RelationId, ViewState),
     /// Sets or lifts a view's rate limit.
     SetRateLimit(RelationId, Option<u64>),
+    /// Moves a source on.
+    SetSourceState(RelationId, SourceState),
+    /// Adds, replaces or removes the slot with this name.
+    SetSlot(String, Option<Slot>),
 }
 
 /// The users' tables and views at one epoch. The built-in tables are not listed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     relations: BTreeMap<RelationId, Arc<Relation>>,
+    slots: Arc<BTreeMap<String, Slot>>,
     next_id: RelationId,
 }
 
 impl Default for Catalog {
     fn default() -> Self {
-        Self { relations: BTreeMap::new(), next_id: RelationId::FIRST_OF_USERS }
+        Self { relations: BTreeMap::new(), slots: Arc::default(), next_id: RelationId::FIRST_OF_USERS }
     }
 }
 
@@ -166,6 +190,17 @@ impl Catalog {
         self.relations.iter().map(|(id, relation)| (*id, relation))
     }
 
+    /// The slots that may exist in other databases, by name.
+    pub fn slots(&self) -> &BTreeMap<String, Slot> {
+        &self.slots
+    }
+
+    /// The tables that follow a slot, and have not stopped. Once there are none, there will never be any again.
+    pub fn followers(&self, slot: &str) -> impl Iterator<Item = (RelationId, &Arc<Relation>)> {
+        let follows = move |source: &Source| source.slot.as_deref() == Some(slot);
+        self.iter().filter(move |(_, table)| table.source.as_deref().is_some_and(follows) && table.failure().is_none())
+    }
+
     /// The id that the next relation gets.
     pub fn next_id(&self) -> RelationId {
         self.next_id
@@ -182,6 +217,14 @@ impl Catalog {
             Definition::Drop(id) => drop(self.relations.remove(id)),
             Definition::SetState(id, state) => self.view_mut(*id).state = state.clone(),
             Definition::SetRateLimit(id, limit) => self.view_mut(*id).rate_limit = *limit,
+            Definition::SetSourceState(id, state) => {
+                let source = self.relations.get_mut(id).and_then(|table| Arc::make_mut(table).source.as_mut());
+                source.expect("a table with a source").state = state.clone();
+            }
+            Definition::SetSlot(name, Some(slot)) => {
+                drop(Arc::make_mut(&mut self.slots).insert(name.clone(), slot.clone()))
+            }
+            Definition::SetSlot(name, None) => drop(Arc::make_mut(&mut self.slots).remove(name)),
         }
     }
 

@@ -3,6 +3,7 @@
 //! Any call may fail with `UNAVAILABLE`, which means that nothing happened. A write or a command may also fail with
 //! `OUTCOME_UNKNOWN`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -14,8 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Relation, ViewState};
 use crate::expr::Selection;
+use crate::source::{Slot, SourceState};
 use crate::write::{Put, Write};
-use crate::{Addresses, Catalog, Epoch, Partition, RelationId, Result};
+use crate::{Addresses, Catalog, Epoch, Generation, Partition, RelationId, Result};
 
 /// The whole cluster, through one worker.
 #[async_trait]
@@ -81,7 +83,7 @@ pub trait Producer: Send {
     async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement>;
 }
 
-/// A request to the coordinator. All but `HoldCommits` return once they are committed.
+/// A request to the coordinator. All but the holds return once they are committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Adds a table, or a view in the state `Queued`.
@@ -91,6 +93,19 @@ pub enum Command {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
+    /// Adds a table that has a source, with the table for its rejects.
+    CreateSource {
+        /// What to add.
+        relation: Relation,
+        /// The slot that it names. If other tables follow a slot in that database, it joins them instead.
+        slot: Option<Box<Slot>>,
+        /// Whether a name in use is skipped instead of being an error.
+        if_not_exists: bool,
+    },
+    /// Moves a source on. One that is gone, or further on, is skipped.
+    SetSourceState(RelationId, SourceState),
+    /// Removes a slot that no table follows.
+    ForgetSlot(String),
     /// Removes relations, all or none.
     Drop {
         /// Their names.
@@ -102,7 +117,7 @@ pub enum Command {
         /// Whether the views that read them go too.
         cascade: bool,
     },
-    /// Removes a view that is not yet ready, with those queued behind it. A view that is ready or gone is skipped.
+    /// Removes a relation that is not yet ready, with the views queued behind it. One that is ready or gone is skipped.
     Cancel(RelationId),
     /// Sets or lifts the rate limit of the view with this name.
     SetRateLimit(String, Option<u64>),
@@ -110,6 +125,8 @@ pub enum Command {
     Flush,
     /// Stops or resumes commits while barriers go on, as a stalled store would. For drills; a recovery resumes them.
     HoldCommits(bool),
+    /// Begins or ends a source's transaction that spans epochs. While any is open, nothing at all commits.
+    HoldForSource(Generation, bool),
 }
 
 /// What a [`Command`] did.
@@ -130,6 +147,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// The recent commits, oldest first.
     pub commits: Vec<CommitStatus>,
+    /// The tables whose sources are down, each with the reason that some worker gives.
+    pub sources_down: BTreeMap<RelationId, String>,
     /// See [`Command::HoldCommits`]. Views are then listed before they are committed, so that a drill can follow them.
     pub commits_are_held: bool,
 }

@@ -11,6 +11,7 @@ pub mod cluster;
 pub mod expr;
 pub mod ipc;
 pub mod plan;
+pub mod source;
 pub mod terms;
 pub mod write;
 

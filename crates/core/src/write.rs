@@ -16,6 +16,18 @@ pub enum Write {
     Put(Put),
     /// One that does.
     Edit(Edit),
+    /// A stretch of another database's log.
+    Replay(Replay),
+}
+
+impl Write {
+    /// The table that it writes to.
+    pub fn table(&self) -> RelationId {
+        match self {
+            Self::Put(put) | Self::Replay(Replay { put, .. }) => put.table,
+            Self::Edit(edit) => edit.table,
+        }
+    }
 }
 
 /// Rows that each replace, or remove, whatever has their key. They apply in order.
@@ -26,8 +38,21 @@ pub struct Put {
     /// The rows.
     #[serde(with = "crate::ipc::batch")]
     pub rows: RecordBatch,
-    /// For each row, whether it removes its key; or empty, if none does. The table must have a primary key.
+    /// For each row, whether it removes its key; or empty, if none does. The table must have a primary key, or be
+    /// a [bag](crate::catalog::Relation::is_bag).
     pub deletes: Vec<bool>,
+}
+
+/// A [`Put`] from the only writer that its table has, with what only the stored rows can complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replay {
+    /// Whether all rows are removed first.
+    pub truncates: bool,
+    /// The rows.
+    pub put: Put,
+    /// The values that were not sent, by row and column, in order. The row before such a row is a deletion, and the
+    /// value is that of the row that it removes. If it removes none, neither is this one written.
+    pub unchanged: Vec<(usize, usize)>,
 }
 
 /// A statement that is evaluated against the latest rows, by their owners.

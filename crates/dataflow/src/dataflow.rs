@@ -121,7 +121,12 @@ impl Dataflow {
         barrier.definitions.iter().for_each(|definition| self.define(definition));
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
         let writer = Writer { host, exchange, catalog: &self.catalog, state, epoch: barrier.epoch };
-        let Written { changes, outcomes } = writer.apply(writes).await?;
+        let Written { changes, outcomes, restarted } = writer.apply(writes).await?;
+        for table in restarted {
+            self.remove(table);
+            self.create_arrangements(table);
+        }
+        let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
         let user_changes = changes.iter().filter(|(table, _)| **table != RelationId::OFFSETS);
         let row_count = user_changes.flat_map(|(_, changes)| changes).map(|changes| changes.len() as u64).sum();
 
@@ -225,6 +230,7 @@ impl Dataflow {
         match *definition {
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::Drop(id) => self.remove(id),
+            Definition::SetSourceState(..) | Definition::SetSlot(..) => {}
             Definition::SetRateLimit(id, limit) => {
                 let pace = self.pace(limit);
                 if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {

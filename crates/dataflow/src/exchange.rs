@@ -35,6 +35,10 @@ pub struct Frame {
     pub(crate) pieces: Vec<Piece>,
     /// Writes to its partitions of tables, in order. A weight of -1 deletes a key.
     pub(crate) puts: Vec<(RelationId, Changes)>,
+    /// The tables that are emptied before those.
+    pub(crate) truncated: Vec<RelationId>,
+    /// Keys whose rows the sender needs to complete its puts. If any worker wants any, two more rounds follow.
+    pub(crate) wanted: Vec<(RelationId, Changes)>,
     /// Statements for all workers to evaluate.
     pub(crate) edits: Vec<Edit>,
     /// The rows that the sender's part of an edit would write, or why it fails.

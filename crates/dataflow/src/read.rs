@@ -9,9 +9,10 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use seamline_core::catalog::ViewState;
+use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::Read;
 use seamline_core::expr::Selection;
+use seamline_core::source::SourceState;
 use seamline_core::{Catalog, Changes, Commit, Error, Member, RelationId, Result, SqlState};
 use seamline_store::{ArrangementId, Key};
 
@@ -37,6 +38,7 @@ pub async fn read(
         check_ready(catalog, read.relation)?;
     }
     for view in with_all_upstream(catalog, read.relation) {
+        catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
         for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
             let everything = Selector::new(&Selection::default(), &graphs.get(catalog, view).layouts[1], 1);
             let mut errors = reader.pages(member, errors_of(view), everything, vec![0, 1]).boxed();
@@ -68,6 +70,15 @@ fn check_ready(catalog: &Catalog, id: RelationId) -> Result<()> {
         Some(_) => "is not ready; seamline.views shows its progress".to_owned(),
     };
     Err(SqlState::NOT_READY.error(format!("materialized view \"{}\" {why}", relation.name)))
+}
+
+fn check_source(table: &Relation) -> Result<()> {
+    let why = match table.source.as_ref().map(|source| &source.state) {
+        None | Some(SourceState::Ready) => return Ok(()),
+        Some(SourceState::Copying) => "is still being copied from its source; see seamline.sources".to_owned(),
+        Some(SourceState::Stopped(reason)) => format!("has stopped following its source: {reason}"),
+    };
+    Err(SqlState::NOT_READY.error(format!("table \"{}\" {why}", table.name)))
 }
 
 /// A view fails if any that it is built on does. Those come first, as they are the cause.

@@ -8,6 +8,7 @@ use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast::visit_relations;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
+use seamline_core::source::Secret;
 use seamline_core::{Catalog, Epoch, Result};
 
 use crate::bind::{Binder, Parameter};
@@ -100,6 +101,15 @@ pub enum Statement {
     CopyIn(CopyIn),
     /// Pass this to the coordinator.
     Command(Command),
+    /// Create a table that a connector feeds.
+    CreateSource {
+        /// The table, as yet without its source.
+        relation: Relation,
+        /// What to make that of, unchecked.
+        options: Vec<(String, Secret)>,
+        /// Whether a name in use is skipped instead of being an error.
+        if_not_exists: bool,
+    },
     /// Create a view, with the session's rate limit and placement.
     CreateView {
         /// The view.

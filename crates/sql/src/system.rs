@@ -1,14 +1,16 @@
 //! The views in the schema `seamline`. They are small, so their rows are made as text and read like any other input.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::Int64Type;
 use futures::{TryStreamExt, stream};
-use seamline_core::catalog::ViewState;
-use seamline_core::cluster::{Cluster, CommitStatus, NodeStatus, PartitionScan, Read, Snapshot, ViewStatus};
+use seamline_core::catalog::{Relation, ViewState};
+use seamline_core::cluster::{Cluster, CommitStatus, NodeStatus, PartitionScan, Read, Snapshot, Status, ViewStatus};
 use seamline_core::expr::Selection;
-use seamline_core::{RelationId, Result};
+use seamline_core::source::SourceState;
+use seamline_core::{Catalog, RelationId, Result};
 
 use crate::value::{Type, time};
 
@@ -18,6 +20,7 @@ type Row = Vec<Option<String>>;
 pub enum SystemView {
     Views,
     BackfillPartitions,
+    Sources,
     SourceOffsets,
     Nodes,
     Commits,
@@ -25,7 +28,8 @@ pub enum SystemView {
 
 impl SystemView {
     pub fn named(name: &str) -> Option<Self> {
-        let all = [Self::Views, Self::BackfillPartitions, Self::SourceOffsets, Self::Nodes, Self::Commits];
+        let all =
+            [Self::Views, Self::BackfillPartitions, Self::Sources, Self::SourceOffsets, Self::Nodes, Self::Commits];
         all.into_iter().find(|view| view.name() == name)
     }
 
@@ -33,6 +37,7 @@ impl SystemView {
         match self {
             Self::Views => "views",
             Self::BackfillPartitions => "backfill_partitions",
+            Self::Sources => "sources",
             Self::SourceOffsets => "source_offsets",
             Self::Nodes => "nodes",
             Self::Commits => "commits",
@@ -60,6 +65,14 @@ impl SystemView {
                 ("done", Boolean),
                 ("rows_scanned", BigInt),
             ],
+            Self::Sources => &[
+                ("table_name", Text),
+                ("connector", Text),
+                ("state", Text),
+                ("error", Text),
+                ("slot", Text),
+                ("options", Text),
+            ],
             Self::SourceOffsets => &[("table_name", Text), ("producer", Text), ("last_offset", BigInt)],
             Self::Nodes => &[
                 ("name", Text),
@@ -83,6 +96,7 @@ impl SystemView {
         let rows: Vec<Row> = match self {
             Self::Views => cluster.status().await?.views.into_iter().map(view).collect(),
             Self::BackfillPartitions => cluster.scans().await?.into_iter().map(scan).collect(),
+            Self::Sources => sources(snapshot.catalog(), &cluster.status().await?),
             Self::SourceOffsets => offsets(snapshot).await?,
             Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
             Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
@@ -139,6 +153,20 @@ fn commit(commit: CommitStatus) -> Row {
     let at =
         |at: SystemTime| Type::TimestampTz.to_text(&TimestampMicrosecondArray::from(vec![time::timestamp_of(at)]), 0);
     vec![text(commit.epoch), at(commit.barrier_at), at(commit.committed_at), text(commit.row_count)]
+}
+
+fn sources(catalog: &Catalog, status: &Status) -> Vec<Row> {
+    let row = |(id, table): (RelationId, &Arc<Relation>)| {
+        let source = table.source.as_ref()?;
+        let (state, error) = match (&source.state, status.sources_down.get(&id)) {
+            (SourceState::Stopped(reason), _) => ("stopped", text(reason)),
+            (_, Some(reason)) => ("down", text(reason)),
+            (SourceState::Copying, None) => ("copying", None),
+            (SourceState::Ready, None) => ("running", None),
+        };
+        Some(vec![text(&table.name), text(&source.connector), text(state), error, source.slot.clone(), text(source)])
+    };
+    catalog.iter().filter_map(row).collect()
 }
 
 /// The offsets of the tables that still exist.

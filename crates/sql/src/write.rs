@@ -38,10 +38,16 @@ impl Target {
             Some((_, relation)) if relation.view().is_some() => {
                 Err(SqlState::WRONG_KIND.error(format!("cannot change materialized view \"{name}\"")))
             }
-            Some((table, relation)) => {
-                Ok(Self { table, relation: relation.clone(), columns: (0..relation.columns.len()).collect() })
+            Some((_, relation)) if relation.source.is_some() => {
+                Err(SqlState::WRONG_KIND.error(format!("cannot change table \"{name}\", as its source writes to it")))
             }
+            Some((table, relation)) => Ok(Self::new(table, relation.clone())),
         }
+    }
+
+    /// All columns of a table.
+    pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
+        Self { table, columns: (0..relation.columns.len()).collect(), relation }
     }
 
     /// The type of each of `columns`.
@@ -70,7 +76,8 @@ impl Target {
         Ok(Put { table: self.table, rows: batch_of(columns.collect::<Result<_, _>>()?, rows), deletes })
     }
 
-    pub(crate) fn key(&self) -> &[usize] {
+    /// The columns of the table's primary key.
+    pub fn key(&self) -> &[usize] {
         match &self.relation.kind {
             Kind::Table { key } => key,
             Kind::View(_) => &[],

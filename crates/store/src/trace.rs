@@ -32,6 +32,11 @@ impl Trace {
         Self { layout: self.layout.clone(), runs: self.runs.iter().cloned().chain(added).collect() }
     }
 
+    /// A trace of the same layout, without runs.
+    pub fn blank(&self) -> Self {
+        Self { layout: self.layout.clone(), runs: Vec::new() }
+    }
+
     /// Whether it has no runs. It may also hold nothing because its runs cancel.
     pub fn is_blank(&self) -> bool {
         self.runs.is_empty()

@@ -118,7 +118,7 @@ impl Story {
             let (state, placement) = (ViewState::Queued, Placement::Owner);
             Kind::View(View { sql: String::new(), plan, state, rate_limit: None, placement })
         });
-        let relation = Relation { name: name.into(), columns: Vec::new(), kind };
+        let relation = Relation { name: name.into(), columns: Vec::new(), kind, source: None };
         self.command(Command::Create { relation, if_not_exists: false })
     }
 
@@ -264,6 +264,7 @@ impl Story {
                 Definition::Drop(id) => format!(" -{}", name(id)),
                 Definition::SetState(id, state) => format!(" {}:{}", name(id), describe(state)),
                 Definition::SetRateLimit(id, limit) => format!(" {}:{limit:?}", name(id)),
+                other => format!(" {other:?}"),
             };
             self.catalog.apply(definition);
         }

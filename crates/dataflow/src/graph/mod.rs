@@ -97,6 +97,9 @@ impl Graphs {
                 let relation = catalog.get(id).expect("a relation of this catalog");
                 let types = relation.columns.iter().map(|column| column.data_type.clone());
                 match &relation.kind {
+                    _ if relation.is_bag() => {
+                        Graph::of_table(types.collect(), &Vec::from_iter(0..relation.columns.len()))
+                    }
                     Kind::Table { key } if key.is_empty() => {
                         Graph::of_table(types.chain([HIDDEN_KEY]).collect(), &[relation.columns.len()])
                     }

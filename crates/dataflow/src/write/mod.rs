@@ -5,17 +5,20 @@
 
 mod edit;
 mod put;
+mod replay;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array};
 use futures::future::try_join_all;
-use seamline_core::write::{Put, Write};
+use seamline_core::source::SourceState;
+use seamline_core::write::{Put, Replay, Write};
 use seamline_core::{Catalog, Changes, Epoch, RelationId, Result, SqlState};
 use seamline_store::{Sorted, State, persevere};
 
 use self::edit::Editor;
+use self::replay::Puts;
 use crate::exchange::Exchange;
 use crate::graph::{HIDDEN_KEY, rows_of};
 use crate::host::run_on;
@@ -37,26 +40,59 @@ pub(crate) struct Written {
     pub changes: BTreeMap<RelationId, Vec<Sorted>>,
     /// For each write that this worker admitted, the rows that it wrote or why it did nothing.
     pub outcomes: Vec<Result<u64>>,
+    /// The tables whose copy begins anew. Nothing reads their old rows, so those are dropped instead of undone.
+    pub restarted: Vec<RelationId>,
+}
+
+/// One worker's writes, on their way out.
+struct Dispatched {
+    frames: Vec<Frame>,
+    /// The puts that wait for stored values.
+    incomplete: BTreeMap<RelationId, Puts>,
+    /// Those of the edits, at `edit_places`, are yet to come.
+    outcomes: Vec<Result<u64>>,
+    edit_places: Vec<usize>,
 }
 
 impl Writer<'_> {
     pub async fn apply(&self, writes: Vec<Write>) -> Result<Written> {
-        let (frames, mut outcomes, edit_places) = self.dispatch(writes);
-        let (mut puts, mut edits) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for (sender, frame) in self.exchange.peers.exchange(frames).await?.into_iter().enumerate() {
+        let Dispatched { frames, incomplete, mut outcomes, edit_places } = self.dispatch(writes);
+        let mut frames = self.exchange.peers.exchange(frames).await?;
+        if frames.iter().any(|frame| !frame.wanted.is_empty()) {
+            let completed = self.complete(incomplete, &frames).await?;
+            frames.iter_mut().zip(completed).for_each(|(frame, completed)| frame.puts.extend(completed.puts));
+        }
+        let (mut puts, mut truncated, mut edits) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
+        for (sender, frame) in frames.into_iter().enumerate() {
             frame.puts.into_iter().for_each(|(table, rows)| puts.entry(table).or_default().push(rows));
+            truncated.extend(frame.truncated);
             edits.extend(frame.edits.into_iter().enumerate().map(|(index, edit)| (sender, index, edit)));
         }
 
         let resolving = puts.into_iter().map(|(table, rows)| {
             let (store, trace) = (self.host.store.clone(), self.state.trace(rows_of(table)));
+            let trace = if truncated.contains(&table) { trace.blank() } else { trace };
             let partition_count = self.exchange.ownership.partition_count();
+            let is_bag = self.catalog.get(table).is_some_and(|table| table.is_bag());
             run_on(&self.host.foreground, async move {
                 let rows = Changes::concat(&rows);
-                Ok((table, vec![persevere(|| put::resolve(&store, &trace, &rows, partition_count)).await?]))
+                let changes = match is_bag {
+                    true => persevere(|| put::add(&store, &trace, &rows, partition_count)).await?,
+                    false => persevere(|| put::resolve(&store, &trace, &rows, partition_count)).await?,
+                };
+                Ok((table, vec![changes]))
             })
         });
         let mut changes: BTreeMap<_, _> = try_join_all(resolving).await?.into_iter().collect();
+
+        let source = |table: &RelationId| self.catalog.get(*table)?.source.as_ref();
+        let is_copying = |table: &RelationId| source(table).is_some_and(|it| it.state == SourceState::Copying);
+        let (restarted, truncated): (Vec<_>, Vec<_>) = truncated.into_iter().partition(is_copying);
+        for table in truncated {
+            let (trace, changes) = (self.state.trace(rows_of(table)), changes.entry(table).or_default());
+            changes.extend(persevere(|| replay::undo(&self.host.store, &trace)).await?);
+            *changes = vec![Sorted::merge(trace.layout(), changes)];
+        }
 
         for (sender, index, edit) in edits {
             let changes = changes.entry(edit.table).or_default();
@@ -78,26 +114,28 @@ impl Writer<'_> {
                 outcomes[edit_places[index]] = outcome;
             }
         }
-        Ok(Written { changes, outcomes })
+        Ok(Written { changes, outcomes, restarted })
     }
 
-    /// Puts go to their keys' owners, and edits to everyone. Also returns the outcomes so far, and the edits' places
-    /// among them.
-    fn dispatch(&self, writes: Vec<Write>) -> (Vec<Frame>, Vec<Result<u64>>, Vec<usize>) {
+    /// Puts go to their keys' owners, and edits to everyone.
+    fn dispatch(&self, writes: Vec<Write>) -> Dispatched {
         let (mut frames, mut outcomes, mut edit_places) = (self.exchange.frames(), Vec::new(), Vec::new());
-        let (mut puts, mut rows_so_far) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let (mut puts, mut rows_so_far) = (BTreeMap::<_, Puts>::new(), 0);
         for write in writes {
-            let (Write::Put(Put { table, .. }) | Write::Edit(seamline_core::write::Edit { table, .. })) = write;
+            let table = write.table();
             if table != RelationId::OFFSETS && self.catalog.get(table).is_none() {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
                 continue;
             }
+            if let Write::Replay(replay) = &write {
+                puts.entry(table).or_default().prepare(replay);
+            }
             match write {
-                Write::Put(put) => {
+                Write::Put(put) | Write::Replay(Replay { put, .. }) => {
                     let rows = self.rows_of(put, rows_so_far);
                     rows_so_far += rows.len();
                     outcomes.push(Ok(rows.len() as u64));
-                    puts.entry(table).or_default().push(rows);
+                    puts.entry(table).or_default().parts.push(rows);
                 }
                 Write::Edit(edit) => {
                     edit_places.push(outcomes.len());
@@ -106,12 +144,47 @@ impl Writer<'_> {
                 }
             }
         }
-        for (table, rows) in puts {
-            let shares = put::deal(self.state.trace(rows_of(table)).layout(), &Changes::concat(&rows), self.exchange);
-            let shares = frames.iter_mut().zip(shares).filter(|(_, share)| !share.is_empty());
-            shares.for_each(|(frame, share)| frame.puts.push((table, share)));
+        let mut incomplete = BTreeMap::new();
+        for (table, puts) in puts {
+            frames.iter_mut().filter(|_| puts.truncates).for_each(|frame| frame.truncated.push(table));
+            if puts.unchanged.is_empty() {
+                self.deal(table, &Changes::concat(&puts.parts), &mut frames);
+            } else {
+                let shares = put::deal(self.state.trace(rows_of(table)).layout(), &puts.wanted(), self.exchange);
+                frames.iter_mut().zip(shares).for_each(|(frame, share)| frame.wanted.push((table, share)));
+                incomplete.insert(table, puts);
+            }
         }
-        (frames, outcomes, edit_places)
+        Dispatched { frames, incomplete, outcomes, edit_places }
+    }
+
+    fn deal(&self, table: RelationId, rows: &Changes, frames: &mut [Frame]) {
+        let shares = put::deal(self.state.trace(rows_of(table)).layout(), rows, self.exchange);
+        let shares = frames.iter_mut().zip(shares).filter(|(_, share)| !share.is_empty());
+        shares.for_each(|(frame, share)| frame.puts.push((table, share)));
+    }
+
+    /// One round takes the rows that were wanted to those who `asked`, and another the puts that they complete to their
+    /// owners. Returns the frames of the second.
+    async fn complete(&self, incomplete: BTreeMap<RelationId, Puts>, asked: &[Frame]) -> Result<Vec<Frame>> {
+        let mut answers = self.exchange.frames();
+        for (answer, frame) in answers.iter_mut().zip(asked) {
+            for (table, wanted) in &frame.wanted {
+                let trace = self.state.trace(rows_of(*table));
+                let keys = Sorted::new(trace.layout(), wanted, self.exchange.ownership.partition_count());
+                let keys = keys.keys(trace.layout());
+                answer.puts.push((*table, persevere(|| trace.lookup(&self.host.store, &keys)).await?.changes));
+            }
+        }
+        let mut stored = BTreeMap::<_, Vec<_>>::new();
+        for (table, rows) in self.exchange.peers.exchange(answers).await?.into_iter().flat_map(|answer| answer.puts) {
+            stored.entry(table).or_default().push(rows);
+        }
+        let mut frames = self.exchange.frames();
+        for (table, puts) in incomplete {
+            self.deal(table, &puts.complete(self.state.trace(rows_of(table)).layout(), &stored[&table]), &mut frames);
+        }
+        self.exchange.peers.exchange(frames).await
     }
 
     /// A put's rows as the table stores them, at +1 to write and -1 to delete.

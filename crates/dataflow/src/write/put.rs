@@ -26,6 +26,20 @@ pub(super) async fn resolve(store: &Store, table: &Trace, puts: &Changes, partit
     Ok(Sorted::merge(layout, &[old, new]))
 }
 
+/// The same for a bag, whose puts are changes already. But no row can be deleted more often than it is there.
+pub(super) async fn add(store: &Store, table: &Trace, puts: &Changes, partition_count: usize) -> Result<Sorted> {
+    let layout = table.layout();
+    let changes = Sorted::new(layout, puts, partition_count);
+    let deleted = changes.filter(&changes.changes().weights.iter().map(|&weight| weight < 0).collect::<BooleanArray>());
+    if deleted.is_empty() {
+        return Ok(changes);
+    }
+    let held = table.locate(store, &deleted.keys(layout)).await?.weights();
+    let excess = deleted.changes().weights.iter().zip(held).map(|(weight, held)| (-weight - held).max(0));
+    let excess = Changes { columns: deleted.changes().columns.clone(), weights: excess.collect() };
+    Ok(Sorted::merge(layout, &[changes, Sorted::in_partitions(layout, deleted.partitions(), &excess)]))
+}
+
 /// The row that `choose` picks among those of each key, which it is given in the order that they came.
 pub(super) fn one_for_each_key(
     layout: &Layout,

@@ -241,7 +241,7 @@ impl Cluster {
             Column { name: "c".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
         self.define(Definition::Create(
             id,
-            Relation { name: format!("r{}", id.0), columns: vec![column; width], kind },
+            Relation { name: format!("r{}", id.0), columns: vec![column; width], kind, source: None },
         ));
         id
     }

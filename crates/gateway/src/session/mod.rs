@@ -125,6 +125,7 @@ impl Session {
                 drop(snapshot);
                 self.command(command, interrupt).await?;
             }
+            Statement::CreateSource { .. } => return Err(SqlState::NOT_SUPPORTED.error("connectors are not supported")),
             Statement::CreateView { relation, if_not_exists } => {
                 drop(snapshot);
                 self.create_view(relation, if_not_exists, interrupt).await?;

@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use seamline_control::message::Progress;
-use seamline_core::write::{Action, Edit, Put, Write};
+use seamline_core::source::Batch;
+use seamline_core::write::{Action, Edit, Put, Replay, Write};
 use seamline_core::{Barrier, Epoch, EpochReport, Result};
 use seamline_dataflow::offsets;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
@@ -28,6 +29,9 @@ const BYTES_PER_WRITE: usize = 1024;
 
 /// The rows that a write wrote, or why it did nothing; and the epoch whose commit will make that final.
 pub(super) type Receipt = (Result<u64>, Epoch);
+
+/// Who waits for a receipt, and for how many writes.
+type Writer = (oneshot::Sender<Receipt>, usize);
 
 /// A share of the next epoch.
 pub(super) type Room = OwnedSemaphorePermit;
@@ -50,14 +54,14 @@ struct State {
     taken: Epoch,
     next: Admitted,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
-    running: Vec<oneshot::Sender<Receipt>>,
+    running: Vec<Writer>,
     run: Vec<(oneshot::Sender<Receipt>, Result<u64>)>,
 }
 
 #[derive(Default)]
 struct Admitted {
     writes: Vec<Write>,
-    writers: Vec<oneshot::Sender<Receipt>>,
+    writers: Vec<Writer>,
     rooms: Vec<Room>,
     offsets: BTreeMap<Key, u64>,
     is_awaited: bool,
@@ -82,38 +86,39 @@ impl Inbox {
         let _ = self.congested.subscribe().wait_for(|congested| !congested).await;
     }
 
-    pub(super) async fn room_for(&self, write: &Write) -> Result<Room> {
-        let columns = match write {
-            Write::Put(Put { rows, .. }) | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. }) => {
-                rows.columns()
-            }
+    pub(super) async fn room_for(&self, writes: &[Write]) -> Result<Room> {
+        let columns = writes.iter().flat_map(|write| match write {
+            Write::Put(Put { rows, .. })
+            | Write::Replay(Replay { put: Put { rows, .. }, .. })
+            | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. }) => rows.columns(),
             Write::Edit(_) => &[],
-        };
+        });
         // Not the size of the columns' buffers, which may all be one and the same.
-        let bytes: usize = columns.iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
+        let bytes: usize = columns.map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
         let bytes = (bytes + BYTES_PER_WRITE).min(self.capacity) as u32;
         self.pushed_back.fetch_or(self.room.available_permits() < bytes as usize, Ordering::Relaxed);
         self.room.clone().acquire_many_owned(bytes).await.map_err(|_| recovering())
     }
 
     pub(super) fn admit_statement(&self, room: Room, write: Write) -> Pending {
-        self.admit(room, write, |next, epoch| {
+        self.admit(room, vec![write], |next, epoch| {
             if !replace(&mut next.is_awaited, true) {
                 self.leader.report(Progress::Awaited(epoch));
             }
         })
     }
 
-    /// Admits a batch, and to the same epoch, the producer's `offset` after it.
-    pub(super) fn admit_batch(&self, room: Room, batch: Write, producer: &Key, offset: u64) -> Pending {
-        self.admit(room, batch, |next, _| next.offsets.extend([(producer.clone(), offset)]))
+    /// The receipt has the outcome of the batch's first write.
+    pub(super) fn admit_batch(&self, room: Room, Batch { writes, offsets }: Batch) -> Pending {
+        let offsets = offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset));
+        self.admit(room, writes, |next, _| next.offsets.extend(offsets))
     }
 
-    fn admit(&self, room: Room, write: Write, also: impl FnOnce(&mut Admitted, Epoch)) -> Pending {
+    fn admit(&self, room: Room, writes: Vec<Write>, also: impl FnOnce(&mut Admitted, Epoch)) -> Pending {
         let (writer, receipt) = oneshot::channel();
         if let Some(State { taken, next, .. }) = &mut *self.state.lock() {
-            next.writes.push(write);
-            next.writers.push(writer);
+            next.writers.push((writer, writes.len()));
+            next.writes.extend(writes);
             next.rooms.push(room);
             also(next, taken.next());
             // A bulk load should be limited by the work that it causes, not by the timer.
@@ -135,16 +140,14 @@ impl Inbox {
 
     /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that
     /// the epoch must not commit.
-    pub(super) fn settle(
-        &self,
-        barrier: &Barrier,
-        mut outcomes: Vec<Result<u64>>,
-        report: &mut EpochReport,
-    ) -> Result<()> {
+    pub(super) fn settle(&self, barrier: &Barrier, outcomes: Vec<Result<u64>>, report: &mut EpochReport) -> Result<()> {
         let mut state = self.state.lock();
         let state = state.as_mut().ok_or_else(recovering)?;
-        outcomes.drain(state.running.len()..).try_for_each(|offset_written| offset_written.map(drop))?;
-        state.run.extend(state.running.drain(..).zip(outcomes));
+        let mut outcomes = outcomes.into_iter();
+        for (writer, writes) in state.running.drain(..) {
+            state.run.push((writer, outcomes.by_ref().take(writes).reduce(|first, _| first).unwrap_or(Ok(0))));
+        }
+        outcomes.try_for_each(|offset_written| offset_written.map(drop))?;
         if barrier.commit {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
         }

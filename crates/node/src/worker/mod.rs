@@ -1,13 +1,15 @@
 //! A worker process, and the [`Cluster`] that it shows to clients.
 //!
 //! A worker [`follow`]s the leader, which gives it a [`seat`] in one generation after another. Writes go into the
-//! seat's [`inbox`], streams by way of their [`producers`]' homes. Reads need neither leader nor seat: [`snapshots`]
+//! seat's [`inbox`], streams by way of their [`producers`]' homes, and connectors through its [`inlet`].
+//! Reads need neither leader nor seat: [`snapshots`]
 //! come from the log. A worker that is only for backfills never has a seat, and passes writes on to those that do.
 
 mod calls;
 mod exchange;
 mod follow;
 mod inbox;
+mod inlet;
 mod producers;
 mod reporter;
 mod seat;
@@ -184,7 +186,7 @@ impl Shared {
             return self.pass_on(write).await;
         }
         let seat = self.seat()?;
-        let room = seat.inbox.room_for(&write).await?;
+        let room = seat.inbox.room_for(std::slice::from_ref(&write)).await?;
         let (outcome, epoch) = seat.inbox.admit_statement(room, write).receipt().await?;
         if seat.committed(epoch).await {
             return outcome;

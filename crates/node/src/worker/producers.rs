@@ -14,6 +14,7 @@ use async_trait::async_trait;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::{Acknowledgement, Producer, Snapshot};
+use seamline_core::source::Batch;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Epoch, Generation, Ownership, RelationId, Result, SqlState};
 use seamline_dataflow::offsets;
@@ -123,7 +124,7 @@ impl Shared {
 
 /// The latest commit, unless the seat has been replaced unawares. Then producers may have gone on at another home, and
 /// this one can neither fence their streams nor tell a gap.
-async fn confirm_home(snapshots: &Snapshots, seat: &Seat) -> Result<Arc<Pinned>> {
+pub(super) async fn confirm_home(snapshots: &Snapshots, seat: &Seat) -> Result<Arc<Pinned>> {
     let snapshot = snapshots.latest().await?;
     if snapshot.generation == seat.terms.generation { Ok(snapshot) } else { Err(recovering()) }
 }
@@ -152,7 +153,7 @@ impl AtHome {
         let nothing = Put { table: batch.table, rows: batch.rows.slice(0, 0), deletes: Vec::new() };
         let batch = Write::Put(batch);
         seat.inbox.uncongested().await;
-        let room = seat.inbox.room_for(&batch).await?;
+        let room = seat.inbox.room_for(std::slice::from_ref(&batch)).await?;
 
         let mut positions = seat.producers.positions.lock();
         let position = positions.get_mut(&self.key).expect("an open stream has a position");
@@ -167,7 +168,8 @@ impl AtHome {
         // A repeat goes through with no rows, so that it too is acknowledged by a commit that covers it.
         let batch = if offset == next { batch } else { Write::Put(nothing) };
         position.offset = position.offset.max(offset);
-        let pending = seat.inbox.admit_batch(room, batch, &self.key, position.offset);
+        let offsets = vec![(self.key.0, name.clone(), position.offset)];
+        let pending = seat.inbox.admit_batch(room, Batch { writes: vec![batch], offsets });
         drop(positions);
 
         Ok(Box::pin(async move {

@@ -26,7 +26,7 @@ use crate::{Environment, Probes};
 pub(super) struct Seat {
     pub(super) terms: Start,
     pub(super) me: WorkerIndex,
-    leader: Reporter,
+    pub(super) leader: Reporter,
     pub(super) inbox: Inbox,
     pub(super) producers: Producers,
     pub(super) arrivals: Arrivals,
@@ -37,7 +37,9 @@ pub(super) struct Seat {
     /// Bounded by the leader, which has two epochs in flight at most.
     barriers: mpsc::UnboundedSender<Barrier>,
     committed: watch::Sender<Epoch>,
-    ended: CancellationToken,
+    /// The last epoch whose barrier changed the catalog.
+    pub(super) defined: watch::Sender<Epoch>,
+    pub(super) ended: CancellationToken,
 }
 
 impl Seat {
@@ -49,6 +51,7 @@ impl Seat {
         let seat = Arc::new(Self {
             inbox: Inbox::new(terms.epoch(), worker.host.memory_bytes, leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
+            defined: watch::Sender::new(terms.epoch()),
             terms,
             me,
             leader,
@@ -69,6 +72,9 @@ impl Seat {
     }
 
     pub(super) fn queue(&self, barrier: Barrier) {
+        if !barrier.definitions.is_empty() {
+            self.defined.send_replace(barrier.epoch);
+        }
         let _ = self.barriers.send(barrier);
     }
 

@@ -88,7 +88,8 @@ impl Rig {
         let (a, b) = (rig.worker("a"), rig.worker("b"));
         let column =
             Column { name: "n".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
-        let relation = Relation { name: "t".into(), columns: vec![column], kind: Kind::Table { key: Vec::new() } };
+        let relation =
+            Relation { name: "t".into(), columns: vec![column], kind: Kind::Table { key: Vec::new() }, source: None };
         a.command(Command::Create { relation, if_not_exists: false }).await.unwrap();
         (rig, a, b)
     }

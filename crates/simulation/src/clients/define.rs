@@ -151,5 +151,5 @@ impl Session {
 
 fn relation(name: String, kind: Kind) -> Relation {
     let column = Column { name: "c".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
-    Relation { name, columns: vec![column; 3], kind }
+    Relation { name, columns: vec![column; 3], kind, source: None }
 }

@@ -101,7 +101,7 @@ impl Binder<'_> {
             ])?;
             columns[index].not_null = true;
         }
-        Ok(Relation { name, columns, kind: Kind::Table { key } })
+        Ok(Relation { name, columns, kind: Kind::Table { key }, source: None })
     }
 
     pub(super) fn create_view(
@@ -122,6 +122,7 @@ impl Binder<'_> {
             name,
             columns: columns(query.fields.into_iter().map(|field| (field.name, field.ty)))?,
             kind: Kind::View(view),
+            source: None,
         })
     }
 }

@@ -121,9 +121,14 @@ impl<'a> Binder<'a> {
             Syntax::Update(update) => Statement::Mutation(self.update(update)?),
             Syntax::Delete(delete) => Statement::Mutation(self.delete(delete)?),
             Syntax::Copy { table, columns, options } => Statement::CopyIn(self.copy(table, columns, options)?),
-            Syntax::CreateTable { name, if_not_exists, columns, constraints } => {
+            Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {
                 let relation = self.create_table(name, columns, constraints)?;
-                Statement::Command(Command::Create { relation, if_not_exists: *if_not_exists })
+                match (*if_not_exists, source.clone()) {
+                    (if_not_exists, options) if options.is_empty() => {
+                        Statement::Command(Command::Create { relation, if_not_exists })
+                    }
+                    (if_not_exists, options) => Statement::CreateSource { relation, options, if_not_exists },
+                }
             }
             Syntax::CreateView { name, if_not_exists, columns, query, sql } => Statement::CreateView {
                 relation: self.create_view(name, columns, query, sql)?,

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use seamline_core::cluster::Command;
+use seamline_core::source::Secret;
 use seamline_core::{Error, Result, SqlState};
 
 use crate::error::{SYNTAX_ERROR, locate, too_complex, unsupported};
@@ -35,10 +36,31 @@ pub enum Syntax {
     Insert(Box<ast::Insert>),
     Update(Box<ast::Update>),
     Delete(Box<ast::Delete>),
-    Copy { table: ObjectName, columns: Vec<Ident>, options: Vec<(String, Option<String>)> },
-    CreateTable { name: ObjectName, if_not_exists: bool, columns: Vec<ColumnDef>, constraints: Vec<TableConstraint> },
-    CreateView { name: ObjectName, if_not_exists: bool, columns: Vec<Ident>, query: Box<ast::Query>, sql: String },
-    Drop { names: Vec<ObjectName>, views: bool, if_exists: bool, cascade: bool },
+    Copy {
+        table: ObjectName,
+        columns: Vec<Ident>,
+        options: Vec<(String, Option<String>)>,
+    },
+    CreateTable {
+        name: ObjectName,
+        if_not_exists: bool,
+        columns: Vec<ColumnDef>,
+        constraints: Vec<TableConstraint>,
+        source: Vec<(String, Secret)>,
+    },
+    CreateView {
+        name: ObjectName,
+        if_not_exists: bool,
+        columns: Vec<Ident>,
+        query: Box<ast::Query>,
+        sql: String,
+    },
+    Drop {
+        names: Vec<ObjectName>,
+        views: bool,
+        if_exists: bool,
+        cascade: bool,
+    },
     SetRateLimit(ObjectName, Option<u64>),
 }
 
@@ -221,8 +243,28 @@ impl<'a> Reader<'a> {
             return Err(self.unexpected());
         }
         let (columns, constraints) = self.with(Parser::parse_columns)?;
+        let source = if self.eat("with") { self.source_options()? } else { Vec::new() };
         self.no_more("CREATE TABLE")?;
-        Ok(Syntax::CreateTable { name, if_not_exists, columns, constraints })
+        Ok(Syntax::CreateTable { name, if_not_exists, columns, constraints, source })
+    }
+
+    /// `(name = 'value', ...)`. An error doesn't quote what it found, which may be a password.
+    fn source_options(&mut self) -> Result<Vec<(String, Secret)>> {
+        let mut options = Vec::new();
+        let mut read = || {
+            self.parser.expect_token(&Token::LParen).ok()?;
+            while options.is_empty() || self.parser.consume_token(&Token::Comma) {
+                let name = fold(&self.parser.parse_identifier().ok()?);
+                self.parser.expect_token(&Token::Eq).ok()?;
+                options.push((name, Secret(self.value().ok()?)));
+            }
+            self.parser.expect_token(&Token::RParen).ok()
+        };
+        read().ok_or_else(|| SYNTAX_ERROR.error("syntax error in the options: write WITH (name = 'value', ...)"))?;
+        match options.iter().any(|(name, _)| name == "connector") {
+            true => Ok(options),
+            false => Err(unsupported("CREATE TABLE ... WITH, other than for a connector,")),
+        }
     }
 
     fn create_view(&mut self) -> Result<Syntax> {

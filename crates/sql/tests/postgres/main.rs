@@ -53,7 +53,7 @@ async fn execute(memory: &mut Memory, sql: &str) -> Result<Answer> {
             Statement::Command(Command::Create { relation, .. }) | Statement::CreateView { relation, .. } => {
                 memory.create(relation)
             }
-            Statement::Command(_) | Statement::CopyIn(_) => {}
+            Statement::Command(_) | Statement::CopyIn(_) | Statement::CreateSource { .. } => {}
         }
     }
     Ok(answer)

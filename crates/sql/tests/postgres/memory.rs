@@ -43,6 +43,7 @@ impl Memory {
                 return Ok(());
             }
             Write::Edit(Edit { table, action }) => (table, action),
+            Write::Replay(_) => panic!("no statement is a replay"),
         };
         let old = &self.tables[&table];
         let without = |rows: &[usize]| pick(old, (0..old.num_rows()).filter(|row| !rows.contains(row)).map(Some));

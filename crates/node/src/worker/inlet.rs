@@ -1,0 +1,118 @@
+//! A seat, as the [`Inlet`] of the connectors that run on its worker.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use futures::{FutureExt, Stream, stream};
+use seamline_control::message::Progress;
+use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
+use seamline_core::source::{Batch, Inlet, SourceState};
+use seamline_core::{Epoch, RelationId, Result};
+
+use super::producers::confirm_home;
+use super::{Seat, Shared, Worker, recovering};
+
+#[derive(Clone)]
+struct Seated {
+    worker: Arc<Shared>,
+    seat: Arc<Seat>,
+}
+
+impl Worker {
+    /// Its inlet in each generation that it is a member of.
+    pub fn inlets(&self) -> impl Stream<Item = Arc<dyn Inlet>> + use<> {
+        stream::unfold((self.0.clone(), None), |(worker, last)| async move {
+            let mut seats = worker.seat.subscribe();
+            let is_new = |seat: &Option<Arc<Seat>>| seat.as_ref().is_some_and(|it| Some(it.terms.generation) != last);
+            let seat = seats.wait_for(is_new).await.ok()?.clone()?;
+            let next = (worker.clone(), Some(seat.terms.generation));
+            Some((Arc::new(Seated { worker, seat }) as Arc<dyn Inlet>, next))
+        })
+    }
+}
+
+impl Seated {
+    async fn command(&self, command: Command) -> Result<()> {
+        self.worker.command(command).await.map(drop).map_err(|_| recovering())
+    }
+
+    async fn hold(&self, held: bool) -> Result<()> {
+        self.command(Command::HoldForSource(self.seat.terms.generation, held)).await
+    }
+}
+
+/// Ends the generation unless it is defused: that is the only way to take back what has been admitted.
+struct Unfinished(Option<Arc<Seat>>);
+
+impl Unfinished {
+    fn defuse(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        if let Some(seat) = &self.0 {
+            seat.leader.report(Progress::Failed("a source broke off in the middle of a transaction".into()));
+        }
+    }
+}
+
+#[async_trait]
+impl Inlet for Seated {
+    fn is_mine(&self, number: u64) -> bool {
+        number % self.seat.terms.workers.len() as u64 == self.seat.me as u64
+    }
+
+    async fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {
+        Ok(confirm_home(&self.worker.snapshots, &self.seat).await?)
+    }
+
+    async fn catalog_changed(&self, epoch: Epoch) {
+        let _ = self.seat.defined.subscribe().wait_for(|&defined| defined > epoch).await;
+        self.worker.snapshots.commit_after(epoch).await;
+    }
+
+    async fn admit(&self, batch: Batch) -> Result<Acknowledgement> {
+        let seat = self.seat.clone();
+        seat.inbox.uncongested().await;
+        let room = seat.inbox.room_for(&batch.writes).await?;
+        let pending = seat.inbox.admit_batch(room, batch);
+        Ok(Box::pin(async move {
+            let (_, epoch) = pending.receipt().await?;
+            if seat.committed(epoch).await { Ok(epoch) } else { Err(recovering()) }
+        }))
+    }
+
+    async fn hold_commits(&self) -> Result<BoxFuture<'static, Result<()>>> {
+        let (this, unfinished) = (self.clone(), Unfinished(Some(self.seat.clone())));
+        self.hold(true).await?;
+        Ok(async move {
+            this.hold(false).await?;
+            unfinished.defuse();
+            Ok(())
+        }
+        .boxed())
+    }
+
+    async fn flush(&self) -> Result<()> {
+        self.command(Command::Flush).await
+    }
+
+    async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()> {
+        self.command(Command::SetSourceState(table, state)).await
+    }
+
+    async fn forget_slot(&self, name: &str) -> Result<()> {
+        self.command(Command::ForgetSlot(name.to_owned())).await
+    }
+
+    fn report(&self, table: RelationId, trouble: Option<String>) {
+        self.seat.leader.report(Progress::SourceTrouble(table, trouble));
+    }
+
+    async fn ended(&self) {
+        self.seat.ended.cancelled().await;
+    }
+}
