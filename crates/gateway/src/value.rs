@@ -5,16 +5,19 @@
 use std::fmt::Write as _;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, PrimitiveArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, PrimitiveArray};
 use arrow::datatypes::{
-    ArrowPrimitiveType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type, TimestampMicrosecondType,
+    ArrowPrimitiveType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    TimestampMicrosecondType, UInt32Type,
 };
 use bytes::{Buf, BufMut, BytesMut};
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::{Interval, Type};
+use seamline_sql::{Interval, Lists, Type};
 
 const BAD_ENCODING: SqlState = SqlState::new("22021");
 const BAD_BINARY: SqlState = SqlState::new("22P03");
+
+const JSONB_VERSION: u8 = 1;
 
 /// PostgreSQL counts from 2000, and Arrow from 1970.
 const DAYS_TO_2000: i32 = 10_957;
@@ -33,7 +36,21 @@ type Located<T> = Result<T, (usize, Error)>;
 pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<ArrayRef> {
     let parse = |texts: Vec<Option<String>>| ty.parse(texts.iter().map(Option::as_deref));
     let array: ArrayRef = match (format, ty) {
-        (Format::Text, _) | (_, Type::Text | Type::Varchar(_)) => return ty.parse(each::<_, Vec<_>>(values, text)?),
+        (Format::Text, _) | (_, Type::Text | Type::Varchar(_) | Type::Json) => {
+            return ty.parse(each::<_, Vec<_>>(values, text)?);
+        }
+        (_, Type::Jsonb) => {
+            let versioned = |bytes| text(<[u8]>::strip_prefix(bytes, &[JSONB_VERSION]).ok_or_else(|| malformed(ty))?);
+            return ty.parse(each::<_, Vec<_>>(values, versioned)?);
+        }
+        (_, Type::Array(_) | Type::Vector(_)) => return parse(each(values, |bytes| read_array(ty, bytes))?),
+        (_, Type::Uuid) => {
+            let values: Vec<_> = each(values, exactly::<16>)?;
+            Arc::new(
+                FixedSizeBinaryArray::try_from_sparse_iter_with_size(values.into_iter(), 16).expect("16 bytes each"),
+            )
+        }
+        (_, Type::Oid(_)) => fixed::<UInt32Type, _>(values, u32::from_be_bytes)?,
         (_, Type::Numeric | Type::Decimal { .. }) => return parse(each(values, read_numeric)?),
         (_, Type::Interval) => return parse(each(values, |bytes| Ok(read_interval(exactly(bytes)?)))?),
         (_, Type::Boolean) => Arc::new(each::<_, BooleanArray>(values, |bytes| Ok(exactly(bytes)? != [0]))?),
@@ -56,7 +73,9 @@ pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<Array
 pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &mut String, out: &mut BytesMut) {
     scratch.clear();
     match (format, ty) {
-        (_, Type::Text | Type::Varchar(_)) => out.put_slice(array.as_string::<i32>().value(row).as_bytes()),
+        (_, Type::Text | Type::Varchar(_) | Type::Json) => {
+            out.put_slice(array.as_string::<i32>().value(row).as_bytes())
+        }
         (Format::Text, _) => {
             ty.print(array, row, scratch);
             out.put_slice(scratch.as_bytes());
@@ -72,7 +91,22 @@ pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &
             out.put_i32(months);
         }
         (_, Type::Boolean) => out.put_u8(array.as_boolean().value(row).into()),
-        (_, Type::Bytea) => out.put_slice(array.as_binary::<i32>().value(row)),
+        (_, Type::Jsonb) => {
+            out.put_u8(JSONB_VERSION);
+            write(Type::Text, format, array, row, scratch, out);
+        }
+        (_, Type::Array(element) | Type::Vector(element)) => {
+            let values = Lists::new(ty, &array.slice(row, 1)).expect("a stored array").values;
+            let header = [!values.is_empty() as u32, (values.null_count() > 0).into(), element.ty().oid()];
+            let bounds = [values.len() as u32, matches!(ty, Type::Array(_)).into()];
+            header
+                .into_iter()
+                .chain(bounds.into_iter().filter(|_| !values.is_empty()))
+                .for_each(|word| out.put_u32(word));
+            (0..values.len()).for_each(|index| write_sized(element.ty(), format, &values, index, scratch, out));
+        }
+        (_, Type::Oid(_)) => out.put_u32(array.as_primitive::<Int64Type>().value(row) as u32),
+        (_, Type::Bytea | Type::Uuid) => out.put_slice(array.as_binary::<i32>().value(row)),
         (_, Type::SmallInt) => out.put_i16(array.as_primitive::<Int16Type>().value(row)),
         (_, Type::Int) => out.put_i32(array.as_primitive::<Int32Type>().value(row)),
         (_, Type::BigInt) => out.put_i64(array.as_primitive::<Int64Type>().value(row)),
@@ -83,6 +117,24 @@ pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &
             out.put_i64(array.as_primitive::<TimestampMicrosecondType>().value(row).saturating_sub(MICROS_TO_2000));
         }
     }
+}
+
+/// Appends the length of the value at `row` and the value, or -1 for NULL.
+pub fn write_sized(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &mut String, out: &mut BytesMut) {
+    if array.is_null(row) {
+        out.put_i32(-1);
+    } else {
+        put_with_length(out, 0, |out| write(ty, format, array, row, scratch, out));
+    }
+}
+
+/// Writes a body after its length, to which `extra` is added.
+pub fn put_with_length(out: &mut BytesMut, extra: usize, body: impl FnOnce(&mut BytesMut)) {
+    out.put_i32(0);
+    let start = out.len();
+    body(out);
+    let len = i32::try_from(out.len() - start + extra).expect("a row of less than 2 GiB");
+    out[start - 4..start].copy_from_slice(&len.to_be_bytes());
 }
 
 /// The text in `bytes`, if PostgreSQL could hold it.
@@ -113,6 +165,30 @@ fn exactly<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
     bytes.try_into().map_err(wrong_size).map_err(|message| BAD_BINARY.error(message))
 }
 
+fn malformed(ty: Type) -> Error {
+    BAD_BINARY.error(format!("incorrect binary data format for type {ty}"))
+}
+
+/// The number of dimensions, a flag and the elements' type; the length and start of each dimension; the elements.
+fn read_array(ty: Type, mut bytes: &[u8]) -> Result<String> {
+    let (element, word) =
+        (ty.element().expect("an array"), |bytes: &mut &[u8]| bytes.try_get_i32().map_err(|_| malformed(ty)));
+    let (dimensions, _, oid) = (word(&mut bytes)?, word(&mut bytes)?, word(&mut bytes)?);
+    let (count, start) = if dimensions == 0 { (0, 1) } else { (word(&mut bytes)?, word(&mut bytes)?) };
+    if dimensions > 1 || start != 1 && matches!(ty, Type::Array(_)) {
+        return Err(SqlState::NOT_SUPPORTED.error("an array with bounds or more than one dimension is not supported"));
+    }
+    let mut items = Vec::new();
+    for _ in 0..count {
+        let length = usize::try_from(word(&mut bytes)?).ok();
+        items.push(length.map(|length| bytes.split_off(..length).ok_or_else(|| malformed(ty))).transpose()?);
+    }
+    if !bytes.is_empty() || Type::from_oid(oid as u32) != Some(element) {
+        return Err(malformed(ty));
+    }
+    Ok(ty.array_of(&read(element, Format::Binary, &items).map_err(|(_, error)| error)?))
+}
+
 fn read_interval(bytes: [u8; 16]) -> String {
     let mut bytes = &bytes[..];
     Interval { micros: bytes.get_i64(), days: bytes.get_i32(), months: bytes.get_i32() }.to_string()
@@ -125,7 +201,7 @@ const NEGATIVE: u16 = 0x4000;
 const NOT_FINITE: [(u16, &str); 3] = [(0xC000, "NaN"), (0xD000, "Infinity"), (0xF000, "-Infinity")];
 
 fn read_numeric(bytes: &[u8]) -> Result<String> {
-    let invalid = || BAD_BINARY.error("incorrect binary data format for type numeric");
+    let invalid = || malformed(Type::Numeric);
     let (words, []) = bytes.as_chunks() else { return Err(invalid()) };
     let words: Vec<u16> = words.iter().map(|&word| u16::from_be_bytes(word)).collect();
     let [count, power, sign, scale, ref digits @ ..] = words[..] else { return Err(invalid()) };

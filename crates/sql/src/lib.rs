@@ -23,5 +23,5 @@ pub use parse::parse;
 pub use read::{Query, limit_reads};
 pub use scalar::SqlCompiler;
 pub use statement::{Context, Control, Description, Field, Parsed, Statement, TransactionMode};
-pub use value::{Interval, Type};
+pub use value::{Element, Interval, Lists, Object, Type};
 pub use write::{CopyFormat, CopyIn, Mutation, Target};

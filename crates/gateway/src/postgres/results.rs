@@ -7,7 +7,7 @@ use seamline_sql::Field;
 
 use super::wire::{Failure, Wire};
 use crate::session::{Interrupt, Rows};
-use crate::value::{self, Format};
+use crate::value::{self, Format, put_with_length};
 
 pub fn describe(fields: &[Field], formats: &[Format]) -> RowDescription {
     let describe = |(Field { name, ty }, &format): (&Field, &Format)| {
@@ -55,20 +55,7 @@ fn put_row(
     put_with_length(out, 4, |out| {
         out.put_i16(fields.len() as i16);
         for ((field, &format), column) in fields.iter().zip(formats).zip(batch.columns()) {
-            if column.is_null(row) {
-                out.put_i32(-1);
-            } else {
-                put_with_length(out, 0, |out| value::write(field.ty, format, column, row, scratch, out));
-            }
+            value::write_sized(field.ty, format, column, row, scratch, out);
         }
     });
-}
-
-/// Writes a body after its length, to which `extra` is added.
-fn put_with_length(out: &mut BytesMut, extra: usize, body: impl FnOnce(&mut BytesMut)) {
-    out.put_i32(0);
-    let start = out.len();
-    body(out);
-    let len = i32::try_from(out.len() - start + extra).expect("a row of less than 2 GiB");
-    out[start - 4..start].copy_from_slice(&len.to_be_bytes());
 }

@@ -174,7 +174,7 @@ pub fn expand(name: &str, Operands { values, order }: Operands, mut folds: Folds
         ("sum", Type::Real) => folds.sum(value).cast(ty),
         ("sum", _) if ty.is_number() || ty == Type::Interval => folds.sum(value),
         ("avg", _) if ty.is_number() || ty == Type::Interval => folds.average(value),
-        ("min" | "max", _) if !matches!(ty, Type::Boolean | Type::Bytea) => {
+        ("min" | "max", _) if ty.is_ordered() && !matches!(ty, Type::Boolean | Type::Bytea | Type::Uuid) => {
             let plain = match ty {
                 Type::Decimal { precision, scale, .. } => Type::inferred(precision, scale),
                 Type::Varchar(_) => Type::Text,

@@ -52,6 +52,7 @@ pub enum Family {
     Number,
     Text,
     Time,
+    Oid,
     Alone(Type),
 }
 
@@ -67,16 +68,45 @@ pub fn rank(ty: Type) -> (Family, u8) {
         Type::Date => (Family::Time, 0),
         Type::Timestamp => (Family::Time, 1),
         Type::TimestampTz => (Family::Time, 2),
-        Type::Boolean | Type::Bytea | Type::Interval => (Family::Alone(ty), 0),
+        Type::Oid(_) => (Family::Oid, 0),
+        _ => (Family::Alone(ty), 0),
     }
 }
 
 pub fn is_implicit(from: Type, to: Type) -> bool {
-    rank(from).0 == rank(to).0 && rank(from).1 <= rank(to).1
+    match (from.element(), to) {
+        (Some(from), Type::Array(to)) => is_implicit(from, to.ty()),
+        (_, Type::Oid(_)) if from.is_integer() => true,
+        _ => rank(from).0 == rank(to).0 && rank(from).1 <= rank(to).1,
+    }
+}
+
+/// Whether it converts when it is stored in a column.
+fn is_assignable(from: Type, to: Type) -> bool {
+    match (from, to) {
+        (Type::Array(from) | Type::Vector(from), Type::Array(to)) => is_assignable(from.ty(), to.ty()),
+        (Type::Json | Type::Jsonb, Type::Json | Type::Jsonb) | (Type::Oid(_), Type::Int | Type::BigInt) => true,
+        _ => rank(from).0 == rank(to).0 || to.is_text() || is_implicit(from, to),
+    }
+}
+
+fn is_castable(from: Type, to: Type) -> bool {
+    match (from, to) {
+        (Type::Array(from) | Type::Vector(from), Type::Array(to)) => is_castable(from.ty(), to.ty()),
+        (Type::Boolean, Type::Int) | (Type::Int | Type::Jsonb, Type::Boolean) => true,
+        _ => is_assignable(from, to) || from.is_text() || from == Type::Jsonb && to.is_number(),
+    }
 }
 
 /// The type that holds the values of both, each with the digits that it shows.
 pub fn wider(a: Type, b: Type) -> Option<Type> {
+    match (a, b) {
+        (Type::Oid(_), other) | (other, Type::Oid(_)) if a != b => {
+            return is_implicit(other, Type::OID).then_some(Type::OID);
+        }
+        _ if let Some((a, b)) = a.element().zip(b.element()) => return wider(a, b)?.array().ok(),
+        _ => {}
+    }
     let higher = if rank(b).1 > rank(a).1 { b } else { a };
     (rank(a).0 == rank(b).0).then(|| match (a.digits(), b.digits()) {
         _ if a == b || higher.is_integer() => higher,
@@ -134,9 +164,7 @@ impl Binder<'_> {
     /// Converts as when storing into a column, or names the type that can't be.
     pub(super) fn assign(&mut self, value: Value, to: Type, mismatch: impl FnOnce(String) -> String) -> Result<Scalar> {
         match value.ty() {
-            Some(from) if rank(from).0 != rank(to).0 && !to.is_text() => {
-                Err(TYPE_MISMATCH.error(mismatch(value.type_name())))
-            }
+            Some(from) if !is_assignable(from, to) => Err(TYPE_MISMATCH.error(mismatch(value.type_name()))),
             _ => self.convert(value, to),
         }
     }
@@ -152,16 +180,8 @@ impl Binder<'_> {
             )
             .cast(to));
         }
-        match (value.ty().unwrap_or(to), to) {
-            (Type::Boolean, Type::Int) | (Type::Int, Type::Boolean) => {}
-            (from, _) if rank(from).0 == rank(to).0 || from.is_text() || to.is_text() => {}
-            _ => {
-                return Err(CANNOT_COERCE.error(format!(
-                    "cannot cast type {} to {}",
-                    value.type_name(),
-                    to.unbounded()
-                )));
-            }
+        if value.ty().is_some_and(|from| !is_castable(from, to)) {
+            return Err(CANNOT_COERCE.error(format!("cannot cast type {} to {}", value.type_name(), to.unbounded())));
         }
         self.convert(value, to)
     }

@@ -97,7 +97,10 @@ impl Binder<'_> {
             // Equal values of these types may be stored differently.
             refuse([
                 (types[index] == Type::Numeric, "a primary key of type numeric without a precision and scale"),
-                (types[index] == Type::Interval, "a primary key of type interval"),
+                (
+                    types[index] == Type::Interval || !types[index].is_ordered(),
+                    &format!("a primary key of type {}", types[index]),
+                ),
             ])?;
             columns[index].not_null = true;
         }

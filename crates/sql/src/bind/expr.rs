@@ -1,8 +1,8 @@
 //! Expressions, by their syntax.
 
 use datafusion::sql::sqlparser::ast::{
-    self, ArrayElemTypeDef, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Ident,
-    TrimWhereField, UnaryOperator,
+    self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Ident, TrimWhereField,
+    UnaryOperator,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Result, SqlState};
@@ -16,7 +16,7 @@ use crate::error::{
 };
 use crate::parse::{fold, is_reserved};
 use crate::scalar::{Comparison, Function, Scalar};
-use crate::value::{Numeric, Type, parse_array};
+use crate::value::{Numeric, Type};
 
 pub fn sql_type(written: &DataType) -> Result<Type> {
     Type::named(&written.to_string().to_ascii_lowercase())
@@ -148,9 +148,16 @@ impl Binder<'_> {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
             Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
-                let value = self.expr(expr)?;
+                let value = match (unnest(expr), sql_type(data_type)) {
+                    (Expr::Array(array), Ok(Type::Array(element))) => {
+                        self.array(&array.elem, Some(element.ty()))?.into()
+                    }
+                    _ => self.expr(expr)?,
+                };
                 self.cast(value, sql_type(data_type)?)
             }
+            Expr::Array(array) if array.named => self.array(&array.elem, None),
+            Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             Expr::TypedString(typed) => {
                 let value = self.literal(&typed.value.value, typed.value.span.start)?;
                 self.cast(value, sql_type(&typed.data_type)?)
@@ -309,7 +316,7 @@ impl Binder<'_> {
         self.is_in(value, list)
     }
 
-    /// `ANY` or `ALL`, of a subquery or of an array that is written out. All pass just when none fails.
+    /// `ANY` or `ALL`, of a subquery or of an array. All pass just when none fails.
     fn quantified(&mut self, left: &Expr, operator: &BinaryOperator, right: &Expr, all: bool) -> Result<Scalar> {
         let comparison = as_comparison(operator).ok_or_else(|| unsupported(format!("{operator} with ANY or ALL")))?;
         let comparison = if all { comparison.opposite() } else { comparison };
@@ -322,32 +329,12 @@ impl Binder<'_> {
                 let choices = array.elem.iter().map(|item| self.compare_exprs(comparison, left, item));
                 Scalar::test(Function::Or, choices.collect::<Result<_>>()?)
             }
-            array if comparison == Comparison::Equal => self.in_array_text(left, array)?,
-            _ => return Err(unsupported("ANY or ALL of an array value")),
+            array => {
+                let (value, array) = (self.expr(left)?, self.expr(array)?);
+                self.any_element(value, comparison, array)?
+            }
         };
         Ok(negate_if(all, any))
-    }
-
-    /// `= ANY` of an array in its text form, which is how drivers pass a list.
-    fn in_array_text(&mut self, left: &Expr, array: &Expr) -> Result<Scalar> {
-        let (array, element) = match array {
-            Expr::Cast { expr, data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)), .. } => {
-                (&**expr, Some(sql_type(element)?))
-            }
-            _ => (array, None),
-        };
-        let (value, array) = (self.expr(left)?, self.scalar(array)?);
-        let text = array
-            .as_literal()
-            .filter(|_| array.ty.is_text())
-            .ok_or_else(|| unsupported("an array that is not a constant"))?;
-        let Some(text) = text else { return Ok(Scalar::null(Type::Boolean)) };
-        let items = parse_array(text)?.into_iter().map(|item| {
-            let item = item.map_or(Value::Null, |text| Value::Quoted(text, Location::empty()));
-            element.map_or(Ok(item.clone()), |ty| self.cast(item, ty).map(Value::from))
-        });
-        let items: Vec<_> = items.collect::<Result<_>>()?;
-        if items.is_empty() { Ok(Scalar::boolean(false)) } else { self.is_in(value, items) }
     }
 
     fn case(&mut self, operand: Option<&Expr>, branches: &[CaseWhen], otherwise: Option<&Expr>) -> Result<Scalar> {
@@ -413,7 +400,6 @@ fn construct(expr: &Expr) -> &'static str {
         Expr::Overlay { .. } => "OVERLAY",
         Expr::Collate { .. } => "COLLATE other than \"C\"",
         Expr::Tuple(_) => "a row as a value",
-        Expr::Array(_) | Expr::CompoundFieldAccess { .. } => "an array",
         _ => "this kind of expression",
     }
 }

@@ -103,6 +103,9 @@ impl Binder<'_> {
                 self.changing(name, arguments)
             };
         }
+        if let Some(value) = self.array_function(name, &arguments)?.or(self.json_function(name, &arguments)?) {
+            return Ok(value);
+        }
         let text = |text: &str| Scalar::literal(Type::Text, text);
         match (name, arguments.as_slice()) {
             ("coalesce" | "greatest" | "least", [_, ..]) => {
@@ -166,6 +169,7 @@ impl Binder<'_> {
         let setting = self.context.setting;
         Ok(match (name, arguments.as_slice()) {
             ("random", []) => Scalar::call(Function::Random, Vec::new(), Type::Double),
+            ("gen_random_uuid", []) => Scalar::call(Function::Random, Vec::new(), Type::Uuid),
             ("current_epoch", []) => Scalar::literal(Type::BigInt, self.context.epoch),
             ("now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => {
                 now

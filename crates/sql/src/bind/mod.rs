@@ -5,6 +5,7 @@
 //! those columns.
 
 mod aggregate;
+mod array;
 mod coerce;
 mod define;
 mod edit;

@@ -4,6 +4,7 @@ use datafusion::sql::sqlparser::ast::BinaryOperator;
 use seamline_core::Result;
 
 use super::Binder;
+use super::array::{array_of, is_array};
 use super::coerce::{Value, wider};
 use super::signature::{describe, signatures, undefined};
 use crate::error::{AMBIGUOUS_FUNCTION, unsupported};
@@ -76,7 +77,17 @@ impl Binder<'_> {
         if let Some(&(_, comparison)) = COMPARISONS.iter().find(|entry| entry.0 == symbol) {
             return self.compare(comparison, left, right);
         }
+        let types = [left.ty(), right.ty()];
         match symbol {
+            "-" if types[0] == Some(Type::Jsonb) && types[1].is_none_or(Type::is_text) => {
+                let keys = array_of(vec![self.convert(right, Type::Text)?], Type::Text)?;
+                self.resolve(symbol, vec![left, keys.into()])
+            }
+            _ if is_array(&left) || is_array(&right) => self.array_operator(symbol, left, right),
+            "<@" => self.resolve("@>", vec![right, left]),
+            "||" if types.contains(&Some(Type::Jsonb)) && !types.into_iter().flatten().any(Type::is_text) => {
+                self.resolve(symbol, vec![left, right])
+            }
             "+" => self.arithmetic(symbol, Arithmetic::Add, left, right),
             "-" => self.arithmetic(symbol, Arithmetic::Subtract, left, right),
             "*" => self.arithmetic(symbol, Arithmetic::Multiply, left, right),
@@ -91,7 +102,7 @@ impl Binder<'_> {
             }
             "~~" | "~~*" => self.like(left, right, None, symbol == "~~*"),
             "!~" | "!~*" | "!~~" | "!~~*" => Ok(self.operator(&symbol[1..], left, right)?.not()),
-            _ if symbol != "||" && signatures(symbol).is_empty() => Err(unsupported(format!("the operator {symbol}"))),
+            _ if signatures(symbol).is_empty() => Err(unsupported(format!("the operator {symbol}"))),
             _ => self.resolve(symbol, vec![left, right]),
         }
     }
@@ -104,7 +115,8 @@ impl Binder<'_> {
     /// The keys by which two values are compared.
     pub(super) fn comparable(&mut self, comparison: Comparison, left: Value, right: Value) -> Result<(Scalar, Scalar)> {
         let known = left.ty().or(right.ty()).filter(|ty| !ty.is_text()).map_or(Type::Text, Type::unbounded);
-        let Some(ty) = meeting(left.ty().unwrap_or(known), right.ty().unwrap_or(known)) else {
+        let Some(ty) = meeting(left.ty().unwrap_or(known), right.ty().unwrap_or(known)).filter(|&ty| ty != Type::Json)
+        else {
             let symbol = COMPARISONS.iter().find(|entry| entry.1 == comparison).map_or("=", |entry| entry.0);
             return Err(undefined(symbol, &[left, right]));
         };

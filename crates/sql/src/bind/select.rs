@@ -317,6 +317,14 @@ fn column_name(expr: &Expr) -> Option<(String, bool)> {
         Expr::Function(function) => firm(&fold(function.name.0.last()?.as_ident()?)),
         Expr::Cast { expr, data_type, .. } => weak(Some(expr), sql_type(data_type).ok()?.short_name()),
         Expr::TypedString(typed) => weak(None, sql_type(&typed.data_type).ok()?.short_name()),
+        Expr::Array(_) => firm("array"),
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let field = access_chain
+                .iter()
+                .rev()
+                .find_map(|step| if let ast::AccessExpr::Dot(field) = step { Some(field) } else { None });
+            column_name(field.unwrap_or(root))
+        }
         Expr::Interval(_) => weak(None, "interval"),
         Expr::Case { else_result, .. } => weak(else_result.as_deref(), "case"),
         Expr::Collate { expr, .. } => column_name(expr),

@@ -5,7 +5,7 @@ use seamline_core::{Error, Result, SqlState};
 use super::Binder;
 use super::coerce::{Family, Value, is_implicit, rank};
 use crate::error::{AMBIGUOUS_FUNCTION, UNDEFINED_FUNCTION, unsupported};
-use crate::scalar::{Calendar, Function, Math, Scalar, Strings};
+use crate::scalar::{Arrays, Calendar, Documents, Function, Math, Scalar, Strings};
 use crate::value::{Rounding, Type};
 
 /// Enough for any field of a time, the longest interval's microseconds included.
@@ -81,6 +81,7 @@ pub fn signatures(name: &str) -> Vec<Signature> {
             .chain(stamps.map(|ty| time(&[ty, ty], Interval, Calendar::Difference)))
             .chain([time(&[Date, Date], Int, Calendar::Difference), time(&[Interval], Interval, Calendar::Negate)])
             .chain(numbers(Math::Negate))
+            .chain(documents(name))
             .collect(),
         "*" => vec![time(&[Interval, Double], Interval, Calendar::Multiply)],
         "/" => vec![time(&[Interval, Double], Interval, Calendar::Divide)],
@@ -154,6 +155,39 @@ pub fn signatures(name: &str) -> Vec<Signature> {
             let missing = [Signature::missing(&[Double, Text]), Signature::missing(&[Interval, Text])];
             stamps.map(|ty| time(&[ty, Text], Text, Calendar::Format)).into_iter().chain(missing).collect()
         }
+        "string_to_array" => [&[Text; 2][..], &[Text; 3]]
+            .map(|takes| Signature::new(takes, Type::TEXTS, Function::Arrays(Arrays::Split)))
+            .into(),
+        _ => documents(name),
+    }
+}
+
+/// Those of JSON. The functions of `json` and of `jsonb` differ only in that letter.
+fn documents(name: &str) -> Vec<Signature> {
+    use Type::{Boolean, Int, Json, Jsonb, Text};
+    let new = |takes: &[Type], gives, function| Signature::new(takes, gives, Function::Documents(function));
+    let part =
+        |by, function| [Json, Jsonb].map(|ty| new(&[ty, by], if name.ends_with(">>") { Text } else { ty }, function));
+    let own = if name.starts_with("jsonb") { Jsonb } else { Json };
+    match name {
+        "->" | "->>" => part(Text, Documents::Member).into_iter().chain(part(Int, Documents::Element)).collect(),
+        "#>" | "#>>" => part(Type::TEXTS, Documents::Path).into(),
+        "@>" => vec![new(&[Jsonb, Jsonb], Boolean, Documents::Contains)],
+        "?" | "jsonb_exists" => vec![new(&[Jsonb, Text], Boolean, Documents::Has)],
+        "?|" | "?&" => vec![new(&[Jsonb, Type::TEXTS], Boolean, Documents::HasOf { all: name == "?&" })],
+        "||" => vec![new(&[Jsonb, Jsonb], Jsonb, Documents::Concatenate)],
+        "-" => vec![
+            new(&[Jsonb, Type::TEXTS], Jsonb, Documents::WithoutKeys),
+            new(&[Jsonb, Int], Jsonb, Documents::WithoutElement),
+        ],
+        "#-" => vec![new(&[Jsonb, Type::TEXTS], Jsonb, Documents::WithoutPath)],
+        "jsonb_set" => vec![
+            new(&[Jsonb, Type::TEXTS, Jsonb], Jsonb, Documents::Set).implying(Boolean, "t"),
+            new(&[Jsonb, Type::TEXTS, Jsonb, Boolean], Jsonb, Documents::Set),
+        ],
+        "jsonb_strip_nulls" => vec![new(&[Jsonb], Jsonb, Documents::StripNulls)],
+        "json_typeof" | "jsonb_typeof" => vec![new(&[own], Text, Documents::Kind)],
+        "json_array_length" | "jsonb_array_length" => vec![new(&[own], Int, Documents::Length)],
         _ => Vec::new(),
     }
 }

@@ -7,7 +7,6 @@ use seamline_core::catalog::Kind;
 
 use super::{JoinKind, Rel, Source};
 use crate::scalar::{Comparison, Function, Id, Node, Scalar, Var};
-use crate::value::Type;
 
 fn reads_only(test: &Scalar, columns: &BTreeSet<Id>) -> bool {
     test.columns().is_subset(columns) && !test.is_volatile()
@@ -38,8 +37,7 @@ fn as_keys(test: &Scalar, left: &BTreeSet<Id>, right: &BTreeSet<Id>) -> Option<V
         return Some(vec![(a.clone(), b.clone())]);
     }
     // NULLs match too: so both are NULL or neither, and some one value stands in for NULL.
-    let filler = if matches!(a.ty, Type::Date | Type::Timestamp | Type::TimestampTz) { "epoch" } else { "0" };
-    let filled = |side: &Scalar| side.clone().or_else(Scalar::literal(side.ty, filler));
+    let filled = |side: &Scalar| side.clone().or_else(Scalar::literal(side.ty, side.ty.sample()));
     Some(vec![(a.is_null(), b.is_null()), (filled(a), filled(b))])
 }
 

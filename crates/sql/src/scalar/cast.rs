@@ -8,7 +8,7 @@ use seamline_core::Result;
 use super::arithmetic::check_float;
 use crate::value::rows::{Input, Output, Rows};
 use crate::value::time::DAY;
-use crate::value::{Numeric, Type};
+use crate::value::{Lists, Numeric, Type};
 
 /// Whether every value of one type is known to have one of the other.
 pub fn is_safe(from: Type, to: Type) -> bool {
@@ -28,9 +28,21 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         (Text | Varchar(_), Text | Varchar(None)) | (Timestamp | TimestampTz, Timestamp | TimestampTz) => {
             Ok(array.clone())
         }
-        (Text | Varchar(_), _) => to.parse(array.as_string::<i32>()).map_err(|(_, error)| error),
+        (Text | Varchar(_), _) | (Json | Jsonb, Json | Jsonb) => {
+            to.parse(array.as_string::<i32>()).map_err(|(_, error)| error)
+        }
         (Boolean, Text) => rows.map(|value| Ok(if value { "true" } else { "false" })),
         (_, Text) => rows.each(|row| Ok(from.to_text(array, row))),
+        (Jsonb, _) => super::documents::cast(rows),
+        (Array(own) | Vector(own), Array(element) | Vector(element)) => {
+            let mut lists = Lists::new(from, array)?;
+            if own != element {
+                let by = if element.ty().is_text() { Text } else { element.ty() };
+                lists.values = cast(own.ty(), Rows(&[lists.values], by))?;
+            }
+            lists.join(to)
+        }
+        (Oid(_), Oid(_)) => Ok(array.clone()),
         (Date, _) => rows.map(|days: i32| Ok(days as i64 * DAY)),
         (_, Date) => rows.map(|micros: i64| Ok(micros.div_euclid(DAY) as i32)),
         (Boolean, _)
@@ -41,14 +53,14 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         | (SmallInt | Int | BigInt, Real | Double) => Ok(compute::cast(array, &to.data_type())?),
         (SmallInt, _) => from_scaled::<i16>(0, rows),
         (Int, _) => from_scaled::<i32>(0, rows),
-        (BigInt, _) => from_scaled::<i64>(0, rows),
+        (BigInt | Oid(_), _) => from_scaled::<i64>(0, rows),
         (Decimal { scale, .. }, _) => from_scaled::<i128>(scale, rows),
         (Real, _) => from_float::<f32>(f32::DIGITS, rows),
         (Double, _) => from_float::<f64>(f64::DIGITS, rows),
         (Numeric, Real) => rows.map(|value: self::Numeric| to.parse_float::<f32>(&value.to_string())),
         (Numeric, Double) => rows.map(|value: self::Numeric| to.parse_float::<f64>(&value.to_string())),
         (Numeric, _) => to_scaled(rows, |value: self::Numeric| value.to_scaled(to)),
-        (Bytea | Timestamp | TimestampTz | Interval, _) => unreachable!("no cast from {from} to {to}"),
+        _ => unreachable!("no cast from {from} to {to}"),
     }
 }
 
@@ -62,6 +74,9 @@ fn to_scaled<'a, A: Input<'a>>(rows: Rows<'a>, convert: impl Fn(A) -> Result<i12
         Type::SmallInt => rows.map(|value| narrow::<i16>(convert(value)?, to)),
         Type::Int => rows.map(|value| narrow::<i32>(convert(value)?, to)),
         Type::BigInt => rows.map(|value| narrow::<i64>(convert(value)?, to)),
+        Type::Oid(_) => {
+            rows.map(|value| u32::try_from(convert(value)?).map(Into::<i64>::into).map_err(|_| to.overflow()))
+        }
         _ => {
             let bound = 10u128.pow(to.digits().expect("a scaled integer").0.into());
             rows.map(|value| {
@@ -75,6 +90,7 @@ fn from_scaled<'a, A: Input<'a> + Into<i128>>(scale: u8, rows: Rows<'a>) -> Resu
     let to = rows.1;
     let number = |value: A| Numeric::new(value.into(), scale.into());
     match (to, to.digits()) {
+        (Type::Oid(_), _) => to_scaled(rows, |value: A| Ok(value.into())),
         (_, Some((_, to_scale))) if to_scale == scale => to_scaled(rows, |value: A| Ok(value.into())),
         (_, Some((_, to_scale))) if to_scale > scale => {
             let factor = 10i128.pow((to_scale - scale).into());

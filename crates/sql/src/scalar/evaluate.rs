@@ -16,8 +16,8 @@ use recursive::recursive;
 use seamline_core::{Result, SqlState};
 
 use super::{Comparison, Function, Node, Scalar, cast};
-use crate::value::rows::{self, Input, Output, Rows};
-use crate::value::{Interval, Numeric, Type};
+use crate::value::Type;
+use crate::value::rows::{self, Input, Output, Rows, key};
 
 /// An array for Arrow's kernels, which is a constant if it has one row.
 pub struct Operand<'a>(pub &'a ArrayRef);
@@ -105,6 +105,11 @@ impl Scalar {
                 let list = Self::gather(arguments[0].ty, arguments[1..].iter())?;
                 is_in(&arguments[0].run(columns, rows)?, &list)
             }
+            Function::Random if self.ty == Type::Uuid => {
+                // Six bits say that the others are random.
+                let uuid = || rand::random::<u128>() & !(0xf << 76 | 3 << 62) | 4 << 76 | 2 << 62;
+                Vec::collect(self.ty, (0..rows).map(|_| Ok(Some(uuid().to_be_bytes().to_vec()))))
+            }
             Function::Random => f64::collect(self.ty, (0..rows).map(|_| Ok(Some(rand::random())))),
             _ => {
                 let values =
@@ -168,6 +173,8 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         Function::Strings(function) => function.apply(rows),
         Function::Calendar(function) => function.apply(first, rows),
         Function::Sums(function) => function.apply(first, rows),
+        Function::Arrays(function) => function.apply(first, rows),
+        Function::Documents(function) => function.apply(first, rows),
         Function::And | Function::Or | Function::Case | Function::Coalesce | Function::In | Function::Random => {
             unreachable!("{function:?} evaluates its own arguments")
         }
@@ -185,17 +192,6 @@ fn compare(comparison: Comparison, a: &ArrayRef, b: &ArrayRef) -> Result<Boolean
         Comparison::Same => cmp::not_distinct,
     };
     Ok(kernel(&Operand(a), &Operand(b))?)
-}
-
-fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
-    let rows = Rows(std::slice::from_ref(array), ty);
-    match ty {
-        Type::Real => rows.map(|value: f32| Ok(value + 0.0)),
-        Type::Double => rows.map(|value: f64| Ok(value + 0.0)),
-        Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
-        Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
-        _ => Ok(array.clone()),
-    }
 }
 
 fn is_in(values: &ArrayRef, list: &ArrayRef) -> Result<ArrayRef> {

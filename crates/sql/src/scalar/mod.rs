@@ -4,14 +4,17 @@
 //! function's arguments already have just the types that its kernel takes.
 
 mod arithmetic;
+mod arrays;
 mod calendar;
 mod cast;
 mod code;
+mod documents;
 mod evaluate;
 mod math;
 mod strings;
 mod sums;
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use arrow::array::ArrayRef;
@@ -19,8 +22,10 @@ use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
 pub use self::arithmetic::Arithmetic;
+pub use self::arrays::Arrays;
 pub use self::calendar::Calendar;
 pub use self::code::SqlCompiler;
+pub use self::documents::Documents;
 pub use self::math::Math;
 pub use self::strings::Strings;
 pub use self::sums::Sums;
@@ -80,6 +85,8 @@ pub enum Function {
     Strings(Strings),
     Calendar(Calendar),
     Sums(Sums),
+    Arrays(Arrays),
+    Documents(Documents),
 }
 
 impl Function {
@@ -104,6 +111,18 @@ pub enum Comparison {
 }
 
 impl Comparison {
+    /// Whether it is true of two values that are in this order.
+    pub fn holds(self, order: Ordering) -> bool {
+        match self {
+            Self::Equal | Self::Same => order.is_eq(),
+            Self::NotEqual => order.is_ne(),
+            Self::Less => order.is_lt(),
+            Self::AtMost => order.is_le(),
+            Self::Greater => order.is_gt(),
+            Self::AtLeast => order.is_ge(),
+        }
+    }
+
     /// The same test with its arguments swapped.
     pub fn flip(self) -> Self {
         match self {
@@ -212,7 +231,9 @@ impl Scalar {
 
     /// The value as another type. Where nothing about it changes, a column stays a column.
     pub fn cast(self, to: Type) -> Self {
-        let alike = self.ty.data_type() == to.data_type() && !matches!(to, Type::Varchar(Some(_)));
+        let alike = self.ty.data_type() == to.data_type()
+            && !matches!(to, Type::Varchar(Some(_)) | Type::Oid(_))
+            && to.is_ordered();
         if self.ty == to || alike && self.as_var().is_some() {
             Self { ty: to, ..self }
         } else {
@@ -224,7 +245,9 @@ impl Scalar {
     pub fn key(self) -> Self {
         match self.ty {
             ty @ (Type::Real | Type::Double) => Self::call(Function::Key, vec![self], ty),
-            Type::Numeric | Type::Interval => Self::call(Function::Key, vec![self], Type::Bytea),
+            Type::Numeric | Type::Interval | Type::Jsonb | Type::Array(_) | Type::Vector(_) => {
+                Self::call(Function::Key, vec![self], Type::Bytea)
+            }
             _ => self,
         }
     }

@@ -5,10 +5,10 @@ use std::slice;
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options, max, min};
 use arrow::datatypes::{DataType, Date32Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType};
-use seamline_core::{Result, SqlState};
+use seamline_core::{Error, Result, SqlState};
 
 use super::rows::Rows;
-use super::{Numeric, Type, time};
+use super::{Lists, Numeric, Type, time};
 use crate::error::TYPE_MISMATCH;
 
 impl Type {
@@ -20,13 +20,26 @@ impl Type {
             (&Decimal128(_, scale @ 0..), _) if self.unbounded() == Self::Numeric => {
                 return self.accept_decimals(array, scale as u8);
             }
-            (Utf8, _) if matches!(self, Self::Numeric | Self::Interval) => {
-                return self.parse(array.as_string::<i32>()).map_err(|(_, error)| error);
+            (Utf8 | LargeUtf8 | Utf8View, _)
+                if !self.is_ordered() || matches!(self, Self::Numeric | Self::Interval | Self::Uuid) =>
+            {
+                return self.parse(convert(array, &Utf8)?.as_string::<i32>()).map_err(|(_, error)| error);
             }
-            (given, own) if *given == own && own != LargeBinary => array.clone(),
+            (List(_), _) if let Self::Array(element) = self => {
+                let lists = array.as_list::<i32>();
+                let ranges = lists.offsets().windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
+                let rows = ranges.enumerate().map(|(row, range)| lists.is_valid(row).then_some(range)).collect();
+                return Lists { values: element.ty().accept(lists.values())?, rows }.join(self);
+            }
+            (FixedSizeBinary(16), Binary) => convert(array, &Binary)?,
+            (given, own) if *given == own && own != LargeBinary && !matches!(self, Self::Uuid | Self::Oid(_)) => {
+                array.clone()
+            }
+            (UInt32, Int64) => convert(array, &Int64)?,
             (Timestamp(unit, Some(_)), own) if self == Self::TimestampTz && *unit != TimeUnit::Nanosecond => {
                 convert(&convert(&convert(array, &Int64)?, &Timestamp(*unit, None))?, &own)?
             }
+            (given, _) if matches!(self, Self::Uuid | Self::Oid(_)) => return Err(self.not_a_form(given)),
             (Int8, own @ Int16)
             | (Int8 | Int16, own @ Int32)
             | (Int8 | Int16 | Int32, own @ Int64)
@@ -34,7 +47,7 @@ impl Type {
             | (LargeUtf8 | Utf8View, own @ Utf8)
             | (LargeBinary | BinaryView, own @ Binary)
             | (Timestamp(TimeUnit::Second | TimeUnit::Millisecond, None), own @ Timestamp(..)) => convert(array, &own)?,
-            (given, _) => return Err(TYPE_MISMATCH.error(format!("Arrow's {given} is not a form of type {self}"))),
+            (given, _) => return Err(self.not_a_form(given)),
         };
         let rows = Rows(slice::from_ref(&array), self);
         match self {
@@ -63,6 +76,10 @@ impl Type {
             }
             _ => Ok(array),
         }
+    }
+
+    fn not_a_form(self, given: &DataType) -> Error {
+        TYPE_MISMATCH.error(format!("Arrow's {given} is not a form of type {self}"))
     }
 
     fn accept_decimals(self, array: &ArrayRef, given_scale: u8) -> Result<ArrayRef> {

@@ -1,10 +1,13 @@
 //! SQL's types, and how their values are stored, read and printed.
 //!
-//! Stored values are ordered as SQL orders them, and every NaN has the same bits. But three kinds have equal values
-//! that look different (0 and -0, 1.0 and 1.00, a day and 24 hours), so those are compared through a key.
+//! Stored values are ordered as SQL orders them, and every NaN has the same bits. But some kinds have equal values
+//! that look different (0 and -0, 1.0 and 1.00, a day and 24 hours), and arrays and JSON are stored as text, so those
+//! are compared through a key.
 
 mod accept;
+pub mod array;
 mod interval;
+pub mod json;
 mod numeric;
 pub mod rows;
 mod text;
@@ -17,18 +20,34 @@ use seamline_core::catalog::Column;
 use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+pub use self::array::{Element, Lists};
 pub use self::interval::Interval;
 pub use self::numeric::{Numeric, Rounding, power_of_ten};
-pub use self::text::{parse_array, parse_boolean};
+pub use self::text::parse_boolean;
 use crate::error::{UNDEFINED_OBJECT, unsupported};
 
 /// The most digits that a [`Type::Decimal`] holds.
 pub const MAX_PRECISION: u8 = 38;
 
 /// PostgreSQL's types that we lack. A name that is neither ours nor one of these is a mistake.
-const MISSING_TYPES: &str = "bigserial bit box bpchar char character cidr circle inet interval json jsonb line macaddr \
-    money oid path point polygon regclass regtype serial serial2 serial4 serial8 smallserial time timestamp \
-    timestamptz timetz tsquery tsvector uuid varbit xml";
+const MISSING_TYPES: &str = "bigserial bit box bpchar char character cidr circle inet interval jsonpath line macaddr \
+    money path point polygon serial serial2 serial4 serial8 smallserial time timestamp timestamptz timetz tsquery \
+    tsvector varbit xml";
+
+/// What an OID stands for, which decides how it is read and shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Object {
+    /// `oid`: a mere number.
+    Any,
+    /// `regclass`.
+    Relation,
+    /// `regtype`.
+    Type,
+    /// `regnamespace`.
+    Schema,
+    /// `regproc`.
+    Function,
+}
 
 /// A SQL type. The time zone is always UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,9 +89,54 @@ pub enum Type {
     TimestampTz,
     /// `interval`: see [`Interval`].
     Interval,
+    /// `uuid`, as 16 bytes.
+    Uuid,
+    /// `json`.
+    Json,
+    /// `jsonb`.
+    Jsonb,
+    /// An array of one dimension.
+    Array(Element),
+    /// `oid` and its kin, stored as a `bigint` is.
+    Oid(Object),
+    /// `int2vector` or `oidvector`: an array as `pg_catalog` has it, with spaces between its elements, counted from 0.
+    Vector(Element),
 }
 
 impl Type {
+    /// Every type without bounds that an array can hold.
+    pub(crate) const ELEMENTS: [Self; 22] = {
+        use Type::*;
+        [
+            Boolean,
+            SmallInt,
+            Int,
+            BigInt,
+            Real,
+            Double,
+            Numeric,
+            Text,
+            Varchar(None),
+            Bytea,
+            Date,
+            Timestamp,
+            TimestampTz,
+            Interval,
+            Uuid,
+            Json,
+            Jsonb,
+            Oid(Object::Any),
+            Oid(Object::Relation),
+            Oid(Object::Type),
+            Oid(Object::Schema),
+            Oid(Object::Function),
+        ]
+    };
+    pub(crate) const OID: Self = Self::Oid(Object::Any);
+    pub(crate) const TEXTS: Self = Self::Array(Element(25));
+    pub(crate) const INT2VECTOR: Self = Self::Vector(Element(21));
+    pub(crate) const OIDVECTOR: Self = Self::Vector(Element(26));
+
     /// The type of a column that this crate defined.
     pub fn of(column: &Column) -> Self {
         match (Self::named(&column.sql_type).expect("a type that we printed"), &column.data_type) {
@@ -83,24 +147,28 @@ impl Type {
 
     /// The type that takes a parameter declared with this OID.
     pub fn from_oid(oid: u32) -> Option<Self> {
-        use Type::*;
-        let numbers = [SmallInt, Int, BigInt, Real, Double, Numeric];
-        let others = [Boolean, Text, Varchar(None), Bytea, Date, Timestamp, TimestampTz, Interval];
         match oid {
-            19 | 1042 => Some(Text),
-            26 => Some(BigInt),
-            _ => numbers.into_iter().chain(others).find(|ty| ty.oid() == oid),
+            // `"char"`, `name` and `character`, and arrays of them.
+            18 | 19 | 1042 => Some(Self::Text),
+            1002 | 1003 | 1014 => Some(Self::TEXTS),
+            _ => Self::all().find(|ty| ty.oid() == oid),
         }
+    }
+
+    /// Every type without bounds.
+    pub(crate) fn all() -> impl Iterator<Item = Self> {
+        let arrays = Self::ELEMENTS.into_iter().map(|ty| Self::Array(Element(ty.oid())));
+        Self::ELEMENTS.into_iter().chain(arrays).chain([Self::INT2VECTOR, Self::OIDVECTOR])
     }
 
     /// Its OID in PostgreSQL.
     pub fn oid(self) -> u32 {
-        self.entry().0
+        if let Self::Array(element) = self { element.ty().entry().1 } else { self.entry().0 }
     }
 
     /// PostgreSQL's `typlen`.
     pub fn size(self) -> i16 {
-        self.entry().1
+        if let Self::Array(_) = self { -1 } else { self.entry().2 }
     }
 
     /// PostgreSQL's `typmod`.
@@ -118,45 +186,65 @@ impl Type {
             Self::Boolean => DataType::Boolean,
             Self::SmallInt => DataType::Int16,
             Self::Int => DataType::Int32,
-            Self::BigInt => DataType::Int64,
+            Self::BigInt | Self::Oid(_) => DataType::Int64,
             Self::Real => DataType::Float32,
             Self::Double => DataType::Float64,
             Self::Numeric | Self::Interval => DataType::LargeBinary,
             Self::Decimal { precision, scale, .. } => DataType::Decimal128(precision, scale as i8),
-            Self::Text | Self::Varchar(_) => DataType::Utf8,
-            Self::Bytea => DataType::Binary,
+            Self::Text | Self::Varchar(_) | Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) => {
+                DataType::Utf8
+            }
+            Self::Bytea | Self::Uuid => DataType::Binary,
             Self::Date => DataType::Date32,
             Self::Timestamp | Self::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, None),
         }
     }
 
-    fn entry(self) -> (u32, i16, &'static str, &'static str) {
+    /// Its OID, that of its array, its length and its two names. An array has its element's.
+    fn entry(self) -> (u32, u32, i16, &'static str, &'static str) {
         match self {
-            Self::Boolean => (16, 1, "bool", "boolean"),
-            Self::SmallInt => (21, 2, "int2", "smallint"),
-            Self::Int => (23, 4, "int4", "integer"),
-            Self::BigInt => (20, 8, "int8", "bigint"),
-            Self::Real => (700, 4, "float4", "real"),
-            Self::Double => (701, 8, "float8", "double precision"),
-            Self::Numeric | Self::Decimal { .. } => (1700, -1, "numeric", "numeric"),
-            Self::Text => (25, -1, "text", "text"),
-            Self::Varchar(_) => (1043, -1, "varchar", "character varying"),
-            Self::Bytea => (17, -1, "bytea", "bytea"),
-            Self::Date => (1082, 4, "date", "date"),
-            Self::Timestamp => (1114, 8, "timestamp", "timestamp without time zone"),
-            Self::TimestampTz => (1184, 8, "timestamptz", "timestamp with time zone"),
-            Self::Interval => (1186, 16, "interval", "interval"),
+            Self::Boolean => (16, 1000, 1, "bool", "boolean"),
+            Self::SmallInt => (21, 1005, 2, "int2", "smallint"),
+            Self::Int => (23, 1007, 4, "int4", "integer"),
+            Self::BigInt => (20, 1016, 8, "int8", "bigint"),
+            Self::Real => (700, 1021, 4, "float4", "real"),
+            Self::Double => (701, 1022, 8, "float8", "double precision"),
+            Self::Numeric | Self::Decimal { .. } => (1700, 1231, -1, "numeric", "numeric"),
+            Self::Text => (25, 1009, -1, "text", "text"),
+            Self::Varchar(_) => (1043, 1015, -1, "varchar", "character varying"),
+            Self::Bytea => (17, 1001, -1, "bytea", "bytea"),
+            Self::Date => (1082, 1182, 4, "date", "date"),
+            Self::Timestamp => (1114, 1115, 8, "timestamp", "timestamp without time zone"),
+            Self::TimestampTz => (1184, 1185, 8, "timestamptz", "timestamp with time zone"),
+            Self::Interval => (1186, 1187, 16, "interval", "interval"),
+            Self::Uuid => (2950, 2951, 16, "uuid", "uuid"),
+            Self::Json => (114, 199, -1, "json", "json"),
+            Self::Jsonb => (3802, 3807, -1, "jsonb", "jsonb"),
+            Self::Oid(Object::Any) => (26, 1028, 4, "oid", "oid"),
+            Self::Oid(Object::Relation) => (2205, 2210, 4, "regclass", "regclass"),
+            Self::Oid(Object::Type) => (2206, 2211, 4, "regtype", "regtype"),
+            Self::Oid(Object::Schema) => (4089, 4090, 4, "regnamespace", "regnamespace"),
+            Self::Oid(Object::Function) => (24, 1008, 4, "regproc", "regproc"),
+            Self::INT2VECTOR => (22, 0, -1, "int2vector", "int2vector"),
+            Self::Vector(_) => (30, 0, -1, "oidvector", "oidvector"),
+            Self::Array(element) => element.ty().entry(),
         }
     }
 
     /// The name in PostgreSQL's catalog, which also names the column of a cast.
     pub(crate) fn short_name(self) -> &'static str {
-        self.entry().2
+        self.entry().3
     }
 
     /// The type written like this, in lower case.
     pub(crate) fn named(written: &str) -> Result<Self> {
         let written = written.strip_prefix("pg_catalog.").unwrap_or(written);
+        if let Some((element, _)) = written.split_once('[').or_else(|| written.split_once(" array")) {
+            return match Self::named(element)? {
+                ty if ty == ty.unbounded() && written.matches('[').count() <= 1 => ty.array(),
+                _ => Err(unsupported(format!("type {written}"))),
+            };
+        }
         let (before, rest) = written.split_once('(').unwrap_or((written, ""));
         let (inside, after) = rest.split_once(')').unwrap_or_default();
         let modifiers = inside.split_terminator(',').map(|modifier| modifier.trim().parse::<u32>());
@@ -177,7 +265,7 @@ impl Type {
             ("numeric" | "decimal" | "dec", []) => Self::Numeric,
             ("numeric" | "decimal" | "dec", &[precision]) => decimal(precision, 0)?,
             ("numeric" | "decimal" | "dec", &[precision, scale]) => decimal(precision, scale)?,
-            ("text" | "name", []) => Self::Text,
+            ("text" | "name" | "\"char\"", []) => Self::Text,
             ("varchar" | "character varying" | "char varying", [] | [1..=10_485_760]) => {
                 Self::Varchar(modifiers.first().copied())
             }
@@ -189,9 +277,8 @@ impl Type {
             ("timestamp" | "timestamp without time zone", [] | [6]) => Self::Timestamp,
             ("timestamptz" | "timestamp with time zone", [] | [6]) => Self::TimestampTz,
             ("interval", []) => Self::Interval,
-            (name, _)
-                if name.contains('[') || MISSING_TYPES.split(' ').any(|ty| name.split(' ').next() == Some(ty)) =>
-            {
+            (name, []) if let Some(ty) = Self::all().find(|ty| ty.short_name() == name.trim_matches('"')) => ty,
+            (name, _) if MISSING_TYPES.split(' ').any(|ty| name.split(' ').next() == Some(ty)) => {
                 return Err(unsupported(format!("type {written}")));
             }
             _ => return Err(UNDEFINED_OBJECT.error(format!("type \"{written}\" does not exist"))),
@@ -239,6 +326,21 @@ impl Type {
         matches!(self, Self::Text | Self::Varchar(_))
     }
 
+    /// Whether stored values sort as SQL's do, and can be compared at all.
+    pub(crate) fn is_ordered(self) -> bool {
+        !matches!(self, Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_))
+    }
+
+    /// Some value of it, as text.
+    pub(crate) fn sample(self) -> &'static str {
+        match self {
+            Self::Date | Self::Timestamp | Self::TimestampTz => "epoch",
+            Self::Uuid => "00000000000000000000000000000000",
+            Self::Array(_) => "{}",
+            _ => "0",
+        }
+    }
+
     /// The error for a number that doesn't fit.
     pub(crate) fn overflow(self) -> Error {
         SqlState::OUT_OF_RANGE.error(match self {
@@ -255,7 +357,8 @@ impl fmt::Display for Type {
         match self {
             Self::Decimal { precision, scale, declared: true } => write!(f, "numeric({precision},{scale})"),
             Self::Varchar(Some(length)) => write!(f, "character varying({length})"),
-            _ => f.write_str(self.entry().3),
+            Self::Array(element) => write!(f, "{}[]", element.ty()),
+            _ => f.write_str(self.entry().4),
         }
     }
 }

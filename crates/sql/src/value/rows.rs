@@ -3,6 +3,7 @@
 //! An argument of one row stands for a constant, and a NULL argument gives NULL. The loops are compiled once for each
 //! function, so a row costs no dispatch.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -12,7 +13,8 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, LargeBinaryType, Utf8Type};
 use seamline_core::Result;
 
-use super::{Interval, Numeric, Type};
+use super::json::Json;
+use super::{Interval, Lists, Numeric, Type};
 use crate::error::LIMIT_EXCEEDED;
 
 /// The most bytes of strings in one column of one batch. It bounds what one `repeat` can take of a worker's memory.
@@ -105,6 +107,13 @@ impl<'a> Input<'a> for Interval {
     }
 }
 
+impl<'a> Input<'a> for Json<'a> {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let array = array.as_string::<i32>();
+        move |row| Self::stored(array.value(row))
+    }
+}
+
 impl Output for bool {
     fn collect(_: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
         Ok(Arc::new(BooleanArray::from(values.collect::<Result<Vec<_>>>()?)))
@@ -178,11 +187,41 @@ impl<'a> Rows<'a> {
         self.each(|row| a(row).zip(b(row)).map(|(a, b)| f(a, b)).transpose())
     }
 
+    /// Like `map2`, for a function that may give NULL.
+    pub fn find<A: Input<'a>, B: Input<'a>, R: Output>(
+        self,
+        mut f: impl FnMut(A, B) -> Result<Option<R>>,
+    ) -> Result<ArrayRef> {
+        let (a, b) = (reader(&self.0[0]), reader(&self.0[1]));
+        self.each(|row| a(row).zip(b(row)).map_or(Ok(None), |(a, b)| f(a, b)))
+    }
+
     pub fn map3<A: Input<'a>, B: Input<'a>, C: Input<'a>, R: Output>(
         self,
         mut f: impl FnMut(A, B, C) -> Result<R>,
     ) -> Result<ArrayRef> {
         let (a, b, c) = (reader(&self.0[0]), reader(&self.0[1]), reader(&self.0[2]));
         self.each(|row| a(row).zip(b(row)).zip(c(row)).map(|((a, b), c)| f(a, b, c)).transpose())
+    }
+}
+
+/// What values of type `ty` are compared by.
+pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
+    let rows = Rows(std::slice::from_ref(array), ty);
+    match ty {
+        Type::Real => rows.map(|value: f32| Ok(value + 0.0)),
+        Type::Double => rows.map(|value: f64| Ok(value + 0.0)),
+        Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
+        Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
+        Type::Jsonb => rows.map(Json::key),
+        Type::Array(element) | Type::Vector(element) => {
+            let mut lists = Lists::new(ty, array)?;
+            lists.values = key(element.ty(), &lists.values)?;
+            let keys = lists.sortable()?;
+            let joined =
+                |range: Range<usize>| range.flat_map(|index| keys.row(index).data()).copied().collect::<Vec<_>>();
+            rows.each(|row| Ok(lists.rows[row].clone().map(joined)))
+        }
+        _ => Ok(array.clone()),
     }
 }

@@ -3,7 +3,6 @@
 use std::fmt::{Display, LowerExp, Write};
 use std::num::{IntErrorKind, ParseIntError};
 use std::str::FromStr;
-use std::sync::LazyLock;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{
@@ -11,9 +10,9 @@ use arrow::datatypes::{
 };
 use num_bigint::BigInt;
 use num_traits::Float;
-use regex::Regex;
 use seamline_core::{Error, Result, SqlState};
 
+use super::json::Json;
 use super::rows::{Input, Output};
 use super::time::{self, DAY};
 use super::{Interval, Numeric, Type};
@@ -38,6 +37,11 @@ impl Type {
             Self::Date => self.column(values, |text| Ok((time::parse(self, text)? / DAY) as i32)),
             Self::Timestamp | Self::TimestampTz => self.column(values, |text| time::parse(self, text)),
             Self::Interval => self.column(values, Interval::parse),
+            Self::Uuid => self.column(values, parse_uuid),
+            Self::Json => self.column(values, |text| Json::parse(text).map(|_| text)),
+            Self::Jsonb => self.column(values, |text| Json::parse(text)?.normal()),
+            Self::Array(_) | Self::Vector(_) => self.column(values, |text| self.parse_array(text)),
+            Self::Oid(_) => self.column(values, |text| self.parse_integer::<u32>(text).map(i64::from)),
         };
         column.map_err(|error| (read - 1, error))
     }
@@ -49,7 +53,7 @@ impl Type {
             Self::Boolean => out.push(if array.as_boolean().value(row) { 't' } else { 'f' }),
             Self::SmallInt => show(&array.as_primitive::<Int16Type>().value(row)),
             Self::Int => show(&array.as_primitive::<Int32Type>().value(row)),
-            Self::BigInt => show(&array.as_primitive::<Int64Type>().value(row)),
+            Self::BigInt | Self::Oid(_) => show(&array.as_primitive::<Int64Type>().value(row)),
             Self::Real => print_float(array.as_primitive::<Float32Type>().value(row), 6, out),
             Self::Double => print_float(array.as_primitive::<Float64Type>().value(row), 15, out),
             Self::Numeric => show(&Numeric::reader(array)(row)),
@@ -59,11 +63,14 @@ impl Type {
                 let (sign, width) = (if value < 0 { "-" } else { "" }, usize::from(scale));
                 show(&format_args!("{sign}{}.{:0width$}", value.abs() / unit, value.abs() % unit));
             }
-            Self::Text | Self::Varchar(_) => out.push_str(array.as_string::<i32>().value(row)),
-            Self::Bytea => {
-                show(&"\\x");
-                array.as_binary::<i32>().value(row).iter().for_each(|byte| show(&format_args!("{byte:02x}")));
+            Self::Text | Self::Varchar(_) | Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) => {
+                out.push_str(array.as_string::<i32>().value(row))
             }
+            Self::Uuid => {
+                let digits = hex::encode(array.as_binary::<i32>().value(row));
+                out.push_str(&[0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"));
+            }
+            Self::Bytea => show(&format_args!("\\x{}", hex::encode(array.as_binary::<i32>().value(row)))),
             Self::Date => time::print(self, i64::from(array.as_primitive::<Date32Type>().value(row)) * DAY, out),
             Self::Timestamp | Self::TimestampTz => {
                 time::print(self, array.as_primitive::<TimestampMicrosecondType>().value(row), out);
@@ -134,29 +141,12 @@ pub fn parse_boolean(text: &str) -> Result<bool> {
     }
 }
 
-/// The elements of an array of one dimension, such as `{1,NULL,"a b"}`.
-pub fn parse_array(text: &str) -> Result<Vec<Option<String>>> {
-    static ELEMENT: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r#"(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^"\\{},\s][^"\\{},]*?))\s*(,|$)"#).expect("a valid pattern")
-    });
-    let malformed = || INVALID_TEXT.error(format!("malformed array literal: \"{text}\""));
-    let inner = text.trim_ascii().strip_prefix('{').and_then(|text| text.strip_suffix('}')).ok_or_else(malformed)?;
-    let (mut rest, mut elements, mut expects_more) = (inner, Vec::new(), !inner.trim_ascii().is_empty());
-    while expects_more {
-        let found = ELEMENT.captures(rest).ok_or_else(malformed)?;
-        elements.push(match found.get(1) {
-            Some(quoted) => {
-                let mut chars = quoted.as_str().chars();
-                Some(
-                    std::iter::from_fn(|| chars.next().and_then(|c| if c == '\\' { chars.next() } else { Some(c) }))
-                        .collect(),
-                )
-            }
-            None => Some(found[2].to_owned()).filter(|bare| !bare.eq_ignore_ascii_case("null")),
-        });
-        (rest, expects_more) = (&rest[found[0].len()..], !found[3].is_empty());
-    }
-    Ok(elements)
+/// 32 digits, perhaps in braces, with a hyphen after any four.
+fn parse_uuid(text: &str) -> Result<Vec<u8>> {
+    let bare = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap_or(text);
+    let is_grouped = bare.split('-').all(|group| !group.is_empty() && group.len() % 4 == 0);
+    let bytes = hex::decode(bare.replace('-', "")).ok().filter(|bytes| is_grouped && bytes.len() == 16);
+    bytes.ok_or_else(|| Type::Uuid.invalid(text))
 }
 
 fn parse_numeric(text: &str) -> Result<Numeric> {

@@ -128,4 +128,4 @@ macro_rules! files {
     )*};
 }
 
-files!(numbers, strings, times, queries, views, statements);
+files!(arrays, json, numbers, strings, times, queries, views, statements);

@@ -1,0 +1,173 @@
+//! Functions of arrays. Positions count from 1.
+
+use arrow::array::{Array, ArrayRef};
+use seamline_core::{Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use super::Comparison;
+use crate::value::Type;
+use crate::value::array::{Lists, join, quote, split};
+use crate::value::rows::{Rows, check_bytes, key, reader};
+
+/// Where one takes an element to look for, that comes as an array of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Arrays {
+    /// Of any number of elements.
+    Make,
+    /// An element as the text that stands for it in an array, so never NULL.
+    Quote,
+    At,
+    Slice,
+    Length,
+    /// `||`, which takes NULL for an empty array.
+    Concatenate,
+    Contains,
+    Overlaps,
+    /// Whether the first compares so with any element of the second.
+    Any(Comparison),
+    Position,
+    Remove,
+    /// `array_to_string`.
+    Join,
+    /// `string_to_array`.
+    Split,
+    /// The `bigint`s from a start to a stop, by a step.
+    Series,
+}
+
+/// The keys of the elements of a column or a constant.
+struct Keys {
+    lists: Lists,
+    keys: arrow::row::Rows,
+}
+
+impl Keys {
+    fn new(ty: Type, arrays: &ArrayRef) -> Result<Self> {
+        let mut lists = Lists::new(ty, arrays)?;
+        lists.values = key(ty.element().expect("an array"), &lists.values)?;
+        Ok(Self { keys: lists.sortable()?, lists })
+    }
+
+    fn of(&self, row: usize) -> Option<impl Iterator<Item = Option<&[u8]>> + Clone> {
+        let range = self.lists.rows[row.min(self.lists.rows.len() - 1)].clone()?;
+        Some(range.map(|index| self.lists.values.is_valid(index).then(|| self.keys.row(index).data())))
+    }
+}
+
+impl Arrays {
+    pub(super) fn apply<'a>(self, first: Type, rows: Rows<'a>) -> Result<ArrayRef> {
+        let Rows(arguments, ty) = rows;
+        let printed = |values: &ArrayRef, row: usize| first.to_text(values, row.min(values.len() - 1));
+        let text = |index: usize| {
+            let read = arguments.get(index).map(reader::<&'a str>);
+            move |row| read.as_ref().and_then(|read| read(row))
+        };
+        match self {
+            Self::Make => rows.each(|row| Ok(Some(join(arguments.iter().map(|values| printed(values, row)))))),
+            Self::Quote => rows.each(|row| {
+                let mut out = String::new();
+                quote(printed(&arguments[0], row).as_deref(), &mut out);
+                Ok(Some(out))
+            }),
+            Self::At => {
+                let (arrays, places) = (text(0), reader::<i32>(&arguments[1]));
+                let items = rows.each(|row| {
+                    let Some((array, place @ 1..)) = arrays(row).zip(places(row)) else { return Ok(None) };
+                    Ok(first.items(array)?.into_iter().nth(place as usize - 1).flatten().map(String::from))
+                })?;
+                super::cast::cast(Type::Text, Rows(&[items], ty))
+            }
+            Self::Slice => rows.map3(|array, from: i32, to: i32| {
+                Ok(join(first.items(array)?.into_iter().take(to.max(0) as usize).skip(from.max(1) as usize - 1)))
+            }),
+            Self::Length => rows.map(|array| Ok(first.items(array)?.len() as i32)),
+            Self::Concatenate => {
+                let (left, right) = (text(0), text(1));
+                rows.each(|row| {
+                    Ok(match (left(row), right(row)) {
+                        (Some(a), Some(b)) if a != "{}" && b != "{}" => Some([&a[..a.len() - 1], &b[1..]].join(",")),
+                        (None | Some("{}"), Some(only)) => Some(only.into()),
+                        (only, _) => only.map(String::from),
+                    })
+                })
+            }
+            Self::Join => {
+                let (arrays, separators, nulls) = (text(0), text(1), text(2));
+                rows.each(|row| {
+                    let Some((array, separator)) = arrays(row).zip(separators(row)) else { return Ok(None) };
+                    let items = first.items(array)?;
+                    check_bytes(items.len() * (separator.len() + nulls(row).map_or(0, str::len)))?;
+                    let items = items.iter().filter_map(|item| item.as_deref().or(nulls(row)));
+                    Ok(Some(items.collect::<Vec<_>>().join(separator)))
+                })
+            }
+            Self::Split => {
+                let (texts, separators, nulls) = (text(0), text(1), text(2));
+                let array = |row, text| {
+                    join(
+                        pieces(text, separators(row))
+                            .into_iter()
+                            .map(|it| Some(it).filter(|&it| Some(it) != nulls(row))),
+                    )
+                };
+                rows.each(|row| Ok(texts(row).map(|text| array(row, text))))
+            }
+            Self::Series => rows.map3(series),
+            _ => self.search(first, rows),
+        }
+    }
+
+    /// Those that compare the elements of two arrays.
+    fn search(self, ty: Type, rows: Rows) -> Result<ArrayRef> {
+        let (left, right) = (Keys::new(ty, &rows.0[0])?, Keys::new(ty, &rows.0[1])?);
+        let both = |row| left.of(row).zip(right.of(row));
+        match self {
+            Self::Contains | Self::Overlaps => rows.each(|row| {
+                Ok(both(row).map(|(left, mut right)| {
+                    let is_found = |item: Option<_>| item.is_some() && left.clone().any(|own| own == item);
+                    if self == Self::Contains { right.all(is_found) } else { right.any(is_found) }
+                }))
+            }),
+            Self::Any(comparison) => rows.each(|row| {
+                let Some((mut left, right)) = both(row) else { return Ok(None) };
+                let value = left.next().flatten();
+                let mut results = right.map(|item| value.zip(item).map(|(a, b)| comparison.holds(a.cmp(b))));
+                let found = results.clone().any(|result| result == Some(true));
+                Ok((found || results.all(|result| result.is_some())).then_some(found))
+            }),
+            Self::Position => rows.each(|row| {
+                let place = both(row).and_then(|(mut left, right)| left.position(|own| right.clone().eq([own])));
+                Ok(place.map(|place| place as i32 + 1))
+            }),
+            Self::Remove => {
+                let arrays = reader::<&str>(&rows.0[0]);
+                rows.each(|row| {
+                    let Some((array, (left, right))) = arrays(row).zip(both(row)) else { return Ok(None) };
+                    let kept = split(array)?.into_iter().zip(left).filter(|(_, own)| right.clone().ne([*own]));
+                    Ok(Some(join(kept.map(|(item, _)| item))))
+                })
+            }
+            other => unreachable!("{other:?} compares nothing"),
+        }
+    }
+}
+
+fn pieces<'a>(text: &'a str, separator: Option<&str>) -> Vec<&'a str> {
+    match separator {
+        _ if text.is_empty() => Vec::new(),
+        None => text.split_inclusive(|_| true).collect(),
+        Some("") => vec![text],
+        Some(separator) => text.split(separator).collect(),
+    }
+}
+
+fn series(start: i64, stop: i64, step: i64) -> Result<String> {
+    let span = i128::from(stop) - i128::from(start);
+    let count = match i128::from(step) {
+        0 => return Err(SqlState::INVALID_ARGUMENT.error("step size cannot equal zero")),
+        step if span.signum() == -step.signum() => 0,
+        step => span / step + 1,
+    };
+    check_bytes(usize::try_from(count * 21).unwrap_or(usize::MAX))?;
+    Ok(join((0..count).map(|index| Some((i128::from(start) + index * i128::from(step)).to_string()))))
+}
