@@ -126,10 +126,6 @@ async fn finish(load: &Load, serving: bool) {
 }
 
 fn remote_worker(url: &str) -> Result<Worker> {
-    let config: tokio_postgres::Config = url.parse().with_context(|| format!("reading the URL {url}"))?;
-    let ([tokio_postgres::config::Host::Tcp(host)], [port]) = (config.get_hosts(), config.get_ports()) else {
-        bail!("{url} must name one host and port, as in postgresql://seamline@host:4567/seamline");
-    };
-    let flight = format!("grpc://{host}:{}", u32::from(*port) + 1);
-    Ok(Worker { name: format!("{host}:{port}"), sql: url.into(), flight })
+    let target = seamline_client::Target::parse(url)?;
+    Ok(Worker { name: target.to_string(), target })
 }

@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use seamline_core::catalog::{Definition, Relation};
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::source::{Slot, SourceState, rejects_of, rejects_table};
+use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
+
+const UNDEFINED_OBJECT: SqlState = SqlState::new("42704");
+const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
 
 type Decision = (Vec<Definition>, Outcome);
 
@@ -47,6 +51,7 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             Ok((vec![Definition::SetRateLimit(find(catalog, &name, true)?, limit)], Outcome::default()))
         }
         Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
+        Command::User(name, change) => change_user(catalog, name, change),
     }
 }
 
@@ -116,6 +121,31 @@ fn remove(
     }
     let definitions = doomed.iter().rev().map(|&id| Definition::Drop(id)).collect();
     Ok((definitions, Outcome { relations: doomed.into_iter().collect(), notices }))
+}
+
+fn change_user(catalog: &Catalog, name: String, change: UserChange) -> Result<Decision> {
+    let missing = format!("user \"{name}\" does not exist");
+    let user = match (change, catalog.users().get(&name)) {
+        (UserChange::Create(user), None) => Some(user),
+        (UserChange::Create(_), Some(_)) => {
+            return Err(DUPLICATE_OBJECT.error(format!("user \"{name}\" already exists")));
+        }
+        (UserChange::Alter(role, verifier), Some(old)) => {
+            let verifier = verifier.unwrap_or_else(|| old.verifier.clone());
+            Some(User { id: old.id, role: role.unwrap_or(old.role), verifier })
+        }
+        (UserChange::Drop { .. }, Some(_)) => None,
+        (UserChange::Drop { if_exists: true }, None) => {
+            return Ok((Vec::new(), Outcome { notices: vec![format!("{missing}, skipping")], ..Outcome::default() }));
+        }
+        (UserChange::Alter(..) | UserChange::Drop { .. }, None) => return Err(UNDEFINED_OBJECT.error(missing)),
+    };
+    let others = catalog.users().iter().filter(|(other, _)| **other != name).map(|(_, user)| user);
+    if !others.chain(&user).any(|user| user.role == Role::Admin) {
+        let reason = "a cluster with users needs an admin: give ROLE admin to another user first";
+        return Err(SqlState::INVALID_ARGUMENT.error(reason));
+    }
+    Ok((vec![Definition::SetUser(name, user)], Outcome::default()))
 }
 
 fn depended_on(upstream: &Relation, view: &Relation) -> Error {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
 use crate::source::{Slot, Source, SourceState};
+use crate::user::User;
 
 /// A table's or view's identity. Ids only rise, so a view's is above those of all that it reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -158,6 +159,8 @@ pub enum Definition {
     SetSourceState(RelationId, SourceState),
     /// Adds, replaces or removes the slot with this name.
     SetSlot(String, Option<Slot>),
+    /// Adds, replaces or removes the user with this name.
+    SetUser(String, Option<User>),
 }
 
 /// The users' tables and views at one epoch. The built-in tables are not listed.
@@ -166,11 +169,17 @@ pub struct Catalog {
     relations: BTreeMap<RelationId, Arc<Relation>>,
     slots: Arc<BTreeMap<String, Slot>>,
     next_id: RelationId,
+    users: Arc<BTreeMap<String, User>>,
 }
 
 impl Default for Catalog {
     fn default() -> Self {
-        Self { relations: BTreeMap::new(), slots: Arc::default(), next_id: RelationId::FIRST_OF_USERS }
+        Self {
+            relations: BTreeMap::new(),
+            slots: Arc::default(),
+            next_id: RelationId::FIRST_OF_USERS,
+            users: Arc::default(),
+        }
     }
 }
 
@@ -206,6 +215,11 @@ impl Catalog {
         self.next_id
     }
 
+    /// The accounts, by name.
+    pub fn users(&self) -> &BTreeMap<String, User> {
+        &self.users
+    }
+
     /// Makes the change.
     pub fn apply(&mut self, definition: &Definition) {
         match definition {
@@ -225,6 +239,10 @@ impl Catalog {
                 drop(Arc::make_mut(&mut self.slots).insert(name.clone(), slot.clone()))
             }
             Definition::SetSlot(name, None) => drop(Arc::make_mut(&mut self.slots).remove(name)),
+            Definition::SetUser(name, Some(user)) => {
+                drop(Arc::make_mut(&mut self.users).insert(name.clone(), user.clone()));
+            }
+            Definition::SetUser(name, None) => drop(Arc::make_mut(&mut self.users).remove(name)),
         }
     }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Relation, ViewState};
 use crate::expr::Selection;
 use crate::source::{Slot, SourceState};
+use crate::user::{Role, UserChange};
 use crate::write::{Put, Write};
 use crate::{Addresses, Catalog, Epoch, Generation, Partition, RelationId, Result};
 
@@ -127,6 +128,24 @@ pub enum Command {
     HoldCommits(bool),
     /// Begins or ends a source's transaction that spans epochs. While any is open, nothing at all commits.
     HoldForSource(Generation, bool),
+    /// Adds, changes or removes the user with this name.
+    User(String, UserChange),
+}
+
+impl Command {
+    /// The least role with which `user` may ask for it. A view can be built again, which a table can't.
+    pub fn role(&self, user: &str) -> Role {
+        match self {
+            Self::Flush => Role::Reader,
+            Self::User(name, UserChange::Alter(None, _)) if name == user => Role::Reader,
+            Self::Create { relation, .. } if relation.view().is_some() => Role::Writer,
+            Self::Drop { views: true, .. } | Self::Cancel(_) | Self::SetRateLimit(..) => Role::Writer,
+            Self::Create { .. } | Self::Drop { .. } | Self::HoldCommits(_) | Self::User(..) => Role::Admin,
+            Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) | Self::HoldForSource(..) => {
+                Role::Admin
+            }
+        }
+    }
 }
 
 /// What a [`Command`] did.

@@ -24,12 +24,16 @@ impl SqlState {
     pub const NOT_NULL_VIOLATION: Self = Self::new("23502");
     /// An update would give two rows the same key.
     pub const UNIQUE_VIOLATION: Self = Self::new("23505");
+    /// A wrong or missing password.
+    pub const UNAUTHENTICATED: Self = Self::new("28P01");
     /// Views still depend on the relation being dropped.
     pub const HAS_DEPENDENTS: Self = Self::new("2BP01");
     /// A newer stream of the same producer has taken over.
     pub const FENCED: Self = Self::new("40001");
     /// A write or a definition may or may not have been committed.
     pub const OUTCOME_UNKNOWN: Self = Self::new("40003");
+    /// The user's role doesn't allow it.
+    pub const FORBIDDEN: Self = Self::new("42501");
     /// A table where a view was meant, or the reverse.
     pub const WRONG_KIND: Self = Self::new("42809");
     /// No relation has that name.

@@ -13,6 +13,7 @@ pub mod ipc;
 pub mod plan;
 pub mod source;
 pub mod terms;
+pub mod user;
 pub mod write;
 
 mod changes;

@@ -230,7 +230,7 @@ impl Dataflow {
         match *definition {
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::Drop(id) => self.remove(id),
-            Definition::SetSourceState(..) | Definition::SetSlot(..) => {}
+            Definition::SetSourceState(..) | Definition::SetSlot(..) | Definition::SetUser(..) => {}
             Definition::SetRateLimit(id, limit) => {
                 let pace = self.pace(limit);
                 if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {

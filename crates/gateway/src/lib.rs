@@ -11,12 +11,17 @@
 
 mod copy;
 mod flight;
+mod gateway;
 mod guard;
 mod http;
+mod login;
+mod port;
 mod postgres;
 mod session;
 mod value;
 
 pub use flight::serve_flight;
+pub use gateway::Gateway;
 pub use http::serve_http;
+pub use port::Port;
 pub use postgres::serve_sql;

@@ -16,7 +16,7 @@ use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
 
 pub use coordinator::Coordinator;
-pub use network::{Connection, Network, Tcp};
+pub use network::{Connection, Network, Tcp, Tls};
 pub use seamline_control::Settings;
 pub use worker::Worker;
 

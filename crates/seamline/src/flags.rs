@@ -1,10 +1,7 @@
 //! The groups of flags that `up` takes and passes on to its nodes. Each can write itself back as arguments.
 
-use std::net::{IpAddr, Ipv4Addr};
-use std::path::{PathBuf, absolute};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, ValueEnum};
@@ -34,58 +31,6 @@ impl Argv {
 /// Takes a count from 1 to `most`.
 pub fn count(most: usize) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(1..=most as u64)
-}
-
-/// Who can reach a node.
-#[derive(Args)]
-#[command(next_help_heading = "Network")]
-pub struct Access {
-    /// The address to listen on. Beyond loopback it takes --secret-file or --insecure
-    #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::LOCALHOST.into())]
-    pub listen: IpAddr,
-    /// The host that others should dial [default: the address listened on, or else this machine's name]
-    #[arg(long, value_name = "HOST")]
-    advertise: Option<String>,
-    /// A file with a secret that all nodes share, and prove to each other
-    #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
-    secret_file: Option<PathBuf>,
-    /// Listen beyond loopback without a secret
-    #[arg(long)]
-    insecure: bool,
-}
-
-impl Access {
-    /// What peers must prove that they know; empty for nothing.
-    pub fn secret(&self) -> Result<Vec<u8>> {
-        let Some(path) = &self.secret_file else {
-            ensure!(
-                self.listen.is_loopback() || self.insecure,
-                "listening on {} lets other machines in: give --secret-file, or --insecure on a network that you trust",
-                self.listen
-            );
-            return Ok(Vec::new());
-        };
-        let secret = std::fs::read(path).with_context(|| format!("can't read the secret in {}", path.display()))?;
-        ensure!(!secret.trim_ascii().is_empty(), "{} is empty", path.display());
-        Ok(secret.trim_ascii().to_vec())
-    }
-
-    /// The `host:port` at which others reach one of our ports.
-    pub fn address(&self, port: u16) -> String {
-        let host =
-            self.advertise.clone().unwrap_or_else(|| match std::fs::read_to_string("/proc/sys/kernel/hostname") {
-                Ok(name) if self.listen.is_unspecified() => name.trim().to_owned(),
-                _ => self.listen.to_string(),
-            });
-        if host.contains(':') && !host.starts_with('[') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
-    }
-
-    pub fn pass_on(&self, argv: Argv) -> Result<Argv> {
-        let argv = argv.switch("insecure", self.insecure);
-        let secret_file = self.secret_file.as_ref().map(absolute).transpose()?;
-        let argv = argv.flag("listen", self.listen).optional("advertise", self.advertise.as_ref());
-        Ok(argv.optional("secret-file", secret_file.as_ref().map(|path| path.display())))
-    }
 }
 
 /// What a worker may use.

@@ -3,6 +3,7 @@
 //! `coordinator` and `worker` are one [`node`] each, and [`up`] runs a cluster of them. `status`, `demo`, `bench` and
 //! `chaos` are clients, and use only what any client can.
 
+mod access;
 mod demo;
 mod flags;
 mod lock;

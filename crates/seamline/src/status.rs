@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use tokio_postgres::{NoTls, SimpleQueryMessage};
+use seamline_client::Target;
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::up::listing::Listing;
 
@@ -30,7 +31,7 @@ pub struct Options {
     /// The folder of a cluster that `seamline up` runs
     #[arg(long, default_value = ".seamline")]
     dir: PathBuf,
-    /// The PostgreSQL URL of any worker, instead
+    /// The PostgreSQL URL of any worker, instead. Either way, PGPASSWORD can give the password
     #[arg(long, value_name = "URL", conflicts_with = "dir")]
     connect: Option<String>,
 }
@@ -46,18 +47,20 @@ pub async fn run(Options { dir, connect }: Options) -> Result<()> {
     };
     let mut failure = anyhow!("the cluster has no workers");
     for url in urls {
-        match tokio::time::timeout(PATIENCE, report(&url)).await.unwrap_or_else(|_| Err(anyhow!("it took too long"))) {
+        let worker = Target::parse(&url)?;
+        match tokio::time::timeout(PATIENCE, report(&worker)).await.unwrap_or_else(|_| Err(anyhow!("it took too long")))
+        {
             Ok(report) => return Ok(std::io::stdout().write_all(report.as_bytes())?),
-            Err(error) => failure = error.context(format!("no worker answers, the last being {url}")),
+            Err(error) => failure = error.context(format!("no worker answers, the last being {worker}")),
         }
     }
     Err(failure)
 }
 
-async fn report(url: &str) -> Result<String> {
-    let mut out = String::new();
+async fn report(worker: &Target) -> Result<String> {
+    let (client, mut out) = (worker.sql().await?, String::new());
     for (title, sql) in SECTIONS {
-        let rows = query(url, sql).await?;
+        let rows = query(&client, sql).await?;
         writeln!(out, "{title}")?;
         let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
         let widths: Vec<_> = (0..rows.first().map_or(0, Vec::len)).map(width).collect();
@@ -70,10 +73,8 @@ async fn report(url: &str) -> Result<String> {
     Ok(out)
 }
 
-/// A query's column names and then its rows, as text, over a connection of its own.
-pub async fn query(url: &str, sql: &str) -> Result<Vec<Vec<String>>> {
-    let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
-    tokio::spawn(connection);
+/// A query's column names and then its rows, as text.
+async fn query(client: &Client, sql: &str) -> Result<Vec<Vec<String>>> {
     let lines = client.simple_query(sql).await?.into_iter().filter_map(|message| match message {
         SimpleQueryMessage::RowDescription(columns) => {
             Some(columns.iter().map(|column| column.name().to_owned()).collect())

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::visit_relations;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
+use seamline_core::user::Role;
 use seamline_core::{Catalog, Epoch, Result};
 
 use crate::bind::{Binder, Parameter};
@@ -117,6 +118,18 @@ pub enum Statement {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
+}
+
+impl Statement {
+    /// The least role with which `user` may run it. There is no default, so that no new statement goes unguarded.
+    pub fn role(&self, user: &str) -> Role {
+        match self {
+            Self::Query(_) => Role::Reader,
+            Self::Mutation(_) | Self::CopyIn(_) | Self::CreateView { .. } => Role::Writer,
+            Self::CreateSource { .. } => Role::Admin,
+            Self::Command(command) => command.role(user),
+        }
+    }
 }
 
 /// What is asked of a transaction. `None` is what was not mentioned.

@@ -24,12 +24,20 @@ pub enum SystemView {
     SourceOffsets,
     Nodes,
     Commits,
+    Users,
 }
 
 impl SystemView {
     pub fn named(name: &str) -> Option<Self> {
-        let all =
-            [Self::Views, Self::BackfillPartitions, Self::Sources, Self::SourceOffsets, Self::Nodes, Self::Commits];
+        let all = [
+            Self::Views,
+            Self::BackfillPartitions,
+            Self::Sources,
+            Self::SourceOffsets,
+            Self::Nodes,
+            Self::Commits,
+            Self::Users,
+        ];
         all.into_iter().find(|view| view.name() == name)
     }
 
@@ -41,6 +49,7 @@ impl SystemView {
             Self::SourceOffsets => "source_offsets",
             Self::Nodes => "nodes",
             Self::Commits => "commits",
+            Self::Users => "users",
         }
     }
 
@@ -74,6 +83,7 @@ impl SystemView {
                 ("options", Text),
             ],
             Self::SourceOffsets => &[("table_name", Text), ("producer", Text), ("last_offset", BigInt)],
+            Self::Users => &[("name", Text), ("role", Text)],
             Self::Nodes => &[
                 ("name", Text),
                 ("role", Text),
@@ -100,6 +110,9 @@ impl SystemView {
             Self::SourceOffsets => offsets(snapshot).await?,
             Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
             Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
+            Self::Users => {
+                snapshot.catalog().users().iter().map(|(name, user)| vec![text(name), text(user.role.name())]).collect()
+            }
         };
         let column = |(index, (_, ty)): (usize, &(_, Type))| ty.parse(rows.iter().map(|row| row[index].as_deref()));
         self.columns().iter().enumerate().map(column).collect::<Result<_, _>>().map_err(|(_, error)| error)

@@ -11,8 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 pub use local::{Cores, Local, Size};
 pub(crate) use processes::Processes;
 pub(crate) use producer::{Producer, Progress};
+use seamline_client::Target;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
 
 /// How long a cluster may be unable to serve before the benchmark gives up on it.
 const OUTAGE: Duration = Duration::from_secs(120);
@@ -21,31 +22,21 @@ const RETRY: Duration = Duration::from_millis(50);
 /// The workers of a cluster.
 #[derive(Clone)]
 pub struct Cluster {
-    workers: Vec<Worker>,
+    workers: Vec<Target>,
     processes: Option<Arc<Processes>>,
-}
-
-#[derive(Clone)]
-struct Worker {
-    sql: Config,
-    flight: String,
 }
 
 impl Cluster {
     /// Asks the worker at a PostgreSQL URL for the addresses of all.
     pub async fn discover(url: &str) -> Result<Self> {
-        let given: Config = url.parse().with_context(|| format!("{url} is not a PostgreSQL URL"))?;
-        let client = connect(&given).await.with_context(|| format!("can't connect to {url}"))?;
+        let given = Target::parse(url)?;
+        let client = given.sql().await.with_context(|| format!("can't connect to {given}"))?;
         let query = "SELECT sql_address, flight_address FROM seamline.nodes WHERE role = 'worker' AND partitions > 0 ORDER BY name";
         let mut workers = Vec::new();
         for row in rows(&client, query).await? {
-            let (host, port) = text(&row, 0)?.rsplit_once(':').context("an address without a port")?;
-            let mut sql = Config::new();
-            sql.host(host.trim_matches(['[', ']'])).port(port.parse()?);
-            sql.user(given.get_user().unwrap_or("seamline")).dbname(given.get_dbname().unwrap_or("seamline"));
-            workers.push(Worker { sql, flight: format!("http://{}", text(&row, 1)?) });
+            workers.push(given.sibling(text(&row, 0)?, text(&row, 1)?)?);
         }
-        ensure!(!workers.is_empty(), "the cluster at {url} has no workers");
+        ensure!(!workers.is_empty(), "the cluster at {given} has no workers");
         Ok(Self { workers, processes: None })
     }
 
@@ -61,7 +52,7 @@ impl Cluster {
 
     /// A new session on a worker. Any number names one: they wrap around.
     pub async fn session(&self, worker: usize) -> Result<Client, tokio_postgres::Error> {
-        connect(&self.workers[worker % self.workers.len()].sql).await
+        self.workers[worker % self.workers.len()].sql().await
     }
 
     /// Runs something that is safe to repeat in a session of its own, moving on from workers that can't serve.
@@ -80,12 +71,6 @@ impl Cluster {
     pub async fn query(&self, sql: &str) -> Result<Vec<SimpleQueryRow>> {
         self.retrying(0, async |client| rows(client, sql).await).await.with_context(|| format!("running `{sql}`"))
     }
-}
-
-async fn connect(config: &Config) -> Result<Client, tokio_postgres::Error> {
-    let (client, connection) = config.connect(NoTls).await?;
-    tokio::spawn(connection);
-    Ok(client)
 }
 
 /// The rows of all statements in `sql`, as text.

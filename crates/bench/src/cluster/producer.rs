@@ -7,11 +7,11 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
-use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::utils::batches_to_flight_data;
 use arrow_flight::{FlightData, FlightDescriptor};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
+use seamline_client::Target;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
@@ -50,12 +50,15 @@ impl Producer {
         let mut moved_at = Instant::now();
         loop {
             let acknowledged = self.progress.acknowledged.load(Relaxed);
-            let address = cluster.workers[worker % cluster.workers.len()].flight.clone();
-            let Err(status) = self.stream(address, acknowledged, after(acknowledged)).await else { return Ok(()) };
+            let target = &cluster.workers[worker % cluster.workers.len()];
+            let Err(status) = self.stream(target, acknowledged, after(acknowledged)).await else { return Ok(()) };
             if self.progress.acknowledged.load(Relaxed) > acknowledged {
                 moved_at = Instant::now();
             }
-            let refused = matches!(status.code(), Code::InvalidArgument | Code::Aborted | Code::NotFound);
+            let refused = matches!(
+                status.code(),
+                Code::InvalidArgument | Code::Aborted | Code::NotFound | Code::Unauthenticated | Code::PermissionDenied
+            );
             if refused || moved_at.elapsed() > OUTAGE {
                 return Err(status).with_context(|| format!("streaming into {}", self.table.name()));
             }
@@ -66,7 +69,7 @@ impl Producer {
 
     async fn stream(
         &self,
-        address: String,
+        target: &Target,
         after: u64,
         batches: BoxStream<'static, RecordBatch>,
     ) -> Result<(), Status> {
@@ -82,9 +85,7 @@ impl Producer {
             )
         });
 
-        let channel = async { tonic::transport::Endpoint::new(address)?.connect().await };
-        let channel = channel.await.map_err(|error| Status::unavailable(error.to_string()))?;
-        let mut client = FlightServiceClient::new(channel);
+        let mut client = target.flight().await.map_err(|error| Status::unavailable(error.to_string()))?;
         // Boxed, or the compiler can't tell that it is `Send`.
         let mut answers = client.do_put(messages).boxed().await?.into_inner();
         while self.progress.acknowledged.load(Relaxed) < self.last {

@@ -34,11 +34,10 @@ const BUILDERS: usize = 4;
 const RETRY: Duration = Duration::from_millis(50);
 
 /// Where a worker takes clients.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Worker {
     pub name: String,
-    pub sql: String,
-    pub flight: String,
+    pub target: seamline_client::Target,
 }
 
 /// How much to stream.
@@ -112,7 +111,7 @@ impl Load {
                     Some(Err(outcome)) if outcome.code() != Some("57P03") => {
                         bail!("{sql:.60}: {outcome:?} (the run needs an empty, healthy cluster to begin)")
                     }
-                    _ if Instant::now() > deadline => bail!("{} does not serve", worker.sql),
+                    _ if Instant::now() > deadline => bail!("{} does not serve", worker.target),
                     _ => sleep(RETRY).await,
                 }
             }

@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch};
-use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::utils::batches_to_flight_data;
 use arrow_flight::{FlightData, FlightDescriptor};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
@@ -19,7 +18,6 @@ use rand::rngs::StdRng;
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 
 use super::{Load, Size, between, rest};
@@ -114,10 +112,8 @@ impl Producer {
         self.load.tasks.spawn(async move {
             let listen = async {
                 let unreachable = |error| Status::from_error(Box::new(error));
-                let endpoint =
-                    Endpoint::from_shared(worker.flight.replace("grpc://", "http://")).map_err(unreachable)?;
-                let channel = endpoint.connect_timeout(Duration::from_secs(2)).connect().await.map_err(unreachable)?;
-                let mut results = FlightServiceClient::new(channel).do_put(output).await?.into_inner();
+                let mut client = worker.target.flight().await.map_err(unreachable)?;
+                let mut results = client.do_put(output).await?.into_inner();
                 while let Some(result) = results.message().await? {
                     let Answer { offset, epoch } = serde_json::from_slice(&result.app_metadata)
                         .map_err(|error| Status::data_loss(format!("an unreadable acknowledgement: {error}")))?;

@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use futures::SinkExt;
+use seamline_client::Connection;
 use tokio::time::timeout;
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
 use tokio_util::bytes::Bytes;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::{Load, Worker};
 use crate::history::{Call, Event, Listed, Outcome, Recorder, Statement, Time};
@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Session<'a> {
     pub history: &'a Recorder,
     worker: Worker,
-    connection: Option<(Client, AbortOnDropHandle<Result<(), tokio_postgres::Error>>)>,
+    connection: Option<(Client, Connection)>,
 }
 
 impl<'a> Session<'a> {
@@ -31,9 +31,8 @@ impl<'a> Session<'a> {
     /// Whether there is a connection now.
     pub async fn connect(&mut self) -> bool {
         if self.connection.as_ref().is_none_or(|(client, _)| client.is_closed()) {
-            let attempt = timeout(Duration::from_secs(2), tokio_postgres::connect(&self.worker.sql, NoTls)).await;
-            let connected = attempt.ok().and_then(Result::ok);
-            self.connection = connected.map(|(client, io)| (client, AbortOnDropHandle::new(tokio::spawn(io))));
+            let attempt = timeout(Duration::from_secs(2), self.worker.target.sql_with_connection()).await;
+            self.connection = attempt.ok().and_then(Result::ok);
         }
         self.connection.is_some()
     }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use seamline_client::Target;
 use serde::Deserialize;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
@@ -57,7 +58,6 @@ pub struct Node {
     argv: Vec<String>,
     peer: String,
     sql: Option<String>,
-    flight: Option<String>,
     #[serde(skip)]
     process: Option<Child>,
 }
@@ -68,7 +68,7 @@ impl Node {
     }
 
     fn as_worker(&self) -> Option<Worker> {
-        Some(Worker { name: self.name.clone(), sql: self.sql.clone()?, flight: self.flight.clone()? })
+        Some(Worker { name: self.name.clone(), target: Target::parse(self.sql.as_ref()?).ok()? })
     }
 
     fn set_flag(&mut self, flag: &str, value: &str) {
@@ -178,7 +178,6 @@ impl Cluster {
             argv: like.argv.clone(),
             peer: format!("{host}:{}", port + 3),
             sql: Some(format!("postgresql://seamline@{host}:{port}/seamline")),
-            flight: Some(format!("grpc://{host}:{}", port + 1)),
             process: None,
         };
         node.set_flag("--name", &name);

@@ -261,6 +261,7 @@ impl Story {
             let name = |id: &RelationId| &self.catalog.get(*id).unwrap().name;
             line += &match definition {
                 Definition::Create(_, relation) => format!(" +{}", relation.name),
+                Definition::SetUser(name, _) => format!(" user:{name}"),
                 Definition::Drop(id) => format!(" -{}", name(id)),
                 Definition::SetState(id, state) => format!(" {}:{}", name(id), describe(state)),
                 Definition::SetRateLimit(id, limit) => format!(" {}:{limit:?}", name(id)),

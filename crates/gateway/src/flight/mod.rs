@@ -8,7 +8,7 @@
 mod decode;
 mod layout;
 
-use std::io;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,18 +19,27 @@ use arrow_flight::{
 };
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use hyper::body::Incoming;
+use hyper::server::conn::http2;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use seamline_core::cluster::{Acknowledgement, Cluster};
+use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::Target;
-use tokio::net::TcpListener;
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::transport::Server;
-use tonic::transport::server::TcpIncoming;
 use tonic::{Code, Request, Response, Status, Streaming};
 
 use self::decode::Decoder;
+use crate::gateway::Gateway;
 use crate::guard::joined;
+use crate::login::Login;
+use crate::port::{LOGIN_TIMEOUT, Port, Tls};
 
 /// Enough for a thousand batches a second while commits stall for four minutes. The queue holds no rows.
 const MAX_UNACKNOWLEDGED: usize = 1 << 18;
@@ -44,24 +53,52 @@ const MAX_BATCH_BYTES: usize = 64 << 20;
 /// Room for a batch's header and padding.
 const MAX_MESSAGE_BYTES: usize = MAX_BATCH_BYTES + (1 << 20);
 const MAX_PRODUCER_NAME_BYTES: usize = 1024;
+/// How long a stream may outlast its user's right to write.
+const RECHECK_EVERY: Duration = Duration::from_secs(5);
+/// Ends the connection of a producer that has vanished, within twice this.
+const PING_EVERY: Duration = Duration::from_secs(300);
 
 /// Takes producers' streams until dropped.
-pub async fn serve_flight(listener: TcpListener, cluster: Arc<dyn Cluster>) -> io::Result<()> {
-    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true)).with_keepalive(Some(Duration::from_secs(60)));
-    let service = FlightServiceServer::new(Ingest { cluster }).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    Server::builder()
+pub async fn serve_flight(port: Port, gateway: Arc<Gateway>) -> Infallible {
+    port.serve("h2", |socket, tls| serve(socket, tls, gateway.clone())).await
+}
+
+/// Every call passes the gate before any of its messages is read.
+async fn serve(socket: TcpStream, tls: Tls, gateway: Arc<Gateway>) {
+    let Ok(socket) = tls.secure(socket).await else { return };
+    let ingest = FlightServiceServer::new(Ingest { cluster: gateway.cluster.clone() });
+    let ingest = TowerToHyperService::new(ingest.max_decoding_message_size(MAX_MESSAGE_BYTES));
+    let is_known = CancellationToken::new();
+    let service = service_fn(|mut call: hyper::Request<Incoming>| {
+        let (gateway, ingest, is_known) = (gateway.clone(), ingest.clone(), is_known.clone());
+        async move {
+            match gateway.gate.admit(call.headers()).await {
+                Ok(login) => call.extensions_mut().insert(login),
+                Err(error) => return Ok(status_of(error).into_http()),
+            };
+            is_known.cancel();
+            ingest.call(call).await
+        }
+    });
+    let connection = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_EVERY)
+        .keep_alive_timeout(PING_EVERY)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(STREAM_WINDOW_BYTES * MAX_STREAMS)
         .max_concurrent_streams(MAX_STREAMS)
         .max_frame_size(MAX_FRAME_BYTES)
-        .serve_with_incoming(service, incoming)
-        .await
-        .map_err(io::Error::other)
+        .serve_connection(TokioIo::new(socket), service);
+    tokio::select! {
+        _ = connection => {}
+        Some(()) = is_known.run_until_cancelled(sleep(LOGIN_TIMEOUT)) => {}
+    }
 }
 
 /// Hands each batch to the cluster and queues its acknowledgement, until the producer has no more.
 async fn receive(
-    cluster: Arc<dyn Cluster>,
+    cluster: &dyn Cluster,
+    login: &Login,
     mut messages: Streaming<FlightData>,
     unacknowledged: mpsc::Sender<(u64, Acknowledgement)>,
 ) -> Result<()> {
@@ -70,7 +107,9 @@ async fn receive(
         Some([table, name]) if (1..=MAX_PRODUCER_NAME_BYTES).contains(&name.len()) => (table.clone(), name.clone()),
         _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
     };
-    let target = Target::find(cluster.snapshot().await?.catalog(), &table)?;
+    let catalog = cluster.snapshot().await?.catalog().clone();
+    login.require(&catalog, Role::Writer)?;
+    let target = Target::find(&catalog, &table)?;
     let mut decoder = Decoder::new(target.clone());
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
     let mut batch = decoder.decode(first)?;
@@ -88,6 +127,16 @@ async fn receive(
     Ok(())
 }
 
+/// Waits until `login` may no longer write.
+async fn revoked(cluster: &dyn Cluster, login: &Login) -> Result<()> {
+    loop {
+        sleep(RECHECK_EVERY).await;
+        if let Ok(snapshot) = cluster.snapshot().await {
+            login.require(snapshot.catalog(), Role::Writer)?;
+        }
+    }
+}
+
 async fn next(messages: &mut Streaming<FlightData>) -> Result<Option<FlightData>> {
     messages.message().await.map_err(|status| match status.code() {
         Code::OutOfRange => too_large(),
@@ -96,9 +145,14 @@ async fn next(messages: &mut Streaming<FlightData>) -> Result<Option<FlightData>
 }
 
 /// The answers to a stream. Dropping them ends it.
-fn acknowledge(cluster: Arc<dyn Cluster>, messages: Streaming<FlightData>) -> Answers<PutResult> {
+fn acknowledge(cluster: Arc<dyn Cluster>, login: Login, messages: Streaming<FlightData>) -> Answers<PutResult> {
     let (sender, queue) = mpsc::channel(MAX_UNACKNOWLEDGED);
-    let receiving = AbortOnDropHandle::new(tokio::spawn(receive(cluster, messages, sender)));
+    let receiving = AbortOnDropHandle::new(tokio::spawn(async move {
+        tokio::select! {
+            ended = receive(&*cluster, &login, messages, sender) => ended,
+            ended = revoked(&*cluster, &login) => ended,
+        }
+    }));
     let answers = stream::try_unfold((queue, receiving), |(mut queue, receiving)| async move {
         let Some((offset, acknowledgement)) = queue.recv().await else {
             return joined(receiving.await).map(|()| None);
@@ -115,6 +169,8 @@ fn status_of(error: Error) -> Status {
     let code = match error.state {
         SqlState::UNAVAILABLE | SqlState::OUTCOME_UNKNOWN => Code::Unavailable,
         SqlState::FENCED => Code::Aborted,
+        SqlState::UNAUTHENTICATED => Code::Unauthenticated,
+        SqlState::FORBIDDEN => Code::PermissionDenied,
         SqlState::INTERNAL | SqlState::CORRUPT => Code::Internal,
         _ => Code::InvalidArgument,
     };
@@ -151,11 +207,19 @@ impl FlightService for Ingest {
     type ListActionsStream = Answers<ActionType>;
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
-        Ok(Response::new(acknowledge(self.cluster.clone(), request.into_inner())))
+        let login = request.extensions().get::<Login>().expect("it has passed the gate").clone();
+        Ok(Response::new(acknowledge(self.cluster.clone(), login, request.into_inner())))
     }
 
-    async fn handshake(&self, _: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
-        only_do_put()
+    /// Hands the credentials back as a bearer token, for clients that expect one.
+    async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
+        let credentials = request.metadata().get("authorization").and_then(|value| value.to_str().ok());
+        let token = credentials.and_then(|value| format!("Bearer {}", value.split_once(' ')?.1).parse().ok());
+        let mut response = Response::new(stream::empty().boxed());
+        if let Some(token) = token {
+            response.metadata_mut().insert("authorization", token);
+        }
+        Ok(response)
     }
 
     async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {

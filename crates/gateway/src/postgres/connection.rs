@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -15,11 +14,9 @@ use pgwire::messages::PgWireFrontendMessage as Frontend;
 use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
-use seamline_core::cluster::Cluster;
 use seamline_core::write::{Put, Write};
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_sql::{CopyIn, Parsed};
-use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -28,7 +25,9 @@ use super::extended::Prepared;
 use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::copy::Loader;
+use crate::gateway::Gateway;
 use crate::guard::{compute, panicked};
+use crate::login::Login;
 use crate::session::{Block, Interrupt, Notice, Parameter, Response, Rows, Session, Settings, counted};
 use crate::value::Format;
 
@@ -62,15 +61,15 @@ struct Gathered {
 impl<'a> Connection<'a> {
     pub fn new(
         wire: &'a mut Wire,
-        cluster: Arc<dyn Cluster>,
-        queries: Handle,
+        gateway: &Gateway,
+        login: Login,
         settings: Settings,
         registration: Registration,
     ) -> Self {
         let (sender, notices) = mpsc::unbounded_channel();
         Self {
             wire,
-            session: Session::new(cluster, queries, settings, sender),
+            session: Session::new(gateway, login, settings, sender),
             prepared: Prepared::default(),
             notices,
             registration,

@@ -5,77 +5,72 @@ mod cancel;
 mod connection;
 mod extended;
 mod results;
+mod scram;
 mod wire;
 
-use std::io;
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pgwire::messages::response::{GssEncResponse, SslResponse};
-use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, Startup};
+use pgwire::messages::startup::{NegotiateProtocolVersion, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
-use seamline_core::cluster::Cluster;
 use seamline_core::{Result, SqlState};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use self::cancel::Registry;
 use self::connection::Connection;
 use self::wire::{Failure, Wire, violation};
+use crate::gateway::Gateway;
+use crate::login::Login;
+use crate::port::{LOGIN_TIMEOUT, Port, Tls};
 use crate::session::Settings;
 
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const INVALID_AUTHORIZATION: SqlState = SqlState::new("28000");
 
 /// Serves SQL clients until dropped, which closes their connections.
-///
-/// Joins, groups and sorts run in `queries`. If that is a runtime of its own, no query can keep this one from taking
-/// writes, or from hearing that the query is cancelled.
-pub async fn serve_sql(listener: TcpListener, cluster: Arc<dyn Cluster>, queries: Handle) -> io::Result<()> {
+pub async fn serve_sql(port: Port, gateway: Arc<Gateway>) -> Infallible {
     let registry = Arc::new(Registry::default());
-    let mut connections = JoinSet::new();
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                drop(connections.spawn(serve(socket, cluster.clone(), queries.clone(), registry.clone())))
-            }
-            // Most likely out of file descriptors, which passes.
-            Err(error) => {
-                tracing::warn!(%error, "could not accept a SQL connection");
-                sleep(ACCEPT_RETRY).await;
-            }
-        }
-        while connections.try_join_next().is_some() {}
-    }
+    port.serve("postgresql", |socket, tls| serve(socket, tls, gateway.clone(), registry.clone())).await
 }
 
-async fn serve(socket: TcpStream, cluster: Arc<dyn Cluster>, queries: Handle, registry: Arc<Registry>) {
+async fn serve(socket: TcpStream, tls: Tls, gateway: Arc<Gateway>, registry: Arc<Registry>) {
     let mut wire = Wire::new(socket);
     let served = async {
-        let greeted = timeout(STARTUP_TIMEOUT, greet(&mut wire, &registry)).await.map_err(|_| Failure::Disconnected)?;
-        let Some(settings) = greeted? else { return Ok(()) };
+        let greeted = timeout(LOGIN_TIMEOUT, async {
+            let startup = greet(&mut wire, &tls, &registry).await?;
+            Ok::<_, Failure>((log_in(&mut wire, &gateway, &startup).await?, settings_of(&startup)?))
+        });
+        let (login, settings) = greeted.await.map_err(|_| Failure::Disconnected)??;
         let registration = registry.register()?;
-        wire.send(Authentication::Ok);
+        wire.welcome();
         wire.send(registration.key_data());
-        Connection::new(&mut wire, cluster, queries, settings, registration).serve().await
+        Connection::new(&mut wire, &gateway, login, settings, registration).serve().await
     };
     if let Err(Failure::Fatal(error) | Failure::Statement(error, _)) = served.await {
         wire.close(error).await;
     }
 }
 
-/// The settings that the client starts with; none if it only came to cancel another's statement.
-async fn greet(wire: &mut Wire, registry: &Registry) -> Result<Option<Settings>, Failure> {
+/// Agrees on encryption and on a version. A client may also have come only to cancel another's statement.
+async fn greet(wire: &mut Wire, tls: &Tls, registry: &Registry) -> Result<Startup, Failure> {
+    let mut needs_tls = tls.is_on();
     loop {
         match wire.receive().await? {
+            Frontend::SslNegotiation(Negotiation::PostgresSsl(_)) if needs_tls => {
+                wire.start_tls(tls).await?;
+                needs_tls = false;
+            }
             Frontend::SslNegotiation(Negotiation::PostgresSsl(_)) => wire.send(SslResponse::Refuse),
             Frontend::SslNegotiation(Negotiation::PostgresGss(_)) => wire.send(GssEncResponse::Refuse),
             Frontend::SslNegotiation(Negotiation::None) => {}
+            // Most drivers send this in the clear, whatever their session does.
             Frontend::CancelRequest(request) => {
                 registry.cancel(&request);
-                return Ok(None);
+                return Err(Failure::Disconnected);
+            }
+            Frontend::Startup(_) if needs_tls => {
+                return Err(INVALID_AUTHORIZATION.error("this node takes only TLS: use sslmode=verify-full").into());
             }
             Frontend::Startup(startup) => {
                 let extensions: Vec<_> =
@@ -83,11 +78,18 @@ async fn greet(wire: &mut Wire, registry: &Registry) -> Result<Option<Settings>,
                 if startup.protocol_number_minor > 0 || !extensions.is_empty() {
                     wire.send(NegotiateProtocolVersion::new(Startup::PROTOCOL_VERSION_3_0, extensions));
                 }
-                return Ok(Some(settings_of(&startup)?));
+                return Ok(startup);
             }
             _ => return Err(violation("expected a startup message")),
         }
         wire.flush().await?;
+    }
+}
+
+async fn log_in(wire: &mut Wire, gateway: &Gateway, startup: &Startup) -> Result<Login, Failure> {
+    match gateway.gate.challenge(startup.parameters.get("user").map_or("", String::as_str)).await? {
+        Some(challenge) => scram::authenticate(wire, challenge).await,
+        None => Ok(Login::Anonymous),
     }
 }
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::response::{ErrorResponse, NoticeResponse, SslResponse};
+use pgwire::messages::startup::Authentication;
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Frontend, ProtocolVersion, SslNegotiationMetaMessage,
 };
@@ -13,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::copy::BadData;
+use crate::port::{Socket, Tls};
 use crate::session::Notice;
 use crate::value;
 
@@ -20,6 +22,8 @@ pub const PROTOCOL_VIOLATION: SqlState = SqlState::new("08P01");
 
 /// A syntax tree takes about a hundred times the space of its text.
 const MAX_SQL_BYTES: usize = 32 << 20;
+/// Of any other message, such as the parameters of a statement.
+const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 32 << 10;
 /// Output is sent once there is this much, asked for or not.
 const FULL_BYTES: usize = 256 << 10;
@@ -53,7 +57,7 @@ pub fn violation(reason: impl std::fmt::Display) -> Failure {
 }
 
 pub struct Wire {
-    socket: TcpStream,
+    socket: Box<dyn Socket>,
     context: DecodeContext,
     input: BytesMut,
     /// What is not yet sent.
@@ -63,10 +67,28 @@ pub struct Wire {
 
 impl Wire {
     pub fn new(socket: TcpStream) -> Self {
-        // If this fails the socket is dead, as the first read will find.
-        let _ = socket.set_nodelay(true);
-        let context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
-        Self { socket, context, input: BytesMut::new(), output: BytesMut::new(), sql_encoding: Ok(()) }
+        let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+        context.authentication_in_progress = true;
+        let (input, output) = Default::default();
+        Self { socket: Box::new(socket), context, input, output, sql_encoding: Ok(()) }
+    }
+
+    pub async fn start_tls(&mut self, tls: &Tls) -> Result<(), Failure> {
+        // Anyone on the way could have added these bytes, and they would pass for encrypted ones.
+        if !self.input.is_empty() {
+            return Err(violation("unencrypted data came after the request for TLS"));
+        }
+        self.send(SslResponse::Accept);
+        self.flush().await?;
+        let plain = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
+        self.socket = tls.secure(plain).await.map_err(|_| Failure::Disconnected)?;
+        Ok(())
+    }
+
+    /// Says that the client is in. Until now, it could send only small messages.
+    pub fn welcome(&mut self) {
+        self.context.authentication_in_progress = false;
+        self.send(Authentication::Ok);
     }
 
     pub async fn receive(&mut self) -> Result<Frontend, Failure> {
@@ -84,7 +106,7 @@ impl Wire {
     /// The next message, if it has already come.
     pub fn buffered(&mut self) -> Result<Option<Frontend>, Failure> {
         if !self.context.awaiting_frontend_startup {
-            self.inspect_sql()?;
+            self.inspect()?;
         }
         let message = Frontend::decode(&mut self.input, &self.context).map_err(violation)?;
         match message {
@@ -97,10 +119,17 @@ impl Wire {
         Ok(message)
     }
 
-    /// pgwire would take a gigabyte of SQL, and would quietly replace whatever in it is not UTF-8.
-    fn inspect_sql(&mut self) -> Result<(), Failure> {
-        let [kind @ (b'Q' | b'P'), ref frame @ ..] = self.input[..] else { return Ok(()) };
+    /// pgwire would take a gigabyte, and would quietly replace whatever in SQL is not UTF-8.
+    fn inspect(&mut self) -> Result<(), Failure> {
+        let [kind, ref frame @ ..] = self.input[..] else { return Ok(()) };
         let Ok(len) = (&mut &frame[..]).try_get_u32() else { return Ok(()) };
+        if !matches!(kind, b'Q' | b'P') {
+            return if len as usize > MAX_MESSAGE_BYTES {
+                Err(violation("a message may be 256 MiB at most"))
+            } else {
+                Ok(())
+            };
+        }
         if len as usize > MAX_SQL_BYTES {
             return Err(violation("a statement may be 32 MiB at most; use COPY for more data"));
         }
@@ -133,7 +162,8 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> Result<(), Failure> {
-        self.socket.write_all_buf(&mut self.output).await.map_err(|_| Failure::Disconnected)
+        self.socket.write_all_buf(&mut self.output).await.map_err(|_| Failure::Disconnected)?;
+        self.socket.flush().await.map_err(|_| Failure::Disconnected)
     }
 
     /// Ends the connection. What is unsent is dropped, as it may speak of writes that were never made.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
+use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result, SqlState};
 use seamline_sql::{Context, Control, CopyIn, Description, Parsed, Statement, Type};
@@ -26,7 +27,9 @@ pub use self::rows::Rows;
 pub use self::settings::Settings;
 pub use self::transaction::Block;
 use self::transaction::{Pin, Transaction};
+use crate::gateway::Gateway;
 use crate::guard::{compute, joined};
+use crate::login::Login;
 
 const SUCCESS: SqlState = SqlState::new("00000");
 const WARNING: SqlState = SqlState::new("01000");
@@ -53,6 +56,7 @@ pub struct Notice {
 pub struct Session {
     cluster: Arc<dyn Cluster>,
     queries: Handle,
+    login: Login,
     notices: mpsc::UnboundedSender<Notice>,
     settings: Arc<Settings>,
     /// Begun by the first statement that needs one.
@@ -62,13 +66,9 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(
-        cluster: Arc<dyn Cluster>,
-        queries: Handle,
-        settings: Settings,
-        notices: mpsc::UnboundedSender<Notice>,
-    ) -> Self {
-        Self { cluster, queries, notices, settings: Arc::new(settings), transaction: None, recent: None }
+    pub fn new(gateway: &Gateway, login: Login, settings: Settings, notices: mpsc::UnboundedSender<Notice>) -> Self {
+        let (cluster, queries) = (gateway.cluster.clone(), gateway.queries.clone());
+        Self { cluster, queries, login, notices, settings: Arc::new(settings), transaction: None, recent: None }
     }
 
     pub fn settings(&self) -> &Settings {
@@ -216,6 +216,7 @@ impl Session {
     async fn plan(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Statement, Arc<dyn Snapshot>)> {
         let (snapshot, tag, parsed) = (self.snapshot().await?, parsed.tag(), parsed.clone());
         let statement = self.in_context(&*snapshot, move |context| parsed.plan(context, &parameters)).await?;
+        self.login.require(snapshot.catalog(), statement.role(self.login.name()))?;
         if !matches!(statement, Statement::Query(_) | Statement::Command(Command::Flush)) {
             self.transaction().allow_write(tag)?;
         }
@@ -227,6 +228,7 @@ impl Session {
         snapshot: &dyn Snapshot,
         work: impl FnOnce(&Context) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.login.require(snapshot.catalog(), Role::Reader)?;
         let (catalog, epoch) = (snapshot.catalog().clone(), snapshot.epoch());
         let (settings, now) = (self.settings.clone(), self.transaction().started_at);
         let setting = move |name: &str| settings.get(name).ok().map(String::from);

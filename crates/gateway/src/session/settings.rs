@@ -54,6 +54,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("lc_collate", "C", Domain::Fixed),
     ("lock_timeout", "0", Domain::Duration),
     ("max_identifier_length", "63", Domain::Fixed),
+    ("password_encryption", "scram-sha-256", Domain::Only(&["scram-sha-256"])),
     ("row_security", "on", Domain::Boolean),
     ("search_path", "public", Domain::Any),
     ("server_encoding", "UTF8", Domain::Fixed),

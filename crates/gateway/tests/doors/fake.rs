@@ -16,6 +16,7 @@ use seamline_core::cluster::{
 };
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
+use seamline_gateway::{Gateway, Port};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio_postgres::{AsyncMessage, NoTls, SimpleQueryMessage};
@@ -49,12 +50,15 @@ impl Fake {
     /// A cluster with a SQL door, and a client that has run `setup`.
     pub async fn start(setup: &str) -> (Self, Client) {
         let fake = Self::default();
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap();
-        tokio::spawn(seamline_gateway::serve_sql(listener, Arc::new(fake.clone()), one_thread()));
+        let (port, address) = port().await;
+        tokio::spawn(seamline_gateway::serve_sql(port, fake.gateway()));
         let client = Client::connect(address).await;
         client.run(setup).await.unwrap();
         (fake, client)
+    }
+
+    pub fn gateway(&self) -> Arc<Gateway> {
+        Gateway::new(Arc::new(self.clone()), one_thread(), None)
     }
 
     pub fn state(&self) -> parking_lot::MutexGuard<'_, State> {
@@ -259,6 +263,12 @@ impl Client {
         self.sql.cancel_token().cancel_query_raw(&mut socket, NoTls).await.unwrap();
         tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.unwrap();
     }
+}
+
+pub async fn port() -> (Port, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    (Port { listener, tls: None }, address)
 }
 
 /// A runtime for queries, which any one of them can take up entirely.

@@ -10,11 +10,10 @@ use arrow_flight::{FlightData, FlightDescriptor, PutResult};
 use futures::channel::mpsc;
 use futures::{FutureExt, TryStreamExt};
 use seamline_core::SqlState;
-use tokio::net::TcpListener;
 use tonic::transport::Endpoint;
 use tonic::{Code, Status, Streaming};
 
-use crate::fake::{Fake, eventually, patiently};
+use crate::fake::{Fake, eventually, patiently, port};
 
 const TABLES: &str = "CREATE TABLE t (k bigint PRIMARY KEY, v text NOT NULL); CREATE TABLE log (k bigint, v text);
     CREATE TABLE prices (p numeric(4, 2))";
@@ -26,9 +25,9 @@ struct Stream {
 
 impl Stream {
     async fn open(fake: &Fake, table: &str) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = Endpoint::from_shared(format!("http://{}", listener.local_addr().unwrap())).unwrap();
-        tokio::spawn(seamline_gateway::serve_flight(listener, Arc::new(fake.clone())));
+        let (port, address) = port().await;
+        let endpoint = Endpoint::from_shared(format!("http://{address}")).unwrap();
+        tokio::spawn(seamline_gateway::serve_flight(port, fake.gateway()));
         let (sender, messages) = mpsc::unbounded();
         let descriptor = FlightDescriptor::new_path(vec![table.into(), "p".into()]);
         sender.unbounded_send(FlightData::new().with_descriptor(descriptor)).unwrap();

@@ -1,7 +1,7 @@
 //! Each end shows that it is a node of this version that knows the cluster's secret, without sending the secret.
 //!
-//! Until then only a fixed number of bytes is read, so a stranger can't make a node allocate or decode anything. What
-//! follows is neither encrypted nor signed: this keeps out those who can connect, not those who can tap the wire.
+//! Until then only a fixed number of bytes is read, so a stranger can't make a node allocate or decode anything. This
+//! keeps out those who can connect. It takes TLS beneath to keep out those who can tap the wire.
 
 use std::io;
 
@@ -22,7 +22,7 @@ pub(super) enum Side {
 
 pub(super) async fn shake(connection: &mut impl Connection, side: Side, secret: &[u8]) -> io::Result<()> {
     let ours: [u8; 16] = rand::random();
-    connection.write_all(&[&PROTOCOL[..], &ours].concat()).await?;
+    write(connection, &[&PROTOCOL[..], &ours].concat()).await?;
     if read(connection).await? != PROTOCOL {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the other end is not a node of this version"));
     }
@@ -37,9 +37,21 @@ pub(super) async fn shake(connection: &mut impl Connection, side: Side, secret: 
         let mac = Hmac::<Sha256>::new_from_slice(secret).expect("any length of key will do");
         mac.chain_update([side as u8]).chain_update(nonces.as_flattened())
     };
-    connection.write_all(&proof(side).finalize().into_bytes()).await?;
+    let signed = proof(side).finalize().into_bytes();
+    if let Side::Dialer = side {
+        write(connection, &signed).await?;
+    }
     let verdict = proof(other).verify_slice(&read::<32>(connection).await?);
+    // A stranger gets zeros. With a proof, it could try out secrets at home.
+    if let Side::Listener = side {
+        write(connection, if verdict.is_ok() { &signed } else { &[0; 32] }).await?;
+    }
     verdict.map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the other end has a different secret"))
+}
+
+async fn write(connection: &mut impl Connection, bytes: &[u8]) -> io::Result<()> {
+    connection.write_all(bytes).await?;
+    connection.flush().await
 }
 
 async fn read<const N: usize>(connection: &mut impl Connection) -> io::Result<[u8; N]> {

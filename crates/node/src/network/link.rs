@@ -142,6 +142,7 @@ async fn write_messages(mut writer: impl AsyncWrite + Unpin, mut messages: mpsc:
             Ok(None) => return writer.shutdown().await,
             Err(_idle) => writer.write_all(&[0; 4]).await?,
         }
+        writer.flush().await?;
     }
 }
 

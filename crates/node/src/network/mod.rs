@@ -4,6 +4,7 @@
 
 mod handshake;
 mod link;
+mod tcp;
 #[cfg(test)]
 mod tests;
 
@@ -16,14 +17,13 @@ use seamline_core::{Error, Generation, RelationId, Result, SqlState, WorkerIndex
 use seamline_store::log::Incumbent;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Environment;
 use handshake::Side;
 pub(crate) use link::{Encoded, Link, Sender};
+pub use tcp::{Tcp, Tls};
 
 /// How long connecting and the handshake may take.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,34 +41,11 @@ pub trait Network: Send + Sync {
 
     /// The next connection to this node. It must be safe to cancel.
     async fn accept(&self) -> io::Result<Box<dyn Connection>>;
-}
 
-/// The real network.
-pub struct Tcp(TcpListener);
-
-impl Tcp {
-    /// Listens with `listener`, on the [`Environment::runtime`].
-    pub fn new(listener: std::net::TcpListener, runtime: &Handle) -> io::Result<Self> {
-        let _inside = runtime.enter();
-        listener.set_nonblocking(true)?;
-        TcpListener::from_std(listener).map(Self)
+    /// Encrypts an accepted connection, if this network does. It waits for the other end, which `accept` must not.
+    async fn secure(&self, accepted: Box<dyn Connection>) -> io::Result<Box<dyn Connection>> {
+        Ok(accepted)
     }
-}
-
-#[async_trait]
-impl Network for Tcp {
-    async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        without_delay(TcpStream::connect(address).await?)
-    }
-
-    async fn accept(&self) -> io::Result<Box<dyn Connection>> {
-        without_delay(self.0.accept().await?.0)
-    }
-}
-
-fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Connection>> {
-    stream.set_nodelay(true)?;
-    Ok(Box::new(stream))
 }
 
 /// The first message on every link. What follows belongs to the generation named here, if one is.
@@ -111,7 +88,8 @@ impl Environment {
 
     /// Learns what an accepted connection is for, unless it isn't from a peer.
     pub(crate) async fn greet(&self, connection: Box<dyn Connection>) -> Option<(Purpose, Link)> {
-        let opened = timeout(CONNECT_TIMEOUT, self.open(connection, Side::Listener)).await.ok()?;
+        let opening = async { self.open(self.network.secure(connection).await?, Side::Listener).await };
+        let opened = timeout(CONNECT_TIMEOUT, opening).await.ok()?;
         if let Some(error) = opened.as_ref().err().filter(|error| error.kind() == io::ErrorKind::InvalidData) {
             tracing::warn!("refused a connection to the peer port: {error}");
         }

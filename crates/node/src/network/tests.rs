@@ -1,4 +1,5 @@
 use tokio::io::{AsyncWriteExt, duplex};
+use tokio::runtime::Handle;
 use tokio::time::{Instant, advance, sleep};
 
 use super::handshake::shake;
@@ -49,8 +50,9 @@ async fn a_stranger_gets_nowhere_with_garbage_or_with_an_echo() {
     near.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     assert_eq!(shake(&mut far, Side::Listener, b"").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
 
+    // The listener goes last, so only a dialer can be sent its own proof.
     let (near, mut far) = duplex(64);
     let (mut from, mut to) = tokio::io::split(near);
     tokio::spawn(async move { tokio::io::copy(&mut from, &mut to).await });
-    assert_eq!(shake(&mut far, Side::Listener, b"sesame").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    assert_eq!(shake(&mut far, Side::Dialer, b"sesame").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
 }

@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use seamline_node::Coordinator;
-use tokio::net::TcpListener;
 
 use super::process::{self, Pool};
 use super::{Footing, Identity};
@@ -23,9 +22,9 @@ pub struct Options {
 pub fn run(Options { workers, identity, cadence }: Options) -> Result<()> {
     process::prepare();
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(1)?);
-    let Footing { listeners: [_, _, http], peer_address, bucket, environment, .. } =
-        identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle())?;
-    clients.spawn(async { seamline_gateway::serve_http(TcpListener::from_std(http)?, None).await });
+    let Footing { doors: [_, _, http], peer_address, bucket, environment, .. } =
+        identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle(), clients.handle())?;
+    clients.spawn(seamline_gateway::serve_http(http, None));
     peers.block_on(async {
         let coordinator = Coordinator::new(identity.name, peer_address, cadence.settings(workers), bucket, environment);
         Err(coordinator.run().await.into())

@@ -7,18 +7,19 @@ pub mod coordinator;
 mod process;
 pub mod worker;
 
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
+use seamline_gateway::Port;
 use seamline_node::{Environment, Tcp};
 use seamline_store::Bucket;
 use seamline_store::log::CommitLog;
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
-use crate::flags::Access;
+use crate::access::{Access, Keys};
 use crate::lock;
 use crate::ports::Ports;
 
@@ -34,7 +35,7 @@ struct Identity {
     /// Where committed data lives: s3://bucket/prefix, or a folder that all nodes share
     #[arg(long, value_name = "URL")]
     store: String,
-    /// Where commits are decided: etcd://host:port,.../prefix, or a folder [default: one inside the store's]
+    /// Where commits are decided: etcd://host:port,.../prefix (etcds:// for TLS), or a folder [default: one inside the store's]
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
     /// For drills: the store takes 100 ms longer for each request, and 2 s for one in a hundred
@@ -54,26 +55,36 @@ struct Identity {
 struct Footing {
     ports: Ports,
     /// For SQL, Flight and HTTP.
-    listeners: [TcpListener; 3],
+    doors: [Port; 3],
+    admin_password: Option<String>,
     peer_address: String,
     bucket: Bucket,
     environment: Environment,
 }
 
 impl Identity {
-    /// `peers` is the runtime that talks to other nodes.
-    fn settle(&self, default_port: u16, peers: &Handle) -> Result<Footing> {
-        let secret = self.access.secret()?;
+    /// `peers` is the runtime that talks to other nodes, and `clients` the one that serves the doors.
+    fn settle(&self, default_port: u16, peers: &Handle, clients: &Handle) -> Result<Footing> {
+        let keys = self.access.keys()?;
+        self.access.weaknesses(&keys).into_iter().for_each(|weakness| tracing::warn!("{weakness}"));
+        let Keys { secret, admin_password, tls } = keys;
         lock::hold(&self.dir)?;
         let ports = Ports::choose(self.access.listen, self.port.unwrap_or(default_port))?;
         let [sql, flight, http, peer] = ports.bind(self.access.listen)?;
         let peer_address = self.peer_advertise.clone().unwrap_or_else(|| self.access.address(ports.peer()));
 
+        let door = |listener| {
+            let _context = clients.enter();
+            anyhow::Ok(Port { listener: TcpListener::from_std(listener)?, tls: tls.clone().map(|tls| tls.server) })
+        };
+        let doors = [door(sql)?, door(flight)?, door(http)?];
+
         let _context = peers.enter();
-        let log = CommitLog::open(self.meta.as_deref(), &self.store).context("can't open the commit log")?;
+        let log = CommitLog::open(self.meta.as_deref(), &self.store, tls.as_ref().map(|tls| &*tls.client));
+        let log = log.context("can't open the commit log")?;
         let bucket = Bucket::open(&self.store).with_context(|| format!("can't open the store {}", self.store))?;
         let bucket = if self.slow_store { bucket.slowed() } else { bucket };
-        let network = Arc::new(Tcp::new(peer, peers)?);
+        let network = Arc::new(Tcp::new(peer, tls, peers)?);
         let environment = Environment {
             network,
             log,
@@ -83,7 +94,7 @@ impl Identity {
             probes: Default::default(),
         };
         tracing::info!(name = self.name, pid = std::process::id(), port = ports.0, store = self.store, "started");
-        Ok(Footing { ports, listeners: [sql, flight, http], peer_address, bucket, environment })
+        Ok(Footing { ports, doors, admin_password, peer_address, bucket, environment })
     }
 }
 

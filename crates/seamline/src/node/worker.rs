@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use seamline_core::Addresses;
 use seamline_core::cluster::Cluster;
 use seamline_dataflow::{Host, Tuning};
-use seamline_gateway::{serve_flight, serve_http, serve_sql};
+use seamline_gateway::{Gateway, serve_flight, serve_http, serve_sql};
 use seamline_node::Worker;
 use seamline_sql::SqlCompiler;
 use seamline_store::Store;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::process::{self, Pool};
@@ -37,8 +36,8 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
-    let Footing { ports, listeners: [sql, flight, http], peer_address, bucket, environment } =
-        identity.settle(ports::DEFAULT, peers.handle())?;
+    let Footing { ports, doors: [sql, flight, http], admin_password, peer_address, bucket, environment } =
+        identity.settle(ports::DEFAULT, peers.handle(), clients.handle())?;
     let cache = identity.dir.join("cache");
     seamline_sql::limit_reads(resources.memory as usize / 3, &identity.dir.join("spill"), resources.cache)
         .context("can't make a folder for reads to spill to")?;
@@ -60,6 +59,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         let start = if backfill_only { Worker::start_backfill_only } else { Worker::start };
         let worker = start(identity.name, addresses, host, environment);
         let cluster: Arc<dyn Cluster> = Arc::new(worker.clone());
+        let gateway = Gateway::new(cluster.clone(), queries.handle().clone(), admin_password);
         let leave = async {
             terminate.recv().await;
             tracing::info!("handing its partitions over");
@@ -67,13 +67,11 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
             tracing::info!("left");
         };
         // Only their loops of accepting run on this thread; each connection is a task of the pool's.
-        let failure = tokio::select! {
-            () = leave => return Ok(()),
-            ended = serve_sql(TcpListener::from_std(sql)?, cluster.clone(), queries.handle().clone()) => ended,
-            ended = serve_flight(TcpListener::from_std(flight)?, cluster.clone()) => ended,
-            ended = serve_http(TcpListener::from_std(http)?, Some(cluster.clone())) => ended,
-        };
-        failure?;
-        bail!("a gateway stopped serving")
+        tokio::select! {
+            () = leave => Ok(()),
+            never = serve_sql(sql, gateway.clone()) => match never {},
+            never = serve_flight(flight, gateway) => match never {},
+            never = serve_http(http, Some(cluster)) => match never {},
+        }
     })
 }

@@ -13,13 +13,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use listing::{Entry, Listing};
+use seamline_client::Target;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
+use tokio_postgres::error::SqlState;
 use ward::Ward;
 
-use crate::flags::{Access, Argv, Cadence, Resources, count};
+use crate::access::Access;
+use crate::flags::{Argv, Cadence, Resources, count};
+use crate::lock;
 use crate::ports::{self, Ports};
-use crate::{lock, status};
 
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 /// A start that takes longer than this is remarked on.
@@ -45,7 +48,7 @@ pub struct Options {
     /// For drills: the store takes 100 ms longer for each request, and 2 s for one in a hundred
     #[arg(long)]
     slow_store: bool,
-    /// Where commits are decided: etcd://host:port,.../prefix, or a folder [default: one inside the store's]
+    /// Where commits are decided: etcd://host:port,.../prefix (etcds:// for TLS), or a folder [default: one inside the store's]
     #[arg(long, value_name = "URL")]
     meta: Option<String>,
     /// Leave a node that dies dead
@@ -60,7 +63,8 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    options.access.secret()?;
+    let keys = options.access.keys()?;
+    options.access.weaknesses(&keys).into_iter().for_each(|weakness| eprintln!("warning: {weakness}"));
     let dir = absolute(&options.dir)?;
     lock::hold(&dir)?;
     Listing::remove(&dir);
@@ -109,10 +113,9 @@ impl Options {
                 true => self.resources.pass_on(argv, self.workers),
                 false => self.cadence.pass_on(argv.flag("workers", self.workers)),
             };
-            let address = |port| self.access.address(port);
-            let sql = is_worker.then(|| format!("postgresql://seamline@{}/seamline", address(ports.sql())));
-            let flight = is_worker.then(|| format!("grpc://{}", address(ports.flight())));
-            let (http, peer) = (format!("http://{}", address(ports.http())), address(ports.peer()));
+            let sql = is_worker.then(|| self.access.sql_url(ports.sql())).transpose()?;
+            let flight = is_worker.then(|| self.access.flight_url(ports.flight()));
+            let (http, peer) = (self.access.http_url(ports.http()), self.access.address(ports.peer()));
             Ok(Entry { name, role: role.to_owned(), pid: 0, running: false, dir, argv, sql, flight, http, peer })
         };
         nodes.zip(0..).map(entry).collect()
@@ -127,8 +130,9 @@ fn location(text: &str) -> Result<String> {
 /// Returns once every worker serves SQL. A node that gives up before then won't do better a second time.
 async fn start(wards: &mut [Ward], dir: &Path) -> Result<()> {
     let urls: Vec<_> = wards.iter().filter_map(|ward| ward.entry.sql.clone()).collect();
-    let serving = join_all(urls.iter().map(async |url| {
-        while !matches!(timeout(SLOW_START, status::query(url, "SELECT current_epoch()")).await, Ok(Ok(_))) {
+    let workers = urls.iter().map(|url| Target::parse(url)).collect::<Result<Vec<_>>>()?;
+    let serving = join_all(workers.iter().map(async |worker| {
+        while timeout(SLOW_START, serves(worker)).await != Ok(true) {
             sleep(WATCH_EVERY).await;
         }
     }));
@@ -155,8 +159,15 @@ async fn start(wards: &mut [Ward], dir: &Path) -> Result<()> {
         "Seamline is up, in {} (workers: {workers}, coordinators: {coordinators}). Ctrl-C stops it.",
         dir.display()
     ));
-    say(format!("\n    psql {}\n", urls[0]));
+    let quote = if urls[0].contains('&') { "'" } else { "" };
+    say(format!("\n    psql {quote}{}{quote}\n", urls[0]));
     Ok(())
+}
+
+/// To refuse a password, a worker has to know the latest commit.
+async fn serves(worker: &Target) -> bool {
+    let asked = async { worker.sql().await?.simple_query("SELECT current_epoch()").await }.await;
+    asked.err().is_none_or(|error| error.code() == Some(&SqlState::INVALID_PASSWORD))
 }
 
 /// Keeps the nodes running and `cluster.json` current, for ever.

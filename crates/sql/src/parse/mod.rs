@@ -2,6 +2,7 @@
 //! a clause that we don't honour can't slip by in a field that we didn't look at.
 
 mod tokens;
+mod user;
 
 use std::sync::Arc;
 
@@ -121,6 +122,9 @@ impl<'a> Reader<'a> {
             _ if self.eat("drop table") => ("DROP TABLE", self.drop(false)?),
             _ if self.eat("drop materialized view") => ("DROP MATERIALIZED VIEW", self.drop(true)?),
             _ if self.eat("alter materialized view") => ("ALTER MATERIALIZED VIEW", self.alter_view()?),
+            _ if self.eat("create user") => ("CREATE ROLE", self.create_user()?),
+            _ if self.eat("alter user") => ("ALTER ROLE", self.alter_user()?),
+            _ if self.eat("drop user") => ("DROP ROLE", self.drop_user()?),
             _ if self.eat("alter system set hold_commits") => {
                 let on = parse_boolean(self.assigned()?.as_deref().unwrap_or("off"));
                 let on = on.map_err(|_| {

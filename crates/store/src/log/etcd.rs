@@ -7,7 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use hyper_rustls::HttpsConnectorBuilder;
+use hyper_util::client::legacy::connect::HttpConnector;
 use prost::Message;
+use rustls::ClientConfig;
 use seamline_core::{Result, SqlState};
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Channel, Endpoint};
@@ -26,15 +29,22 @@ pub(super) struct Etcd {
 
 impl Etcd {
     /// `location` is `host:port,.../prefix`.
-    pub(super) fn new(location: &str) -> Result<Self> {
+    pub(super) fn new(location: &str, tls: Option<&ClientConfig>) -> Result<Self> {
         let (hosts, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let scheme = if tls.is_some() { "https" } else { "http" };
         let member = |host| {
-            let endpoint = Endpoint::from_shared(format!("http://{host}")).map_err(|_| {
+            let endpoint = Endpoint::from_shared(format!("{scheme}://{host}")).map_err(|_| {
                 SqlState::INVALID_ARGUMENT.error(format!("\"{host}\" is not an etcd member's host:port"))
             })?;
             // Pings end a connection whose other end has vanished, which TCP would take minutes to do.
             let endpoint = endpoint.http2_keep_alive_interval(5 * TIMEOUT).keep_alive_timeout(TIMEOUT);
-            Ok(endpoint.connect_timeout(TIMEOUT).connect_lazy())
+            let endpoint = endpoint.connect_timeout(TIMEOUT);
+            let Some(tls) = tls else { return Ok(endpoint.connect_lazy()) };
+            let mut tcp = HttpConnector::new();
+            tcp.enforce_http(false);
+            tcp.set_nodelay(true);
+            let https = HttpsConnectorBuilder::new().with_tls_config(tls.clone()).https_only().enable_http2();
+            Ok(endpoint.connect_with_connector_lazy(https.wrap_connector(tcp)))
         };
         Ok(Self {
             key: format!("/{}/commit", prefix.trim_matches('/')).into_bytes(),

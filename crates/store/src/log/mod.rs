@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
+use rustls::ClientConfig;
 use seamline_core::{Commit, Error, Generation, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -80,9 +81,14 @@ impl CommitLog {
     }
 
     /// Opens `etcd://host:port,.../prefix` or a folder; by default, a folder inside that of the `store`.
-    pub fn open(meta: Option<&str>, store: &str) -> Result<Self> {
+    /// `etcds://` is etcd over `tls`.
+    pub fn open(meta: Option<&str>, store: &str, tls: Option<&ClientConfig>) -> Result<Self> {
+        if let Some(location) = meta.and_then(|meta| meta.strip_prefix("etcds://")) {
+            let tls = tls.ok_or_else(|| SqlState::INVALID_ARGUMENT.error("etcds:// needs --tls-cert"))?;
+            return Ok(Self::new(Arc::new(etcd::Etcd::new(location, Some(tls))?)));
+        }
         if let Some(location) = meta.and_then(|meta| meta.strip_prefix("etcd://")) {
-            return Ok(Self::new(Arc::new(etcd::Etcd::new(location)?)));
+            return Ok(Self::new(Arc::new(etcd::Etcd::new(location, None)?)));
         }
         if store.starts_with("s3://") {
             return Err(SqlState::INVALID_ARGUMENT.error("an S3 store needs etcd: --meta etcd://host:port/prefix"));

@@ -66,7 +66,7 @@ async fn memory_keeps_the_contract() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_keeps_the_contract() {
     let store = TempDir::new().unwrap();
-    keeps_the_contract(|| CommitLog::open(None, store.path().to_str().unwrap()).unwrap()).await;
+    keeps_the_contract(|| CommitLog::open(None, store.path().to_str().unwrap(), None).unwrap()).await;
 }
 
 struct Server(Child);
@@ -90,13 +90,14 @@ async fn etcd_keeps_the_contract() {
         .spawn();
     let mut server = Server(server.expect("etcd is installed"));
 
-    let behind_a_dead_member = CommitLog::open(Some(&format!("etcd://{dead},{client}/other")), "s3://bucket").unwrap();
+    let behind_a_dead_member =
+        CommitLog::open(Some(&format!("etcd://{dead},{client}/other")), "s3://bucket", None).unwrap();
     while behind_a_dead_member.latest().await.is_err() {
         assert!(server.0.try_wait().unwrap().is_none(), "etcd has exited");
         tokio::time::sleep(RETRY_AFTER).await;
     }
     assert!(behind_a_dead_member.append(&entry(1, "another cluster")).await);
-    keeps_the_contract(|| CommitLog::open(Some(&format!("etcd://{client}/test")), "s3://bucket").unwrap()).await;
+    keeps_the_contract(|| CommitLog::open(Some(&format!("etcd://{client}/test")), "s3://bucket", None).unwrap()).await;
 }
 
 #[tokio::test]

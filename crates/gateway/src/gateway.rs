@@ -1,0 +1,25 @@
+//! What a worker's doors share.
+
+use std::sync::Arc;
+
+use seamline_core::cluster::Cluster;
+use tokio::runtime::Handle;
+
+use crate::login::Gate;
+
+/// What lies behind a worker's doors.
+pub struct Gateway {
+    pub(crate) cluster: Arc<dyn Cluster>,
+    pub(crate) queries: Handle,
+    pub(crate) gate: Gate,
+}
+
+impl Gateway {
+    /// Joins, groups and sorts run in `queries`. If that is a runtime of its own, no query can keep the doors from
+    /// taking writes, or from hearing that the query is cancelled.
+    ///
+    /// With an `admin_password`, the user `seamline` is given it, and nobody gets in before that.
+    pub fn new(cluster: Arc<dyn Cluster>, queries: Handle, admin_password: Option<String>) -> Arc<Self> {
+        Arc::new(Self { gate: Gate::new(cluster.clone(), admin_password), cluster, queries })
+    }
+}
