@@ -1,5 +1,6 @@
 //! `seamline bench`: set up a run, play a scenario, check the views, report.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -8,11 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::RangedU64ValueParser;
 
-use crate::cluster::{Cluster, Cores, Local, Size};
+use crate::cluster::{Cluster, Cores, Local, Size, text};
 use crate::export::export;
+use crate::oracle::Verdict;
 use crate::report::{Line, Report, thousands};
-use crate::run::{Run, interrupted};
+use crate::run::{Built, Run, interrupted};
 use crate::scenario::Scenario;
+use crate::shard::Shard;
 use crate::trace::trace;
 use crate::workload::{Table, Variant, View, Workload};
 
@@ -37,6 +40,9 @@ pub struct Options {
     /// Create this many copies of each new view, for a longer run
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     copies: usize,
+    /// Check only one copy of each, picked by the seed
+    #[arg(long)]
+    check_one_copy: bool,
     /// Create the new views all at once, instead of in turn
     #[arg(long)]
     pub(crate) together: bool,
@@ -61,9 +67,18 @@ pub struct Options {
     /// Use the running cluster at this PostgreSQL URL. The tables are created there, and dropped at the end
     #[arg(long, value_name = "URL")]
     connect: Option<String>,
+    /// Be the I-th of N processes that share the load and the checks. Give all the same flags; the first reports
+    #[arg(long, value_name = "I/N", default_value = "1/1", requires_all = ["connect", "seed"])]
+    shard: Shard,
+    /// How many live producers each table has, over all shards
+    #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    producers: usize,
     /// What happens while the new views are built
     #[arg(long, value_enum, default_value_t = Scenario::Standard)]
     scenario: Scenario,
+    /// How long the standing load runs alone, in the scenarios that watch it
+    #[arg(long, default_value_t = 60)]
+    pub(crate) seconds: u64,
     /// How many changes pile up in the scenarios that hold commits
     #[arg(long, default_value_t = 7_500_000)]
     pub(crate) uncommitted: u64,
@@ -103,7 +118,12 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         if let Some(url) = &options.connect {
             let needs_its_own = options.scenario.needs_its_own_cluster();
             ensure!(!needs_its_own, "this scenario starts a cluster of its own, so it can't be used with --connect");
+            let can_be_shared = options.shard == Shard::ALONE || options.scenario.keeps_its_rate();
+            ensure!(can_be_shared, "this scenario changes the load as it goes, so it can't be used with --shard");
             let cluster = Cluster::discover(url).await?;
+            if !options.shard.is_first() {
+                return measure(cluster).await;
+            }
             Run::create_tables(&cluster, options.variant).await?;
             let report = measure(cluster.clone()).await;
             if let Err(error) = tidy(&cluster, options.scenario).await {
@@ -125,10 +145,10 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         let cluster = local.cluster().await?;
         Run::create_tables(&cluster, options.variant).await?;
         let report = local.guard(measure(cluster)).await?;
-        Ok(Report { peak_rss_mib: Some(local.peak_rss_mib()), ..report })
+        Ok(report.map(|report| Report { peak_rss_mib: Some(local.peak_rss_mib()), ..report }))
     });
     runtime.shutdown_background();
-    let report = report?;
+    let Some(report) = report? else { return Ok(ExitCode::SUCCESS) };
     println!("\n{report}");
     let is_too_large = options.scenario == Scenario::SmallMemory && report.peak_rss_mib > Some(1280);
     ensure!(!is_too_large, "a worker took more than 1.25 GiB");
@@ -148,16 +168,19 @@ fn chosen(names: &[String]) -> Result<Vec<View>> {
     Ok(all.iter().filter(|view| names.is_empty() || wanted.contains(&view.name.as_str())).cloned().collect())
 }
 
-async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<Report> {
+/// Only the first shard has a report.
+async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<Option<Report>> {
+    let shard = options.shard;
+    shard.gather(&cluster).await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let [rows, rate] = [options.rows, options.rate].map(thousands);
     println!("{rows} rows, {rate} changes a second, {} standing views, seed {seed}", options.standing);
-    let workload = Arc::new(Workload::new(seed, options.rows).varied(options.variant));
+    let workload = Arc::new(Workload::new(seed, options.rows).varied(options.variant).sent_by(options.producers));
     let families = workload.standing_views(options.standing);
     let standing = families.concat();
 
     let began = Instant::now();
-    Run::load_history(&cluster, &workload, |_| ()).await?;
+    Run::load_history(&cluster, &workload, shard, |_| ()).await?;
     let seconds = began.elapsed().as_secs_f64();
     let loaded = Table::ALL.map(|table| workload.history(table)).iter().sum::<u64>() as f64 / seconds;
     let (per, cores) = if options.connect.is_none() { (" a core", options.workers * options.threads) } else { ("", 1) };
@@ -165,11 +188,21 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
         "the history is loaded after {seconds:.1} s: {} rows a second{per}",
         thousands(loaded as u64 / cores as u64)
     );
-    let began = Instant::now();
-    Run::create_standing(&cluster, &standing, || ()).await?;
-    eprintln!("the standing views are ready after {:.1} s", began.elapsed().as_secs_f64());
+    if shard.is_first() {
+        let began = Instant::now();
+        Run::create_standing(&cluster, &standing, || ()).await?;
+        eprintln!("the standing views are ready after {:.1} s", began.elapsed().as_secs_f64());
+    }
 
-    Run::under_load(cluster, workload, standing, options.rate, async |run| {
+    let sample: Vec<_> = families.iter().map(|family| &family[seed as usize % family.len()]).collect();
+    let kinds = views.len() / options.copies;
+    let checked =
+        if options.check_one_copy { &views[seed as usize % options.copies * kinds..][..kinds] } else { views };
+    let checked: Vec<_> = checked.iter().chain(sample.iter().copied()).collect();
+    let report = Run::under_load(cluster.clone(), workload, standing, options.rate, shard, async |run| {
+        if !shard.is_first() {
+            return check(run, shard, &checked).await.map(|_| None);
+        }
         let capacity = options.scenario.prepare(run).await?;
         let began = Instant::now();
         let play = async {
@@ -185,19 +218,44 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
         // The checks needn't bear a scenario's load.
         run.load.set_rate(options.rate);
         let ended = Instant::now();
+        print_scan_rate(run, &built).await?;
 
+        let mut verdicts = check(run, shard, &checked).await?;
         let new =
             built.iter().map(|built| (&built.view, Some((built.took(), run.staleness_during(built.span.clone())))));
-        let sample = families.iter().map(|family| (&family[seed as usize % family.len()], None));
-        let mut views = Vec::new();
-        for (view, build) in new.chain(sample) {
-            views.push(Line { name: view.name.clone(), build, verdict: run.check(view).await? });
-        }
+        let line =
+            |(view, build): (&View, _)| Line { name: view.name.clone(), build, verdict: verdicts.remove(&view.name) };
+        let views = new.chain(sample.iter().map(|&view| (view, None))).map(line).collect();
         let [staleness, staleness_in_checks] =
             [began..ended, ended..Instant::now()].map(|span| run.staleness_during(span));
-        Ok(Report { views, staleness, staleness_in_checks, peak_rss_mib: None })
+        Ok(Some(Report { views, staleness, staleness_in_checks, peak_rss_mib: None }))
     })
-    .await
+    .await?;
+    shard.leave(&cluster).await.map(|()| report)
+}
+
+/// Once the views are built, checks this shard's part of them. Returns all shards' verdicts, by view.
+async fn check(run: &Run, shard: Shard, views: &[&View]) -> Result<HashMap<String, Verdict>> {
+    shard.meet(&run.cluster, "built", ()).await?;
+    let mut verdicts = Vec::new();
+    for view in shard.part(views) {
+        verdicts.push((view.name.clone(), run.check(view).await?));
+    }
+    Ok(shard.meet(&run.cluster, "checked", verdicts).await?.into_iter().flatten().collect())
+}
+
+async fn print_scan_rate(run: &Run, built: &[Built]) -> Result<()> {
+    let (first, last) = (built.iter().map(|it| it.span.start).min(), built.iter().map(|it| it.span.end).max());
+    let seconds = last.zip(first).map_or(0.0, |(last, first)| (last - first).as_secs_f64());
+    let mut rows = 0;
+    for view in run.cluster.query("SELECT name, rows_scanned FROM seamline.views").await? {
+        if built.iter().any(|built| view.get(0) == Some(&built.view.name)) {
+            rows += text(&view, 1)?.parse::<u64>()?;
+        }
+    }
+    let [rate, rows] = [(rows as f64 / seconds) as u64 / run.cluster.workers() as u64, rows].map(thousands);
+    println!("the new views scanned {rows} rows in {seconds:.1} s: {rate} a second for each worker");
+    Ok(())
 }
 
 /// Leaves someone else's cluster as it was found, even after a scenario that was cut short.

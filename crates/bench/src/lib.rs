@@ -4,6 +4,7 @@
 //! * The [`oracle`] works out from that alone what a view must hold at given offsets.
 //! * A [`Run`] is a [`cluster`] with the history loaded, standing views made, changes flowing and staleness measured.
 //! * A [`Scenario`] creates views in a run, under some hardship. [`bench()`] plays one, checks the views and reports.
+//! * A [`Shard`] is one of the processes that share the sending and checking of a large run.
 
 pub mod cluster;
 pub mod oracle;
@@ -15,6 +16,7 @@ mod load;
 mod report;
 mod run;
 mod scenario;
+mod shard;
 mod staleness;
 mod trace;
 
@@ -22,4 +24,5 @@ pub use command::{Options, bench};
 pub use report::thousands;
 pub use run::{Built, Run, interrupted};
 pub use scenario::Scenario;
+pub use shard::Shard;
 pub use staleness::Ages;

@@ -1,14 +1,15 @@
 //! The history, and then the live changes, in an open loop.
 //!
-//! A clock writes what falls due into a ledger, whether or not the cluster keeps up; one producer for each table sends
-//! what the ledger holds. So push-back shows as staleness, and an offset names the same changes however often it is sent.
+//! A clock writes what falls due into a ledger, whether or not the cluster keeps up; each producer sends what the
+//! ledger holds for its table and its keys. So push-back shows as staleness, and an offset names the same changes however
+//! often it is sent.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
@@ -16,40 +17,30 @@ use tokio::sync::watch;
 use tokio_postgres::SimpleQueryRow;
 
 use crate::cluster::{Cluster, Producer, Progress, text};
-use crate::workload::{Table, Workload};
+use crate::shard::Shard;
+use crate::workload::{Applied, Table, Workload};
 
 const TICK: Duration = Duration::from_millis(25);
 /// Keeps the standard tables' batches under gRPC's customary 4 MiB.
 const BATCH_ROWS: u64 = 32_768;
 
-/// For each table, an offset of its live producer.
-pub(crate) type Offsets = [u64; 4];
+/// For each table, an offset of each of its live producers.
+pub(crate) type Offsets = [Vec<u64>; 4];
 
 pub(crate) const READ_OFFSETS: &str =
-    "SELECT table_name, last_offset FROM seamline.source_offsets WHERE producer = 'live'";
+    "SELECT table_name, producer, last_offset FROM seamline.source_offsets WHERE producer LIKE 'live-%'";
 
-/// Makes sense of the rows of [`READ_OFFSETS`].
-pub(crate) fn offsets(rows: &[SimpleQueryRow]) -> Result<Offsets> {
-    let mut offsets = Offsets::default();
-    for row in rows {
-        let name = text(row, 0)?;
-        if let Some(at) = Table::ALL.iter().position(|table| table.name() == name) {
-            offsets[at] = text(row, 1)?.parse()?;
-        }
-    }
-    Ok(offsets)
-}
-
-/// Sends all tables' history, through all workers, and returns once it is committed. `sent` hears of each batch's rows.
+/// Sends a shard's part of the history, through all workers, and returns once it is committed. `sent` hears of each batch's rows.
 pub(crate) async fn send_history(
     cluster: &Cluster,
     workload: &Arc<Workload>,
+    shard: Shard,
     sent: Arc<dyn Fn(u64) + Send + Sync>,
 ) -> Result<()> {
     let workers = cluster.workers();
-    let producers = Table::ALL.into_iter().flat_map(|table| (0..workers).map(move |worker| (table, worker)));
+    let producers = Table::ALL.into_iter().flat_map(|table| shard.part(0..workers).map(move |worker| (table, worker)));
     let sends = producers.map(async |(table, worker)| {
-        let batches: Vec<_> = split(0..workload.history(table)).skip(worker).step_by(workers).collect();
+        let batches: Vec<_> = split(0..workload.history(table), 1).skip(worker).step_by(workers).collect();
         if batches.is_empty() {
             return Ok(());
         }
@@ -72,7 +63,7 @@ pub(crate) struct Load {
     ledger: watch::Sender<Ledger>,
     /// The changes that have fallen due beyond the rate.
     bursts: AtomicU64,
-    progress: [Arc<Progress>; 4],
+    progress: [Vec<Arc<Progress>>; 4],
 }
 
 /// All that has fallen due.
@@ -90,10 +81,11 @@ struct Batch {
 }
 
 impl Load {
-    /// A load of `rate` changes a second, which fall due from now on.
-    pub(crate) fn new(workload: Arc<Workload>, rate: u64) -> Self {
-        let ledger = watch::Sender::new(Ledger { batches: Default::default(), through: Instant::now() });
-        Self { workload, rate: rate.into(), ledger, bursts: AtomicU64::new(0), progress: Default::default() }
+    /// A load of `rate` changes a second, which fall due from `start` on.
+    pub(crate) fn new(workload: Arc<Workload>, rate: u64, start: Instant) -> Self {
+        let ledger = watch::Sender::new(Ledger { batches: Default::default(), through: start });
+        let progress = Table::ALL.map(|_| (0..workload.producers).map(|_| Arc::default()).collect());
+        Self { workload, rate: rate.into(), ledger, bursts: AtomicU64::new(0), progress }
     }
 
     /// Makes this many changes a second fall due from now on.
@@ -114,7 +106,7 @@ impl Load {
             self.ledger.send_modify(|Ledger { batches, through }| {
                 for (table, batches) in Table::ALL.into_iter().zip(batches) {
                     let listed = batches.last().map_or(0, |batch| batch.changes.end);
-                    let new = split(listed..Workload::share(table, due, seconds));
+                    let new = split(listed..Workload::share(table, due, seconds), self.workload.producers);
                     batches.extend(new.map(|changes| Batch { changes, due: *through }));
                 }
                 *through = now;
@@ -122,8 +114,8 @@ impl Load {
         }
     }
 
-    /// Sends a table's part of the ledger, for ever.
-    pub(crate) async fn send(&self, cluster: &Cluster, table: Table) -> Result<()> {
+    /// Sends a producer's part of the ledger, for ever.
+    pub(crate) async fn send(&self, cluster: &Cluster, table: Table, producer: usize) -> Result<()> {
         let after = move |offset: u64| {
             let changes =
                 stream::unfold((self.ledger.subscribe(), offset as usize), move |(mut ledger, at)| async move {
@@ -132,18 +124,31 @@ impl Load {
                     Some((changes, (ledger, at + 1)))
                 });
             let workload = self.workload.clone();
-            made(changes, move |changes| workload.change_batch(table, changes))
+            made(changes, move |changes| workload.change_batch(table, changes, producer))
         };
-        let progress = self.progress[table as usize].clone();
-        Producer { table, name: "live".into(), last: u64::MAX, progress }.run(cluster, table as usize, after).await
+        let progress = self.progress[table as usize][producer].clone();
+        let (name, worker) = (format!("live-{producer}"), producer * Table::ALL.len() + table as usize);
+        Producer { table, name, last: u64::MAX, progress }.run(cluster, worker, after).await
     }
 
-    /// Makes this many more changes fall due at once. Returns offsets that cover them.
-    pub(crate) async fn burst(&self, changes: u64) -> Offsets {
+    /// Makes sense of the rows of [`READ_OFFSETS`].
+    pub(crate) fn offsets(&self, rows: &[SimpleQueryRow]) -> Result<Offsets> {
+        let mut offsets = Table::ALL.map(|_| vec![0; self.workload.producers]);
+        for row in rows {
+            let (name, producer) = (text(row, 0)?, text(row, 1)?.trim_start_matches("live-").parse::<usize>()?);
+            if let Some(at) = Table::ALL.iter().position(|table| table.name() == name) {
+                *offsets[at].get_mut(producer).context("a producer of another run")? = text(row, 2)?.parse()?;
+            }
+        }
+        Ok(offsets)
+    }
+
+    /// Makes this many more changes fall due at once. Returns how many have then fallen due.
+    pub(crate) async fn burst(&self, changes: u64) -> u64 {
         self.bursts.fetch_add(changes, Relaxed);
         let (now, mut ledger) = (Instant::now(), self.ledger.subscribe());
-        let ledger = ledger.wait_for(|ledger| ledger.through > now).await.expect("the ledger is ours");
-        ledger.batches.each_ref().map(|batches| batches.len() as u64)
+        drop(ledger.wait_for(|ledger| ledger.through > now).await.expect("the ledger is ours"));
+        self.due()
     }
 
     /// How many changes have fallen due.
@@ -151,36 +156,47 @@ impl Load {
         self.ledger.borrow().batches.iter().filter_map(|batches| Some(batches.last()?.changes.end)).sum()
     }
 
-    pub(crate) fn sent(&self) -> Offsets {
-        self.progress.each_ref().map(|progress| progress.sent.load(Relaxed))
+    /// How many changes have been sent.
+    pub(crate) fn sent(&self) -> u64 {
+        self.total(|progress| &progress.sent)
     }
 
     /// How many changes have been sent and not acknowledged.
     pub(crate) fn unacknowledged(&self) -> u64 {
-        let total = |offsets| self.changes(offsets).expect("offsets of the ledger").iter().sum::<u64>();
-        let sent = total(self.sent());
-        sent.saturating_sub(total(self.progress.each_ref().map(|progress| progress.acknowledged.load(Relaxed))))
+        self.sent().saturating_sub(self.total(|progress| &progress.acknowledged))
     }
 
-    /// How many changes to each table the offsets cover. None if one of them hasn't even fallen due.
-    pub(crate) fn changes(&self, offsets: Offsets) -> Option<[u64; 4]> {
-        let mut changes = [0; 4];
-        for ((count, batches), offset) in changes.iter_mut().zip(&self.ledger.borrow().batches).zip(offsets) {
-            *count = batches.get(..offset as usize)?.last().map_or(0, |batch| batch.changes.end);
+    /// The changes that all producers have come past.
+    fn total(&self, offset: fn(&Progress) -> &AtomicU64) -> u64 {
+        let offsets = self.progress.each_ref().map(|all| all.iter().map(|it| offset(it).load(Relaxed)).collect());
+        let applied = self.applied(&offsets).expect("offsets of the ledger");
+        applied.iter().filter_map(|counts| counts.iter().min()).sum()
+    }
+
+    /// What the offsets cover. None if one of them hasn't even fallen due.
+    pub(crate) fn applied(&self, offsets: &Offsets) -> Option<Applied> {
+        let mut applied = offsets.clone();
+        for (counts, batches) in applied.iter_mut().zip(&self.ledger.borrow().batches) {
+            for count in counts {
+                *count = batches.get(..*count as usize)?.last().map_or(0, |batch| batch.changes.end);
+            }
         }
-        Some(changes)
+        Some(applied)
     }
 
     /// When the oldest change beyond the offsets fell due.
-    pub(crate) fn oldest_after(&self, offsets: Offsets) -> Instant {
+    pub(crate) fn oldest_after(&self, offsets: &Offsets) -> Instant {
         let ledger = self.ledger.borrow();
-        let next = ledger.batches.iter().zip(offsets).filter_map(|(batches, offset)| batches.get(offset as usize));
+        let tables = ledger.batches.iter().zip(offsets);
+        let next = tables.filter_map(|(batches, offsets)| batches.get(*offsets.iter().min()? as usize));
         next.map(|batch| batch.due).min().unwrap_or(ledger.through)
     }
 }
 
-fn split(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    (start..end).step_by(BATCH_ROWS as usize).map(move |start| start..end.min(start + BATCH_ROWS))
+/// Into stretches that come to a batch for each of the `producers`.
+fn split(Range { start, end }: Range<u64>, producers: usize) -> impl Iterator<Item = Range<u64>> {
+    let step = BATCH_ROWS * producers as u64;
+    (start..end).step_by(step as usize).map(move |start| start..end.min(start + step))
 }
 
 /// Makes batches a little ahead of their sending, and off the threads that keep time.

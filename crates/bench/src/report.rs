@@ -20,12 +20,13 @@ pub(crate) struct Line {
     pub(crate) name: String,
     /// For a new view, its time to ready and the staleness meanwhile.
     pub(crate) build: Option<(Duration, Ages)>,
-    pub(crate) verdict: Verdict,
+    /// None if another copy of it was checked instead.
+    pub(crate) verdict: Option<Verdict>,
 }
 
 impl Report {
     pub(crate) fn is_exact(&self) -> bool {
-        self.views.iter().all(|line| line.verdict.is_exact())
+        self.views.iter().flat_map(|line| &line.verdict).all(Verdict::is_exact)
     }
 }
 
@@ -34,6 +35,10 @@ impl Display for Report {
         writeln!(out, "{:<26}{:>9}{:>17}{:>13}  check", "view", "ready_s", "staleness_max_s", "rows")?;
         for Line { name, build, verdict } in &self.views {
             let [ready, stale] = build.map_or(["-".into(), "-".into()], |(took, ages)| [took, ages.max].map(seconds));
+            let Some(verdict) = verdict else {
+                writeln!(out, "{name:<26}{ready:>9}{stale:>17}{:>13}  not checked", "-")?;
+                continue;
+            };
             let check = if verdict.is_exact() { "exact".into() } else { format!("{} WRONG ROWS", verdict.wrong_rows) };
             writeln!(out, "{name:<26}{ready:>9}{stale:>17}{:>13}  {check}", thousands(verdict.rows as u64))?;
             verdict.examples.iter().try_for_each(|example| writeln!(out, "    {example}"))?;

@@ -13,13 +13,15 @@ use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::error::SqlState;
 
 use crate::cluster::{Cluster, rows, state, text, until};
-use crate::load::{Load, READ_OFFSETS, offsets, send_history};
+use crate::load::{Load, READ_OFFSETS, send_history};
 use crate::oracle::{Reading, Verdict, recompute};
+use crate::shard::{self, Shard};
 use crate::staleness::{Ages, Staleness};
 use crate::workload::{Table, Variant, View, Workload};
 
-/// How many standing views are backfilled at a time.
+/// How many standing views are backfilled at a time, unless there are so many that this would take more turns.
 const STANDING_AT_ONCE: usize = 4;
+const STANDING_TURNS: usize = 40;
 
 /// A cluster with Quarrymint's history in it.
 pub struct Run {
@@ -28,7 +30,7 @@ pub struct Run {
     pub(crate) workload: Arc<Workload>,
     pub(crate) load: Arc<Load>,
     pub(crate) staleness: Arc<Staleness>,
-    standing: Vec<View>,
+    pub(crate) standing: Vec<View>,
 }
 
 /// A view that has become ready.
@@ -65,24 +67,25 @@ impl Run {
 
     /// Removes the tables, and every view on them.
     pub(crate) async fn drop_tables(cluster: &Cluster) -> Result<()> {
-        cluster
-            .query(&format!("DROP TABLE IF EXISTS {} CASCADE", Table::ALL.map(Table::name).join(", ")))
-            .await
-            .map(drop)
+        let tables = Table::ALL.map(Table::name).join(", ");
+        cluster.query(&format!("DROP TABLE IF EXISTS {tables}, {} CASCADE", shard::TABLE)).await.map(drop)
     }
 
     /// Fills the tables. `sent` hears of the rows as they go.
     pub async fn load_history(
         cluster: &Cluster,
         workload: &Arc<Workload>,
+        shard: Shard,
         sent: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<()> {
-        send_history(cluster, workload, Arc::new(sent)).await
+        send_history(cluster, workload, shard, Arc::new(sent)).await?;
+        shard.meet(cluster, "loaded", ()).await.map(drop)
     }
 
     /// Creates the standing views. `ready` hears of each.
     pub async fn create_standing(cluster: &Cluster, views: &[View], ready: impl Fn()) -> Result<()> {
-        let creations = stream::iter(views).map(|view| cluster.query(&view.sql)).buffer_unordered(STANDING_AT_ONCE);
+        let at_once = STANDING_AT_ONCE.max(views.len() / STANDING_TURNS);
+        let creations = stream::iter(views).map(|view| cluster.query(&view.sql)).buffer_unordered(at_once);
         creations
             .try_for_each(async |_| {
                 ready();
@@ -97,22 +100,28 @@ impl Run {
         workload: Arc<Workload>,
         standing: Vec<View>,
         rate: u64,
+        shard: Shard,
         work: impl AsyncFnOnce(&Run) -> Result<T>,
     ) -> Result<T> {
-        let staleness = Arc::new(Staleness::new(Instant::now()));
-        let load = Arc::new(Load::new(workload.clone(), rate));
+        let start = shard.agree_on_start(&cluster).await?;
+        tokio::time::sleep_until(start.into()).await;
+        let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(Load::new(workload.clone(), rate, start)));
         let run = Arc::new(Self { cluster, workload, load, staleness, standing });
 
         // Tasks of their own, so that nothing in `work` can make them late.
         let mut tasks = JoinSet::new();
         let (clock, probe) = (run.clone(), run.clone());
         tasks.spawn(async move { clock.load.tick().await });
-        tasks.spawn(async move {
-            let relation = probe.standing.first().map_or(Table::Carriers.name(), |view| &view.name);
-            probe.staleness.probe(&probe.cluster, &probe.load, relation).await
-        });
-        for (table, run) in Table::ALL.map(|table| (table, run.clone())) {
-            tasks.spawn(async move { run.load.send(&run.cluster, table).await });
+        if shard.is_first() {
+            tasks.spawn(async move {
+                let relation = probe.standing.first().map_or(Table::Carriers.name(), |view| &view.name);
+                probe.staleness.probe(&probe.cluster, &probe.load, relation).await
+            });
+        }
+        for producer in shard.part(0..run.workload.producers) {
+            for (table, run) in Table::ALL.map(|table| (table, run.clone())) {
+                tasks.spawn(async move { run.load.send(&run.cluster, table, producer).await });
+            }
         }
         tokio::select! {
             Some(ended) = tasks.join_next() => ended?.and_then(|()| bail!("the load stopped")),
@@ -150,8 +159,9 @@ impl Run {
 
     /// Compares a view with a recomputation, at whichever epoch is the latest. The load goes on meanwhile.
     pub async fn check(&self, view: &View) -> Result<Verdict> {
-        let read = self.cluster.retrying(1, async |client| {
-            let offsets = offsets(&rows(client, &format!("BEGIN READ ONLY; {READ_OFFSETS}")).await?)?;
+        // Shards that check at the same time shouldn't all read through one worker.
+        let read = self.cluster.retrying(rand::random_range(0..self.cluster.workers()), async |client| {
+            let offsets = self.load.offsets(&rows(client, &format!("BEGIN READ ONLY; {READ_OFFSETS}")).await?)?;
             let mut reading = Reading::new(view.query.shape.kinds(self.workload.variant));
             let mut messages = pin!(client.simple_query_raw(&format!("SELECT * FROM {}", view.name)).await?);
             while let Some(message) = messages.try_next().await? {
@@ -163,9 +173,9 @@ impl Run {
             Ok((offsets, reading))
         });
         let (offsets, reading) = read.await.with_context(|| format!("reading {}", view.name))?;
-        let changes = self.load.changes(offsets).with_context(|| format!("offsets {offsets:?} were never sent"))?;
+        let applied = self.load.applied(&offsets).with_context(|| format!("offsets {offsets:?} were never sent"))?;
         let (workload, query) = (self.workload.clone(), view.query.clone());
-        Ok(tokio::task::spawn_blocking(move || reading.compare(recompute(&workload, &query, changes))).await?)
+        Ok(tokio::task::spawn_blocking(move || reading.compare(recompute(&workload, &query, &applied))).await?)
     }
 
     /// The standing views' staleness at this moment.

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, is_passing, rows, until};
-use crate::load::{Load, READ_OFFSETS, offsets};
+use crate::load::{Load, READ_OFFSETS};
 
 const PAUSE: Duration = Duration::from_millis(50);
 const RESOLUTION: Duration = Duration::from_millis(1);
@@ -51,7 +51,7 @@ impl Staleness {
                 loop {
                     let mut rows = rows(&client, &sql).await?;
                     rows.retain(|row| row.columns()[0].name() == "table_name");
-                    self.record(Instant::now(), load.oldest_after(offsets(&rows)?));
+                    self.record(Instant::now(), load.oldest_after(&load.offsets(&rows)?));
                     tokio::time::sleep(PAUSE).await;
                 }
             };

@@ -4,7 +4,7 @@
 //! definitions that a failure could still undo, so it is kept back until they are committed.
 
 use std::collections::BTreeMap;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use seamline_core::catalog::{Definition, ViewState};
@@ -38,6 +38,9 @@ pub(crate) fn answer((link, ticket): Asker, outcome: Result<Outcome>) -> Action 
 struct Uncommitted {
     catalog_changed: bool,
     row_count: u64,
+    slowest_epoch: Duration,
+    object_count: u64,
+    manifest_bytes: u64,
     answers: Vec<(Asker, Result<Outcome>)>,
 }
 
@@ -81,6 +84,8 @@ pub(crate) struct Run {
     committing: Option<Committing>,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
+    /// The objects that the workers had named by the last proposal.
+    objects_named: u64,
 }
 
 impl Run {
@@ -100,6 +105,7 @@ impl Run {
             reports: BTreeMap::new(),
             committing: None,
             sources_down: BTreeMap::new(),
+            objects_named: 0,
         }
     }
 
@@ -197,8 +203,6 @@ impl Run {
     }
 
     pub(crate) fn ran(&mut self, now: Duration, epoch: Epoch, report: EpochReport, builds: &mut Builds) {
-        let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
-        covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents).row_count += report.row_count;
         if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
             for part in &report.builds {
                 let scanned = committing.scanned.entry(part.view).or_default();
@@ -215,6 +219,10 @@ impl Run {
         let reports = self.reports.remove(&epoch).expect("just added to");
         let (elapsed, took) = self.pace.finish(epoch, now);
         let lap = Lap { now, elapsed, took, changes: reports.iter().map(|report| report.row_count).sum() };
+        let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
+        let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
+        contents.row_count += lap.changes;
+        contents.slowest_epoch = contents.slowest_epoch.max(took);
 
         // The commit in flight may have lost the state of a view that its catalog was still building.
         if let Some(Committing { catalog, contents, .. }) = self.committing.as_mut().filter(|it| epoch <= it.epoch) {
@@ -254,6 +262,9 @@ impl Run {
         }
         committing.proposed_at = Some(now);
         let uploads: Vec<_> = take(&mut committing.uploads).into_values().collect();
+        let objects_named = uploads.iter().map(|upload| upload.next_sequence).sum();
+        committing.contents.object_count = objects_named - replace(&mut self.objects_named, objects_named);
+        committing.contents.manifest_bytes = uploads.iter().map(|upload| upload.manifest.len).sum();
         let holdings = Holdings::of(&uploads);
         let member = |((name, address), Upload { manifest, failing, .. })| Member { name, address, manifest, failing };
         Some(Action::Publish(Proposal {
@@ -275,9 +286,11 @@ impl Run {
         if self.protection {
             self.governor.committed(now.elapsed - barrier_at.elapsed);
         }
+        let Uncommitted { row_count, slowest_epoch, object_count, manifest_bytes, .. } = contents;
+        let (barrier_at, committed_at) = (barrier_at.wall, now.wall);
         (
             catalog,
-            CommitStatus { epoch, barrier_at: barrier_at.wall, committed_at: now.wall, row_count: contents.row_count },
+            CommitStatus { epoch, barrier_at, committed_at, row_count, slowest_epoch, object_count, manifest_bytes },
         )
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -221,6 +221,12 @@ pub struct CommitStatus {
     pub committed_at: SystemTime,
     /// The changes to tables since the commit before.
     pub row_count: u64,
+    /// The longest that all workers took to run an epoch since then.
+    pub slowest_epoch: Duration,
+    /// The objects that they have written since then.
+    pub object_count: u64,
+    /// The size of all its manifests.
+    pub manifest_bytes: u64,
 }
 
 /// A row of `seamline.backfill_partitions`: one partition of one input of an unfinished view.

@@ -9,7 +9,7 @@ use console::style;
 use indicatif::{ProgressBar, ProgressStyle};
 use seamline_bench::cluster::{Cluster, Local, Size, text};
 use seamline_bench::workload::{Table, Variant, View, Workload};
-use seamline_bench::{Run, interrupted, thousands};
+use seamline_bench::{Run, Shard, interrupted, thousands};
 
 const WORKERS: usize = 3;
 const STANDING: usize = 7;
@@ -60,7 +60,7 @@ async fn show(url: &str, options: &Options) -> Result<()> {
     let rows = Table::ALL.iter().map(|&table| workload.history(table)).sum();
     let (loading, began) = (bar("Loading", rows), Instant::now());
     let sent = loading.clone();
-    Run::load_history(&cluster, &workload, move |rows| sent.inc(rows)).await?;
+    Run::load_history(&cluster, &workload, Shard::ALONE, move |rows| sent.inc(rows)).await?;
     loading.finish_and_clear();
     done(format!("Loaded {} carriers, shipments, bids and pings in {}", thousands(rows), seconds(began.elapsed())));
 
@@ -70,7 +70,7 @@ async fn show(url: &str, options: &Options) -> Result<()> {
     creating.finish_and_clear();
     done(format!("Created {STANDING} standing views, which other people are relying on"));
 
-    Run::under_load(cluster, workload, standing, options.rate, async |run| {
+    Run::under_load(cluster, workload, standing, options.rate, Shard::ALONE, async |run| {
         tokio::time::sleep(REDRAW).await;
         run.catch_up().await?;
         done(format!("Streaming {} inserts, updates and deletes a second", thousands(options.rate)));

@@ -196,3 +196,19 @@ fn the_benchmark_leaves_a_running_cluster_as_it_found_it() {
     let (succeeded, status) = outcome(seamline("status --dir").arg(up.dir.path()));
     assert!(succeeded && !status.contains("best_bid"), "{status}");
 }
+
+#[test]
+fn shards_of_the_benchmark_share_its_load_and_its_checks() {
+    let up = Up::start("--no-restart");
+    let flags = "--rows 20000 --rate 2000 --standing 10 --together --seed 3 --producers 3 --seconds 2";
+    let shard = |number| {
+        let mut bench = seamline(&format!("bench {flags} --scenario point-reads --shard {number}/2 --connect"));
+        outcome(bench.arg(up.nodes[0]["sql"].as_str().unwrap()))
+    };
+    let (first, second) = std::thread::scope(|scope| {
+        let second = scope.spawn(|| shard(2));
+        (shard(1), second.join().unwrap())
+    });
+    assert!(first.0 && second.0, "{first:?} {second:?}");
+    assert!(first.1.matches("  exact\n").count() == 15 && first.1.contains("read_p99_ms="), "{}", first.1);
+}

@@ -95,9 +95,15 @@ impl SystemView {
                 ("flight_address", Text),
                 ("error", Text),
             ],
-            Self::Commits => {
-                &[("epoch", BigInt), ("barrier_at", TimestampTz), ("committed_at", TimestampTz), ("row_count", BigInt)]
-            }
+            Self::Commits => &[
+                ("epoch", BigInt),
+                ("barrier_at", TimestampTz),
+                ("committed_at", TimestampTz),
+                ("row_count", BigInt),
+                ("barrier_seconds", Double),
+                ("object_count", BigInt),
+                ("manifest_bytes", BigInt),
+            ],
         }
     }
 
@@ -165,7 +171,15 @@ fn node(node: NodeStatus) -> Row {
 fn commit(commit: CommitStatus) -> Row {
     let at =
         |at: SystemTime| Type::TimestampTz.to_text(&TimestampMicrosecondArray::from(vec![time::timestamp_of(at)]), 0);
-    vec![text(commit.epoch), at(commit.barrier_at), at(commit.committed_at), text(commit.row_count)]
+    vec![
+        text(commit.epoch),
+        at(commit.barrier_at),
+        at(commit.committed_at),
+        text(commit.row_count),
+        text(commit.slowest_epoch.as_secs_f64()),
+        text(commit.object_count),
+        text(commit.manifest_bytes),
+    ]
 }
 
 fn sources(catalog: &Catalog, status: &Status) -> Vec<Row> {

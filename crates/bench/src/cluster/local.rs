@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fs, io, mem};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
@@ -100,7 +100,7 @@ impl Local {
         .await?;
         let Listing { nodes } = serde_json::from_slice(&fs::read(listing)?)?;
         local.url = nodes.iter().find_map(|node| node.sql.clone()).context("the cluster has no workers")?;
-        let processes = local.processes.insert(Arc::new(Processes::new(nodes, cores))).clone();
+        let processes = local.processes.insert(Arc::new(Processes::new(nodes, local.dir.path().into(), cores))).clone();
         local.watch = Some(tokio::spawn(watch(processes, local.peak_rss_kib.clone())));
         Ok(local)
     }
@@ -140,25 +140,13 @@ impl Drop for Local {
     }
 }
 
-/// Samples the workers' memory until some node is gone, and then says which, with the end of its log.
+/// Samples the workers' memory until some node is gone.
 async fn watch(processes: Arc<Processes>, peak_rss_kib: Arc<AtomicU64>) -> anyhow::Error {
     loop {
-        for node in processes.running.lock().values() {
-            let Ok(status) = fs::read_to_string(format!("/proc/{}/status", node.pid)) else {
-                let log = fs::read_to_string(node.log()).unwrap_or_default();
-                let lines: Vec<_> = log.lines().collect();
-                return anyhow!(
-                    "{} died. Its log ends:\n{}",
-                    node.name,
-                    lines[lines.len().saturating_sub(20)..].join("\n")
-                );
-            };
-            if node.sql.is_some() {
-                let lines = status.lines().filter(|line| line.starts_with("RssAnon:") || line.starts_with("RssShmem:"));
-                let kib = lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum();
-                peak_rss_kib.fetch_max(kib, Relaxed);
-            }
-        }
+        match processes.most_rss_kib() {
+            Ok(kib) => peak_rss_kib.fetch_max(kib, Relaxed),
+            Err(death) => return death,
+        };
         tokio::time::sleep(SAMPLE_EVERY).await;
     }
 }

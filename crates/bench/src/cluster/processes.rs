@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::process::Command;
@@ -16,28 +16,48 @@ use super::until;
 /// An entry of `cluster.json`.
 #[derive(Clone, Deserialize)]
 pub(crate) struct Node {
-    pub(super) name: String,
-    pub(super) pid: u32,
+    name: String,
+    pid: u32,
     pub(super) sql: Option<String>,
     dir: PathBuf,
     argv: Vec<String>,
 }
 
 impl Node {
-    pub(super) fn log(&self) -> PathBuf {
+    fn log(&self) -> PathBuf {
         self.dir.with_extension("log")
     }
 }
 
 pub(crate) struct Processes {
     /// The nodes that should be running, by name.
-    pub(super) running: Mutex<BTreeMap<String, Node>>,
+    running: Mutex<BTreeMap<String, Node>>,
+    /// The folder that holds theirs, and the store.
+    pub(crate) dir: PathBuf,
     cores: Option<Cores>,
 }
 
 impl Processes {
-    pub(super) fn new(nodes: Vec<Node>, cores: Option<Cores>) -> Self {
-        Self { running: Mutex::new(nodes.into_iter().map(|node| (node.name.clone(), node)).collect()), cores }
+    pub(super) fn new(nodes: Vec<Node>, dir: PathBuf, cores: Option<Cores>) -> Self {
+        Self { running: Mutex::new(nodes.into_iter().map(|node| (node.name.clone(), node)).collect()), dir, cores }
+    }
+
+    /// The most memory that any one worker holds now, mapped files aside. If a node is gone, the error says which, with
+    /// the end of its log.
+    pub(crate) fn most_rss_kib(&self) -> Result<u64> {
+        let mut most = 0;
+        for node in self.running.lock().values() {
+            let Ok(status) = fs::read_to_string(format!("/proc/{}/status", node.pid)) else {
+                let log = fs::read_to_string(node.log()).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                bail!("{} died. Its log ends:\n{}", node.name, lines[lines.len().saturating_sub(20)..].join("\n"));
+            };
+            if node.sql.is_some() {
+                let lines = status.lines().filter(|line| line.starts_with("RssAnon:") || line.starts_with("RssShmem:"));
+                most = most.max(lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum());
+            }
+        }
+        Ok(most)
     }
 
     /// Sends a node a signal, and waits until it has ended.

@@ -10,6 +10,7 @@ use std::cmp::Ordering;
 
 use rayon::slice::ParallelSliceMut;
 pub(crate) use recompute::recompute;
+use serde::{Deserialize, Serialize};
 
 use crate::workload::{Kind, NULL};
 
@@ -20,7 +21,7 @@ pub(crate) type Row = [i64; 4];
 const EXAMPLES: usize = 10;
 
 /// How a view compared with its recomputation.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
     /// How many rows it should have.
     pub rows: usize,

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::Row;
-use crate::workload::{Aggregate, DAY_SECONDS, Field, NULL, Query, Shape, Stamp, Table, Term, Workload};
+use crate::workload::{
+    Aggregate, Applied, DAY_SECONDS, Field, NULL, Query, Shape, Stamp, Table, Term, Variant, Workload,
+};
 
 const DELETED: u32 = u32::MAX;
 const CHUNK_ROWS: u64 = 1 << 18;
@@ -19,9 +21,9 @@ const SHARDS: usize = 251;
 
 type Pair = [i64; 2];
 
-/// The rows of `query` once `changes[table]` changes have been applied to each table.
-pub(crate) fn recompute(workload: &Workload, query: &Query, changes: [u64; 4]) -> Vec<Row> {
-    let contents = |table: Table| Contents::after(workload, table, changes[table as usize]);
+/// The rows of `query` once these changes have been applied.
+pub(crate) fn recompute(workload: &Workload, query: &Query, applied: &Applied) -> Vec<Row> {
+    let contents = |table: Table| Contents::after(workload, table, &applied[table as usize]);
     let join = query.join.map(|table| (query.from.field(table.id().name()), contents(table)));
     Source { workload, query, from: contents(query.from), join }.rows(&query.shape)
 }
@@ -29,31 +31,37 @@ pub(crate) fn recompute(workload: &Workload, query: &Query, changes: [u64; 4]) -
 /// Which version of each key a table holds.
 struct Contents {
     keys: u64,
-    /// Empty for a table that only grows.
+    /// Of the keys from `first` on. Those before have never changed since they were inserted.
     versions: Vec<u32>,
+    first: u64,
     history: u64,
 }
 
 impl Contents {
-    fn after(workload: &Workload, table: Table, changes: u64) -> Self {
-        let keys = workload.keys(table, changes);
-        let mut versions = Vec::new();
-        if table != Table::Tracking {
-            assert!(changes < u64::from(DELETED), "more changes than a version can count");
-            versions = vec![0; keys as usize];
-            for change in (0..changes).map(|before| workload.change(table, before)) {
-                versions[change.stamp.key as usize] = if change.delete { DELETED } else { change.stamp.version as u32 };
+    fn after(workload: &Workload, table: Table, applied: &[u64]) -> Self {
+        let [least, most] = [applied.iter().min(), applied.iter().max()].map(|count| *count.expect("a producer"));
+        assert!(most < u64::from(DELETED), "more changes than a version can count");
+        let only_grows = table == Table::Tracking && workload.variant != Variant::Churn;
+        let (history, keys) = (workload.history(table), workload.keys(table, most));
+        let (first, skipped) = if only_grows { (workload.keys(table, least), least) } else { (0, 0) };
+        let mut versions = vec![0; history.saturating_sub(first) as usize];
+        versions.resize((keys - first) as usize, DELETED);
+        for before in skipped..most {
+            let change = workload.change(table, before);
+            let Stamp { key, version } = change.stamp;
+            if before < applied[workload.producer(key)] {
+                versions[(key - first) as usize] = if change.delete { DELETED } else { version as u32 };
             }
         }
-        Self { keys, versions, history: workload.history(table) }
+        Self { keys, versions, first, history }
     }
 
     fn get(&self, key: u64) -> Option<Stamp> {
-        match self.versions.get(key as usize) {
-            Some(&DELETED) => None,
-            Some(&version) => Some(Stamp { key, version: version.into() }),
-            None => (key < self.keys).then(|| Stamp { key, version: (key + 1).saturating_sub(self.history) }),
-        }
+        let version = match key.checked_sub(self.first) {
+            Some(at) => self.versions.get(at as usize).copied().filter(|&version| version != DELETED)?.into(),
+            None => (key + 1).saturating_sub(self.history),
+        };
+        Some(Stamp { key, version })
     }
 }
 

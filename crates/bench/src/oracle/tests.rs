@@ -15,14 +15,14 @@ fn view(name: &str) -> View {
 fn judge(workload: &Workload, view: &View, rows: &[Vec<String>]) -> Verdict {
     let mut reading = Reading::new(view.query.shape.kinds(workload.variant));
     rows.iter().for_each(|row| reading.push(row.iter().map(|text| (text != "NULL").then_some(text.as_str()))));
-    reading.compare(recompute(workload, &view.query, CHANGES))
+    reading.compare(recompute(workload, &view.query, &CHANGES.map(|count| vec![count])))
 }
 
 /// A table as its receiver would hold it, by its first column: the very batches that are sent, applied in order.
 fn received(workload: &Workload, table: Table, changes: u64) -> BTreeMap<String, BTreeMap<String, String>> {
     let mut rows = BTreeMap::new();
     let history = workload.history_batch(table, 0..workload.history(table));
-    for batch in [history, workload.change_batch(table, 0..changes)] {
+    for batch in [history, workload.change_batch(table, 0..changes, 0)] {
         let text = |batch: &RecordBatch, column, row| array_value_to_string(batch.column(column), row).unwrap();
         for row in 0..batch.num_rows() {
             if batch["_delete"].as_boolean().value(row) {

@@ -8,7 +8,7 @@ use tokio_postgres::error::SqlState;
 
 use crate::cluster::{rows, state};
 use crate::run::Run;
-use crate::workload::{PINGS_PER_SHIPMENT, Table};
+use crate::workload::{PINGS_PER_SHIPMENT, Table, Workload};
 
 const VIEWS: [(&str, &str); 3] = [
     // It has next to no history to scan, but each new row meets thousands.
@@ -41,7 +41,7 @@ const LOST: Duration = Duration::from_secs(30);
 
 /// Creates self-joins on hot keys, one by one.
 pub(super) async fn views(run: &Run) -> Result<()> {
-    let pings = run.load.changes(run.load.sent()).expect("offsets of the ledger")[Table::Tracking as usize];
+    let pings = Workload::share(Table::Tracking, run.load.sent(), 0.0);
     let newest = run.workload.keys(Table::Tracking, pings) / PINGS_PER_SHIPMENT;
     for (name, query) in VIEWS {
         let query = query.replace("{newest}", &newest.to_string());

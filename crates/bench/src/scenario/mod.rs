@@ -5,8 +5,12 @@
 
 mod faults;
 mod hostile;
+mod point_reads;
 mod pressure;
+mod steady;
 mod uncommitted;
+
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -21,6 +25,10 @@ use crate::workload::View;
 pub enum Scenario {
     /// Nothing but the steady load
     Standard,
+    /// First the load runs alone for --seconds, while barriers, commits, objects, memory and files are watched
+    Steady,
+    /// One key of a standing view is read 1,000 times a second: for --seconds, and then during the backfills
+    PointReads,
     /// Commits are held until --uncommitted changes wait; the views are then created, and scanned away from the owners
     UncommittedBefore,
     /// The same, but the changes pile up in the middle of the scans
@@ -50,6 +58,11 @@ impl Scenario {
         matches!(self, Self::SmallMemory | Self::SlowStore | Self::KillWorker | Self::KillLeader | Self::JoinDrain)
     }
 
+    /// Whether all that falls due follows from the flags, so that shards agree on it.
+    pub(crate) fn keeps_its_rate(self) -> bool {
+        !matches!(self, Self::UncommittedBefore | Self::UncommittedMidScan | Self::HeavyLoad | Self::LoadSteps)
+    }
+
     /// Sets the load that it starts with. Returns the cluster's capacity, if that matters.
     pub(crate) async fn prepare(self, run: &Run) -> Result<f64> {
         let share = match self {
@@ -73,6 +86,8 @@ impl Scenario {
         };
         match self {
             Self::Standard | Self::HeavyLoad | Self::SmallMemory | Self::SlowStore => {}
+            Self::Steady => steady::watch(run, Duration::from_secs(options.seconds)).await?,
+            Self::PointReads => return point_reads::during(run, Duration::from_secs(options.seconds), create).await,
             Self::UncommittedBefore => return uncommitted::before(run, views, options.uncommitted).await,
             Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, options.uncommitted).await,
             Self::LoadSteps => return pressure::in_steps(run, capacity, create).await,

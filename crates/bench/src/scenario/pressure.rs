@@ -31,7 +31,7 @@ pub(super) async fn capacity(run: &Run) -> Result<f64> {
 async fn saturate(run: &Run, time: Duration) {
     let began = Instant::now();
     while began.elapsed() < time {
-        let sent: u64 = run.load.changes(run.load.sent()).expect("offsets of the ledger").iter().sum();
+        let sent = run.load.sent();
         run.load.burst(BACKLOG.saturating_sub(run.load.due() - sent)).await;
     }
 }

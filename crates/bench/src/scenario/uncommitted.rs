@@ -93,7 +93,7 @@ impl<'a> Drill<'a> {
     async fn pile_up(&self) -> Result<()> {
         self.run.cluster.query("ALTER SYSTEM SET hold_commits = on").await?;
         let burst = self.run.load.burst(self.changes).await;
-        let is_sent = async || Ok(self.run.load.sent().iter().zip(burst).all(|(&sent, burst)| sent >= burst));
+        let is_sent = async || Ok(self.run.load.sent() >= burst);
         until("the changes are sent", is_sent).await?;
         tokio::time::sleep(SETTLE).await;
         eprintln!("commits are held, with {} changes unacknowledged", thousands(self.run.load.unacknowledged()));

@@ -17,9 +17,10 @@ impl Workload {
         self.batch(table, &changes)
     }
 
-    /// A stretch of a table's changes.
-    pub(crate) fn change_batch(&self, table: Table, changes: Range<u64>) -> RecordBatch {
-        self.batch(table, &changes.map(|before| self.change(table, before)).collect::<Vec<_>>())
+    /// A producer's part of a stretch of a table's changes.
+    pub(crate) fn change_batch(&self, table: Table, changes: Range<u64>, producer: usize) -> RecordBatch {
+        let changes = changes.map(|before| self.change(table, before));
+        self.batch(table, &changes.filter(|change| self.producer(change.stamp.key) == producer).collect::<Vec<_>>())
     }
 
     fn batch(&self, table: Table, changes: &[Change]) -> RecordBatch {

@@ -2,7 +2,8 @@
 //!
 //! A table's keys are the numbers from 0. A row is a pure function of the seed, its key and its version: 0 in the
 //! history, and n once the n-th change to the table has written it. The n-th change is itself a pure function of the
-//! seed and n. So a table's contents follow from one number, the count of changes applied.
+//! seed and n. So a table's contents follow from one number, the count of changes applied; or, where
+//! several producers share its keys, from one for each.
 
 mod batch;
 mod draw;
@@ -31,11 +32,16 @@ pub(crate) const NULL: i64 = i64::MAX;
 pub struct Workload {
     seed: u64,
     pub(crate) variant: Variant,
+    /// How many live producers each table has.
+    pub(crate) producers: usize,
     shipments: u64,
     carriers: Zipf,
     shippers: Zipf,
     lanes: Zipf,
 }
+
+/// For each table and each of its producers, how many of the table's changes that producer has come past.
+pub(crate) type Applied = [Vec<u64>; 4];
 
 /// One version of one key: all that it takes to make a row.
 #[derive(Clone, Copy, Debug)]
@@ -55,12 +61,30 @@ impl Workload {
     /// A workload with `rows` rows of history in its three large tables.
     pub fn new(seed: u64, rows: u64) -> Self {
         let [carriers, shippers, lanes] = [CARRIERS, SHIPPERS, LANES].map(Zipf::new);
-        Self { seed, variant: Variant::Standard, shipments: (rows / 10).max(1), carriers, shippers, lanes }
+        Self {
+            seed,
+            variant: Variant::Standard,
+            producers: 1,
+            shipments: (rows / 10).max(1),
+            carriers,
+            shippers,
+            lanes,
+        }
     }
 
     /// The same workload in another variant.
     pub fn varied(self, variant: Variant) -> Self {
         Self { variant, ..self }
+    }
+
+    /// The same workload, with this many live producers for each table.
+    pub(crate) fn sent_by(self, producers: usize) -> Self {
+        Self { producers, ..self }
+    }
+
+    /// The one that sends all changes to a key, which keeps them in order.
+    pub(crate) fn producer(&self, key: u64) -> usize {
+        if self.producers == 1 { 0 } else { key as usize % self.producers }
     }
 
     /// How many rows a table has before any change.
@@ -87,6 +111,7 @@ impl Workload {
     pub(crate) fn keys(&self, table: Table, changes: u64) -> u64 {
         self.history(table)
             + match table {
+                _ if self.variant == Variant::Churn => 0,
                 Table::Carriers => 0,
                 Table::Shipments | Table::Bids => changes.div_ceil(2),
                 Table::Tracking => changes,

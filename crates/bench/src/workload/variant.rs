@@ -29,6 +29,8 @@ pub enum Variant {
     Nulls,
     /// One shipment has a third of the bids, and one carrier and one lane a third of all rows
     HotKey,
+    /// Every change is an update or a delete, so the tables don't grow
+    Churn,
 }
 
 /// A column that only a variant has.
