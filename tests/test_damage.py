@@ -7,9 +7,11 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
+from pyarrow import flight
 
-from harness import PATIENCE_S, Oracle, churn, in_background, outcome, patiently, recover, refused, until
+from harness import PATIENCE_S, Oracle, Stream, churn, in_background, outcome, patiently, recover, refused, until
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 
 REGIONS = {"regions": "SELECT region, count(*) FROM customers GROUP BY region"}
@@ -113,26 +115,49 @@ def test_compaction_goes_on_around_a_damaged_run(cluster):
     assert cluster.value("SELECT count(upper) FROM shouted") == 33_000
 
 
-def test_a_write_over_damaged_rows_says_why_it_fails_and_the_table_can_be_dropped(cluster, oracle):
-    feed = harm_a_table(cluster, oracle, flip_bits)
+@with_each_harm
+def test_a_write_over_damaged_rows_fails_alone_and_the_table_can_be_dropped(cluster, oracle, harm, sqlstate, saying):
+    """The first such write costs a recovery, after which the cluster knows to look before it admits one."""
+    feed = harm_a_table(cluster, oracle, harm)
     replace = "INSERT INTO secrets VALUES (7, 'open sesame')"
-    with refused("57P03", "is damaged"):
-        cluster.sql(replace)
+    with refused(sqlstate, saying):
+        patiently(cluster.sql, replace)
+    recover(feed)
+    so_far = recoveries(cluster)
 
     def insist(worker):
         with cluster.connect(worker) as connection:
-            while (sqlstate := outcome(connection, replace).sqlstate) == "57P03":
+            while (state := outcome(connection, replace).sqlstate) in (sqlstate, "57P03"):
                 pass
-        return sqlstate
+        return state
 
-    so_far = recoveries(cluster)
     writers = [in_background(insist, worker) for worker in range(3)]
-    until(lambda: recoveries(cluster) > so_far + 10, "one generation after another fails")
-    patiently(cluster.sql, "DROP TABLE secrets")
-    assert [writer.result(PATIENCE_S) for writer in writers] == ["42P01"] * 3
-    recover(feed)
     with churn(feed):
+        stream = Stream(cluster, "secrets", pa.schema({"id": pa.int32(), "word": pa.utf8()}))
+        stream.send(1, [(7, "open sesame")])
+        with pytest.raises(flight.FlightError, match=saying):
+            stream.acknowledgement()
         oracle.check_as_writes_flow(epochs=2)
+        cluster.sql("DROP TABLE secrets")
+        assert [writer.result(PATIENCE_S) for writer in writers] == ["42P01"] * 3
+        oracle.check_as_writes_flow(epochs=2)
+    assert recoveries(cluster) == so_far
+
+
+def test_a_view_whose_state_is_damaged_is_built_anew_with_the_views_on_it(cluster):
+    cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)")
+    insert_secrets(cluster, 0)
+    with harming_what_is_stored(cluster, flip_bits):
+        cluster.sql(
+            "CREATE MATERIALIZED VIEW firsts AS SELECT id % 10 AS digit, min(word) FROM secrets GROUP BY 1",
+            "CREATE MATERIALIZED VIEW first AS SELECT min(min) FROM firsts",
+        )
+    patiently(cluster.sql, "INSERT INTO secrets VALUES (-7, ''), (3007, '')")
+    cluster.await_ready("firsts", "first")
+    assert cluster.value("SELECT * FROM first") == ""
+    expected = cluster.sql("SELECT id % 10, min(word) FROM secrets GROUP BY 1 ORDER BY 1")
+    assert cluster.sql("SELECT * FROM firsts ORDER BY 1") == expected
+    assert cluster.logged("is damaged")
 
 
 @pytest.fixture

@@ -186,6 +186,22 @@ def test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_aga
         until(lambda: len(cluster.shares()) == 3, "the worker is back")
 
 
+@pytest.mark.parametrize("bucket", ["etcd"], indirect=True)
+def test_so_is_a_worker_that_can_read_the_store_but_not_write_it(bucket, cluster, oracle):
+    with midway(oracle), Relay(bucket.port) as relay:
+        worker = cluster.node("worker-1")
+        cluster.stop(worker, signal.SIGTERM)
+        cluster.environment["AWS_ENDPOINT"] = relay.endpoint
+        cluster.revive(worker)
+
+        mended = threading.Event()
+        relay.delay = lambda method, _: method == "PUT" and mended.wait()
+        in_background(check_that_commits_go_on, oracle).result(PATIENCE_S)
+        assert cluster.shares() == {"worker-0": 6, "worker-2": 6}
+        mended.set()
+        until(lambda: len(cluster.shares()) == 3, "the worker is back")
+
+
 def test_a_rolling_restart_loses_nothing(cluster, oracle):
     cluster.sql("CREATE TABLE restarted (name text)")
     with midway(oracle):

@@ -31,6 +31,21 @@ pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
     views(catalog).filter(|(_, view)| view.state == ViewState::Queued).filter_map(next).collect()
 }
 
+/// Sends ready views whose upkeep met damage back to the queue, with all that are built on them. If one meets damage
+/// again while it is built, that lies upstream, and it fails.
+pub(crate) fn mend(catalog: &Catalog, damaged: &BTreeMap<RelationId, String>) -> Vec<Definition> {
+    let mut states = BTreeMap::new();
+    for (id, view) in views(catalog).filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
+        let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream));
+        match (damaged.get(&id), &view.state) {
+            (Some(reason), ViewState::Backfilling { .. }) => states.insert(id, ViewState::Failed(reason.clone())),
+            (None, _) if !is_reached => None,
+            _ => states.insert(id, ViewState::Queued),
+        };
+    }
+    states.into_iter().rev().map(|(id, state)| Definition::SetState(id, state)).collect()
+}
+
 /// The view, if it is backfilling, and at which stage.
 pub(crate) fn backfilling(catalog: &Catalog, id: RelationId) -> Option<(&View, u32)> {
     let view = catalog.get(id)?.view()?;

@@ -7,12 +7,12 @@
 //! Workers hear of a generation only after the log has taken its number, and of a commit only after the log has taken
 //! that. So no two generations share a number, and nobody is told of anything that a crash could undo.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::{replace, take};
 use std::time::Duration;
 
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
-use seamline_core::{Catalog, Commit, Generation, SqlState};
+use seamline_core::{Catalog, Commit, Generation, RelationId, SqlState};
 
 use crate::balance::balance;
 use crate::builds::Builds;
@@ -31,6 +31,8 @@ const WAIT_AFTER_LOSS: Duration = Duration::from_millis(500);
 const COMMAND_PATIENCE: Duration = Duration::from_secs(8);
 /// After waiting this long for the log, the leader lets a standby try.
 const LOG_PATIENCE: Duration = Duration::from_secs(2);
+/// The generations that start within this long of damage being met are wary of it.
+const SUSPICION: Duration = Duration::from_secs(600);
 const RECENT_COMMITS: usize = 256;
 
 enum Phase {
@@ -62,6 +64,9 @@ pub struct Leader {
     builds: Builds,
     /// Commands that can't be dealt with yet, and when they came.
     commands: Vec<(Duration, Asker, Command)>,
+    /// When an epoch last met damage, and the views that the next generation is to mend, with what they met.
+    damage_met_at: Option<Duration>,
+    damaged: BTreeMap<RelationId, String>,
     next_tick: Duration,
 }
 
@@ -86,6 +91,8 @@ impl Leader {
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
             builds: Builds::default(),
             commands: Vec::new(),
+            damage_met_at: None,
+            damaged: BTreeMap::new(),
             next_tick: Duration::ZERO,
         }
     }
@@ -199,6 +206,10 @@ impl Leader {
                 if let Progress::Unreachable(name) = &progress {
                     self.roster.exclude(name, generation, now);
                 }
+                if let Progress::Damage(view, reason) = &progress {
+                    self.damage_met_at = Some(now);
+                    self.damaged.extend(view.filter(|_| generation == self.generation).zip(Some(reason.clone())));
+                }
                 let Phase::Running(run) = &mut self.phase else { return };
                 let worker = run.links.iter().position(|member| *member == link);
                 let Some(worker) = worker.filter(|_| generation == run.terms.generation) else { return };
@@ -209,7 +220,7 @@ impl Leader {
                     Progress::Awaited(epoch) => run.await_commit(epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(run.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(run.sources_down.remove(&(table, worker))),
-                    Progress::Unreachable(_) | Progress::Failed(_) => run.abandon(),
+                    Progress::Unreachable(_) | Progress::Damage(..) | Progress::Failed(_) => run.abandon(),
                 }
             }
         }
@@ -231,17 +242,21 @@ impl Leader {
             }
         }
         let ownership = balance(owners, workers.len());
-        let terms = Start { generation: self.generation, workers, ownership, commit: self.commit.clone() };
+        let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
+        let terms =
+            Start { generation: self.generation, workers, ownership, commit: self.commit.clone(), suspects_damage };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         self.attempts += 1;
         self.roster.enlist(&links, self.generation);
-        self.phase = Phase::Running(Box::new(Run::new(terms, links, self.catalog.clone(), self.settings.clone(), now)));
+        let mut run = Run::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
+        run.mend(&take(&mut self.damaged));
+        self.phase = Phase::Running(Box::new(run));
     }
 
     fn published(&mut self, now: Now, commit: Commit, out: &mut Vec<Action>) {
         let Phase::Running(run) = &mut self.phase else { panic!("a generation outlasts its proposal") };
         out.push(Action::Send(self.roster.readers(), FromLeader::Committed(commit.generation, commit.epoch)));
-        let (catalog, status) = run.published(now, out);
+        let (catalog, status) = run.published(now, !self.commands.is_empty(), out);
         self.builds.retain(&run.catalog);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
         if self.recent_commits.len() == RECENT_COMMITS {

@@ -70,6 +70,8 @@ pub enum Progress {
     SourceTrouble(RelationId, Option<String>),
     /// It can't connect to the member with this name.
     Unreachable(String),
+    /// An epoch has met damaged rows: for a write, or for the upkeep of this view. `Failed` follows.
+    Damage(Option<RelationId>, String),
     /// It can't go on, for this reason.
     Failed(String),
 }
@@ -108,6 +110,8 @@ pub struct Start {
     pub ownership: Ownership,
     /// What it starts from, unless the cluster is new.
     pub commit: Option<Commit>,
+    /// Whether an epoch has lately met damaged rows. Writes are then checked before they are admitted.
+    pub suspects_damage: bool,
 }
 
 impl Start {

@@ -3,7 +3,7 @@
 //! A command is decided at once, against the catalog of the next barrier. Its answer, even a refusal, rests on
 //! definitions that a failure could still undo, so it is kept back until they are committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::time::Duration;
 
@@ -42,6 +42,10 @@ struct Uncommitted {
     object_count: u64,
     manifest_bytes: u64,
     answers: Vec<(Asker, Result<Outcome>)>,
+    /// Those of the askers who want a flush, and haven't yet been put off.
+    flushers: BTreeSet<Asker>,
+    /// Whether a command has changed the catalog.
+    has_commands: bool,
 }
 
 /// The commit in flight.
@@ -169,7 +173,9 @@ impl Run {
                 _ => out.push(answer(asker, Ok(Outcome::default()))),
             };
         }
+        self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {
+            self.uncommitted.has_commands |= !definitions.is_empty();
             for definition in &definitions {
                 if let &Definition::Drop(view) = definition
                     && builds::backfilling(&self.catalog, view).is_some()
@@ -182,6 +188,11 @@ impl Run {
         });
         self.uncommitted.answers.push((asker, outcome));
         self.pace.await_commit(self.pace.sent().next());
+    }
+
+    /// Has these views built anew, or failed, as their upkeep needs rows that are damaged.
+    pub(crate) fn mend(&mut self, damaged: &BTreeMap<RelationId, String>) {
+        self.define(builds::mend(&self.catalog, damaged));
     }
 
     fn define(&mut self, mut definitions: Vec<Definition>) {
@@ -280,8 +291,20 @@ impl Run {
     }
 
     /// Answers those who waited for the commit in flight, and returns its catalog.
-    pub(crate) fn published(&mut self, now: Now, out: &mut Vec<Action>) -> (Catalog, CommitStatus) {
-        let Committing { epoch, barrier_at, catalog, contents, .. } = self.committing.take().expect("a proposal");
+    ///
+    /// A command that a member sent before a flush began may have arrived after it, but not after that member's upload.
+    /// So if any command is uncommitted now, or `are_commands_waiting` for a generation, flushes wait for one more commit.
+    pub(crate) fn published(
+        &mut self,
+        now: Now,
+        are_commands_waiting: bool,
+        out: &mut Vec<Action>,
+    ) -> (Catalog, CommitStatus) {
+        let Committing { epoch, barrier_at, catalog, mut contents, .. } = self.committing.take().expect("a proposal");
+        if (are_commands_waiting || self.uncommitted.has_commands) && !contents.flushers.is_empty() {
+            let put_off = contents.answers.extract_if(.., |(asker, _)| contents.flushers.contains(asker));
+            self.uncommitted.answers.extend(put_off);
+        }
         out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
         if self.protection {
             self.governor.committed(now.elapsed - barrier_at.elapsed);

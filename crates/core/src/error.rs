@@ -42,8 +42,14 @@ impl SqlState {
     pub const DUPLICATE_RELATION: Self = Self::new("42P07");
     /// A new view would make existing ones fall behind.
     pub const REFUSED: Self = Self::new("53000");
+    /// A statement needs memory that others hold, or more than there is.
+    pub const OUT_OF_MEMORY: Self = Self::new("53200");
+    /// A statement is too large.
+    pub const LIMIT_EXCEEDED: Self = Self::new("54000");
     /// The view's backfill has not finished, or has failed.
     pub const NOT_READY: Self = Self::new("55000");
+    /// An edit can't run in this epoch. Nothing happened, and its worker sends it again: no client sees this.
+    pub const POSTPONED: Self = Self::new("55S01");
     /// The client cancelled the statement.
     pub const CANCELLED: Self = Self::new("57014");
     /// This node can't serve now. Nothing happened, so retry.

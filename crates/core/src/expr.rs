@@ -60,6 +60,11 @@ impl Expr {
 pub trait Function: Send + Sync {
     /// One value for each row of `arguments`, or the error of any row that fails.
     fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef>;
+
+    /// Whether it breaks that rule, as `random()` does. Only reads and edits may, which evaluate each row once.
+    fn is_volatile(&self) -> bool {
+        false
+    }
 }
 
 /// Turns the code of an [`Expr::Call`] into a function.

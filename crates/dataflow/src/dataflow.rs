@@ -24,7 +24,7 @@ use crate::graph::{Graphs, errors_of, rows_of};
 use crate::round::{Delta, Rounds};
 use crate::scheduler::Scheduler;
 use crate::view::{Build, UpstreamScan, View};
-use crate::write::{Writer, Written};
+use crate::write::{Searches, Writer, Written};
 use crate::{Brake, Caller, Host, Peers, Scans, Witness};
 
 /// How often scans that wait for a flush look again.
@@ -66,9 +66,11 @@ pub struct Dataflow {
     catalog: Catalog,
     graphs: Graphs,
     state: State,
+    searches: Searches,
     views: BTreeMap<RelationId, View>,
     /// The views that were cut off, until the catalog has caught up with that.
     cut_off: BTreeSet<RelationId>,
+    failed: Option<RelationId>,
     brake: Brake,
     scheduler: Scheduler,
     /// Whether a barrier has been asked for since the last one.
@@ -98,8 +100,10 @@ impl Dataflow {
                 &host.foreground,
                 &host.background,
             ),
+            searches: Searches::default(),
             views: BTreeMap::new(),
             cut_off: BTreeSet::new(),
+            failed: None,
             brake: Brake::default(),
             scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership.clone()),
             exchange: Exchange { peers, me, workers: workers.len(), ownership },
@@ -120,8 +124,8 @@ impl Dataflow {
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         barrier.definitions.iter().for_each(|definition| self.define(definition));
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
-        let writer = Writer { host, exchange, catalog: &self.catalog, state, epoch: barrier.epoch };
-        let Written { changes, outcomes, restarted } = writer.apply(writes).await?;
+        let writer = Writer { host, exchange, catalog: &self.catalog, state, barrier };
+        let Written { changes, outcomes, restarted } = writer.apply(writes, &mut self.searches).await?;
         for table in restarted {
             self.remove(table);
             self.create_arrangements(table);
@@ -134,7 +138,8 @@ impl Dataflow {
             outcome?;
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let rounds = Rounds { host, exchange, state, brake: &self.brake, views: &mut self.views };
+        let rounds =
+            Rounds { host, exchange, state, brake: &self.brake, views: &mut self.views, failed: &mut self.failed };
         let (appends, cut_off) = rounds.run(delta, &barrier.allowance).await?;
         for (id, block) in appends {
             self.state.append(id, block);
@@ -197,6 +202,11 @@ impl Dataflow {
     /// A way to stop views while [`Self::run_epoch`] is under way.
     pub fn brake(&self) -> Brake {
         self.brake.clone()
+    }
+
+    /// After an epoch has failed: the view whose upkeep did, if any.
+    pub fn failed_view(&self) -> Option<RelationId> {
+        self.failed
     }
 
     /// Where this worker's scans stand, to be turned into rows if anyone asks.

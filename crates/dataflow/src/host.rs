@@ -9,6 +9,8 @@ use seamline_store::{Sizes, Store, joined};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Pages;
+
 /// A worker's store and threads. It outlives generations.
 #[derive(Clone)]
 pub struct Host {
@@ -26,6 +28,8 @@ pub struct Host {
     pub memory_bytes: u64,
     /// How long the calling thread has been running on a processor.
     pub processor_time: fn() -> Duration,
+    /// What its reads hold.
+    pub pages: Pages,
     /// The sizes of things.
     pub tuning: Tuning,
 }
@@ -46,6 +50,10 @@ pub struct Tuning {
     pub max_pairs: u64,
     /// The bounds on the output of one epoch and of one read-ahead are fractions of this.
     pub output_bytes: u64,
+    /// The most that one epoch's edits may change on one worker, as old rows and new.
+    pub edit_bytes: usize,
+    /// An edit that doesn't name its keys searches a larger table than this in the background.
+    pub search_rows: u64,
 }
 
 impl Default for Tuning {
@@ -57,6 +65,8 @@ impl Default for Tuning {
             sort_rows: 1 << 16,
             max_pairs: 1 << 30,
             output_bytes: 2 << 30,
+            edit_bytes: 256 << 20,
+            search_rows: 1 << 17,
         }
     }
 }
@@ -64,7 +74,8 @@ impl Default for Tuning {
 impl Tuning {
     /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
-        let mut tuning = Self { output_bytes: memory_bytes.max(64 << 20), ..Self::default() };
+        let output_bytes = memory_bytes.max(64 << 20);
+        let mut tuning = Self { output_bytes, edit_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };
         let Sizes { flush_bytes, object_bytes, .. } = &mut tuning.sizes;
         *flush_bytes = (memory_bytes / 32).min(*flush_bytes);
         *object_bytes = (memory_bytes as usize / 64).min(*object_bytes);

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, StringArray};
+use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
+use arrow::datatypes::Int64Type;
 use seamline_core::cluster::Read;
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::write::Put;
-use seamline_core::{Catalog, Changes, Partition, RelationId, ipc};
+use seamline_core::{Catalog, Changes, Partition, RelationId, Result, ipc};
+use seamline_store::{Cut, Key, Sorted, Store, Trace};
 
 use crate::graph::Graphs;
 
@@ -28,6 +30,18 @@ pub fn read(table: RelationId, producer: &str) -> Read {
     let pin = |(column, value)| Pin { column, values: ipc::batch_of(vec![value], 1) };
     let pins = key(table, producer).into_iter().enumerate().map(pin).collect();
     Read { relation: RelationId::OFFSETS, selection: Selection { filter: None, pins }, columns: vec![2] }
+}
+
+/// The id of each row's table.
+pub(crate) fn tables(rows: &[ArrayRef]) -> impl Iterator<Item = RelationId> {
+    rows[0].as_primitive::<Int64Type>().values().iter().map(|&id| RelationId(id as u32))
+}
+
+/// The changes that remove this worker's offsets of tables that are gone.
+pub(crate) async fn of_dropped(store: &Store, offsets: &Trace, catalog: &Catalog) -> Result<Sorted> {
+    let rows = offsets.page(store, &Key::everything(), usize::MAX, Cut::Anywhere).await?.sorted(None);
+    let rows = rows.filter(&tables(&rows.changes().columns).map(|table| catalog.get(table).is_none()).collect());
+    Ok(Sorted::in_partitions(offsets.layout(), rows.partitions(), &rows.changes().negated()))
 }
 
 fn key(table: RelationId, producer: &str) -> [ArrayRef; 2] {

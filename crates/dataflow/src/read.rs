@@ -7,16 +7,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::Read;
 use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
+use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Member, RelationId, Result, SqlState};
 use seamline_store::{ArrangementId, Key};
 
 use crate::graph::{Graphs, errors_of, rows_of};
+use crate::pages::Lease;
 use crate::request::{Ask, Reply};
 use crate::selection::{PageRead, Selected, Selector};
 use crate::{Caller, Host, Request};
@@ -42,7 +45,7 @@ pub async fn read(
         for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
             let everything = Selector::new(&Selection::default(), &graphs.get(catalog, view).layouts[1], 1);
             let mut errors = reader.pages(member, errors_of(view), everything, vec![0, 1]).boxed();
-            if let Some(errors) = errors.try_next().await? {
+            if let Some((errors, _)) = errors.try_next().await? {
                 let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
                 return Err(SqlState::new(state).error(message));
             }
@@ -50,16 +53,45 @@ pub async fn read(
     }
 
     let selector = Selector::new(&read.selection, graphs.get(catalog, read.relation).layout(), partition_count);
-    let owners: BTreeSet<_> = match &selector.keys {
-        Some(keys) => keys.partitions().map(|(partition, _)| commit.ownership.owner(partition)).collect(),
-        None => (0..commit.members.len()).collect(),
-    };
     let stream_of = |owner: usize| {
         let pages =
             reader.pages(&commit.members[owner], rows_of(read.relation), selector.clone(), read.columns.clone());
-        pages.map_ok(|rows| stream::iter(copies(rows).map(Ok))).try_flatten().boxed()
+        pages
+            .map_ok(|(rows, lease)| stream::iter(copies(rows).inspect(move |_| _ = &lease).map(Ok)))
+            .try_flatten()
+            .boxed()
     };
-    Ok(owners.into_iter().map(stream_of).collect())
+    Ok(owners(&selector, commit).into_iter().map(stream_of).collect())
+}
+
+/// Fails if the rows that `put` would replace can't be read at `commit`.
+pub async fn try_put(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    commit: &Commit,
+    catalog: &Catalog,
+    put: &Put,
+) -> Result<()> {
+    let Some(table) = catalog.get(put.table) else { return Ok(()) };
+    let (graph, reader) =
+        (Graphs::default().get(catalog, put.table), Reader { host: host.clone(), caller: caller.clone() });
+    if graph.layout().types().len() > table.columns.len() {
+        return Ok(());
+    }
+    let keys = Changes::of(&put.rows, 1).project(&graph.layout().key_columns());
+    let selector = Selector::default().among(Some(keys), graph.layout(), commit.ownership.partition_count());
+    let read = |owner: usize| {
+        let pages = reader.pages(&commit.members[owner], rows_of(put.table), selector.clone(), Vec::new());
+        pages.try_for_each(async |_| Ok(()))
+    };
+    try_join_all(owners(&selector, commit).into_iter().map(read)).await.map(drop)
+}
+
+fn owners(selector: &Selector, commit: &Commit) -> BTreeSet<usize> {
+    match &selector.keys {
+        Some(keys) => keys.partitions().map(|(partition, _)| commit.ownership.owner(partition)).collect(),
+        None => (0..commit.members.len()).collect(),
+    }
 }
 
 fn check_ready(catalog: &Catalog, id: RelationId) -> Result<()> {
@@ -117,15 +149,21 @@ impl Reader {
         arrangement: ArrangementId,
         selector: Selector,
         columns: Vec<usize>,
-    ) -> impl Stream<Item = Result<Changes>> + use<> {
-        let first = PageRead { manifest: member.manifest, arrangement, selector, columns, from: Key::default() };
+    ) -> impl Stream<Item = Result<(Changes, Lease)>> + use<> {
+        let first =
+            PageRead { manifest: member.manifest, arrangement, selector, columns, from: Key::default(), bytes: 0 };
         let reader = self.clone();
         let pages = stream::try_unfold(Some((Some(member.address.clone()), first)), move |next| {
             let reader = reader.clone();
             async move {
-                let Some((mut owner, read)) = next else { return Ok::<_, Error>(None) };
+                let Some((mut owner, mut read)) = next else { return Ok::<_, Error>(None) };
+                let lease = reader.host.pages.lease(reader.host.memory_bytes);
+                read.bytes = lease.bytes;
                 let page = reader.page(&mut owner, &read).await?;
-                Ok(Some((page.rows, page.next.map(|from| (owner, PageRead { from, ..read })))))
+                Ok(Some((
+                    page.rows.map(|rows| (rows, lease)),
+                    page.next.map(|from| (owner, PageRead { from, ..read })),
+                )))
             }
         });
         pages.map_ok(|rows| stream::iter(rows).map(Ok)).try_flatten()

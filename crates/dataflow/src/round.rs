@@ -35,6 +35,8 @@ pub(crate) struct Rounds<'a> {
     pub state: &'a State,
     pub brake: &'a Brake,
     pub views: &'a mut BTreeMap<RelationId, View>,
+    /// Is told the view whose work has failed, if any does.
+    pub failed: &'a mut Option<RelationId>,
 }
 
 impl Rounds<'_> {
@@ -115,7 +117,7 @@ impl Rounds<'_> {
         for (id, is_upkeep, outcome) in try_join_all(tasks).await? {
             match outcome {
                 Ok((pieces, time)) => {
-                    emitted.extend(pieces?);
+                    emitted.extend(pieces.inspect_err(|_| *self.failed = Some(id))?);
                     let build = self.views.get_mut(&id).and_then(|view| view.build.as_mut());
                     build.filter(|_| is_upkeep).into_iter().for_each(|build| build.upkeep += time);
                 }

@@ -15,10 +15,9 @@ use crate::scalar::{Scalar, truth};
 const MAX_PINNED_KEYS: usize = 100_000;
 /// Scans of more rows than this give way to epochs.
 const LARGE_READ_ROWS: u64 = 1 << 20;
-const PAGE_BYTES: usize = 8 << 20;
 
 /// A [`Selection`], with its pins turned into keys where they can be.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selector {
     pub keys: Option<Block>,
     filter: Option<Expr>,
@@ -34,13 +33,28 @@ pub(crate) struct Selected {
 
 impl Selector {
     pub fn new(selection: &Selection, layout: &Layout, partition_count: usize) -> Self {
-        let keys = pinned_keys(&selection.pins, layout)
-            .map(|keys| Block::pack(&Sorted::new(&layout.of_key(), &keys, partition_count)));
-        Self { keys, filter: selection.filter.clone() }
+        Self { keys: None, filter: selection.filter.clone() }.among(
+            pinned_keys(&selection.pins, layout),
+            layout,
+            partition_count,
+        )
     }
 
-    /// The selected rows in a page of `trace` that starts at `from`: some of their `columns`, or all.
-    pub async fn page(&self, host: &Host, trace: &Trace, from: Key, columns: Option<&[usize]>) -> Result<Selected> {
+    /// Looks only at the rows with these keys, if any are given.
+    pub fn among(self, keys: Option<Changes>, layout: &Layout, partition_count: usize) -> Self {
+        let keys = keys.map(|keys| Block::pack(&Sorted::new(&layout.of_key(), &keys, partition_count)));
+        Self { keys: keys.or(self.keys), ..self }
+    }
+
+    /// The selected rows in about `bytes` of `trace` that start at `from`: some of their `columns`, or all.
+    pub async fn page(
+        &self,
+        host: &Host,
+        trace: &Trace,
+        from: Key,
+        bytes: usize,
+        columns: Option<&[usize]>,
+    ) -> Result<Selected> {
         let wanted = columns.map(|columns| [columns, self.filter.as_ref().map_or(&[], Expr::columns)].concat());
         let (mut rows, next) = match &self.keys {
             Some(keys) => {
@@ -49,10 +63,8 @@ impl Selector {
             }
             None => {
                 let range = from..Key::everything().end;
-                let page = trace.page(&host.store, &range, trace.rows_in(PAGE_BYTES), Cut::Anywhere).await?;
-                let wanted = wanted.as_deref();
-                let rows = if page.may_cancel() { page.sorted(wanted).changes().clone() } else { page.changes(wanted) };
-                (rows, (page.end < range.end).then_some(page.end))
+                let page = trace.page(&host.store, &range, trace.rows_in(bytes), Cut::Anywhere).await?;
+                (page.present(wanted.as_deref()), (page.end < range.end).then_some(page.end))
             }
         };
         if let Some(filter) = &self.filter {
@@ -73,6 +85,7 @@ pub(crate) struct PageRead {
     pub selector: Selector,
     pub columns: Vec<usize>,
     pub from: Key,
+    pub bytes: usize,
 }
 
 impl PageRead {
@@ -82,7 +95,7 @@ impl PageRead {
         };
         let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
         let lent = host.clone();
-        let page = async move { self.selector.page(&lent, &trace, self.from, Some(&self.columns)).await };
+        let page = async move { self.selector.page(&lent, &trace, self.from, self.bytes, Some(&self.columns)).await };
         run_on(if is_large { &host.background } else { &host.foreground }, page).await
     }
 }

@@ -48,7 +48,8 @@ impl Shape {
             small_merge_rows: 30,
         };
         let (read_ahead_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
-        let tuning = Tuning { sizes, read_ahead_rows, batch_rows, sort_rows: batch_rows, ..Tuning::default() };
+        let (sort_rows, search_rows) = (batch_rows, batch_rows as u64);
+        let tuning = Tuning { sizes, read_ahead_rows, batch_rows, sort_rows, search_rows, ..Tuning::default() };
         // The least memory lets one write at a time into an epoch.
         let memory_bytes = dice::pick(&[2 << 10, 1 << 20, 1 << 30]);
         Self {
@@ -168,6 +169,7 @@ impl Cluster {
                 background: process.background().clone(),
                 threads: 1,
                 memory_bytes: shape.memory_bytes,
+                pages: Default::default(),
                 processor_time: if shape.is_governed { erratic_processor_time } else { || Duration::ZERO },
                 tuning: shape.tuning,
             };

@@ -39,8 +39,8 @@ pub const INVALID_COLUMN_REFERENCE: SqlState = SqlState::new("42P10");
 pub const INVALID_TABLE_DEFINITION: SqlState = SqlState::new("42P16");
 pub const INDETERMINATE_TYPE: SqlState = SqlState::new("42P18");
 pub const WINDOWING_ERROR: SqlState = SqlState::new("42P20");
-pub const OUT_OF_MEMORY: SqlState = SqlState::new("53200");
-pub const LIMIT_EXCEEDED: SqlState = SqlState::new("54000");
+pub const OUT_OF_MEMORY: SqlState = SqlState::OUT_OF_MEMORY;
+pub const LIMIT_EXCEEDED: SqlState = SqlState::LIMIT_EXCEEDED;
 pub const TOO_COMPLEX: SqlState = SqlState::new("54001");
 pub const TOO_MANY_COLUMNS: SqlState = SqlState::new("54011");
 

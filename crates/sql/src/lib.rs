@@ -9,6 +9,7 @@
 //! them. Whatever is not written there is refused by name, so no other system's idea of SQL can leak into an answer.
 
 mod bind;
+mod claim;
 mod error;
 mod parse;
 mod read;
@@ -19,6 +20,7 @@ mod system;
 mod value;
 mod write;
 
+pub use claim::{Claim, limit_writes};
 pub use parse::parse;
 pub use read::{Query, limit_reads};
 pub use scalar::SqlCompiler;

@@ -11,13 +11,10 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, ConflictUpdate, Edit, Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
-use crate::error::LIMIT_EXCEEDED;
+use crate::Claim;
 use crate::read::Query;
 use crate::scalar::{Scalar, Var};
 use crate::value::Type;
-
-/// The most that one `INSERT` may write. It is held in memory, and lies inside one epoch.
-const MAX_INSERT_BYTES: usize = 1 << 30;
 
 /// A table to write to, and the columns that the writer gives.
 #[derive(Clone, Debug)]
@@ -105,10 +102,11 @@ pub enum OnConflict {
 }
 
 impl Mutation {
-    /// The write that carries it out. An `INSERT`'s rows are computed now, at the snapshot.
-    pub async fn into_write(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Write> {
+    /// The write that carries it out. An `INSERT`'s rows are computed now, at the snapshot, and held under the claim.
+    pub async fn into_write(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<(Write, Claim)> {
+        let mut claim = Claim::default();
         let (target, query, on_conflict) = match self.0 {
-            Change::Edit(edit) => return Ok(Write::Edit(edit)),
+            Change::Edit(edit) => return Ok((Write::Edit(edit), claim)),
             Change::Insert(target, query, on_conflict) => (target, query, on_conflict),
         };
         let mut parts: Vec<_> = target.types().iter().map(|ty| vec![new_empty_array(&ty.data_type())]).collect();
@@ -118,18 +116,16 @@ impl Mutation {
                 bytes += column.to_data().get_slice_memory_size()?;
                 parts.push(column.clone());
             }
-            if bytes > MAX_INSERT_BYTES {
-                return Err(LIMIT_EXCEEDED.error("one INSERT can write at most 1 GiB; split it, or stream the rows"));
-            }
+            claim.grow_to(bytes).await?;
         }
         let arrays = parts.into_iter().map(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
         let put = target.put(arrays.collect::<Result<_, _>>()?, Vec::new()).map_err(|(_, error)| error)?;
         let on_conflict = match on_conflict {
-            OnConflict::Replace => return Ok(Write::Put(put)),
+            OnConflict::Replace => return Ok((Write::Put(put), claim)),
             OnConflict::Skip => None,
             OnConflict::Update(update) => Some(update),
         };
-        Ok(Write::Edit(Edit { table: put.table, action: Action::Insert { rows: put.rows, on_conflict } }))
+        Ok((Write::Edit(Edit { table: put.table, action: Action::Insert { rows: put.rows, on_conflict } }), claim))
     }
 }
 

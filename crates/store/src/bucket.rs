@@ -24,9 +24,11 @@ use tokio::time::{Instant, sleep};
 pub(crate) const FORMAT: &[u8; 8] = b"SEAM0002";
 
 const FOLDER: &str = "objects";
-/// A path at which there is nothing.
+/// A path outside that folder, at which there is nothing of use.
 const PROBE: &str = "probe";
 const PROBES: u32 = 10;
+/// Once writes have gone unanswered for this long, probes write too.
+const WRITES_IN_DOUBT_AFTER: Duration = Duration::from_secs(1);
 
 /// How long a failure is shown to operators.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
@@ -40,6 +42,8 @@ const BYTES_LIKE_A_REQUEST: f64 = 16e6;
 pub struct Bucket {
     objects: Arc<dyn ObjectStore>,
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
+    /// When the first write began, of those since the last that succeeded.
+    writing_since: Arc<Mutex<Option<Instant>>>,
     /// If that is what it is.
     folder: Option<Arc<str>>,
     /// What a small request has taken of late.
@@ -51,7 +55,14 @@ pub struct Bucket {
 impl Bucket {
     /// A bucket in any store whose writes are durable once they return.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, last_failure: Arc::default(), folder: None, usual: Arc::default(), slowed: None }
+        Self {
+            objects,
+            last_failure: Arc::default(),
+            writing_since: Arc::default(),
+            folder: None,
+            usual: Arc::default(),
+            slowed: None,
+        }
     }
 
     /// Opens `s3://bucket/prefix`, or a folder, which is made if it is missing.
@@ -102,9 +113,16 @@ impl Bucket {
     }
 
     /// Whether the store answers any of several requests, spread over `patience`. One that is merely flaky does.
+    /// They are reads, which cost least, unless it may be one that answers nothing else.
     pub async fn answers(&self, patience: Duration) -> bool {
+        let must_write = self.writing_since.lock().is_some_and(|since| since.elapsed() > WRITES_IN_DOUBT_AFTER);
         let probe = async |number| {
             tokio::time::sleep(patience * number / PROBES).await;
+            if must_write {
+                self.objects.put(&PROBE.into(), FORMAT.as_slice().into()).await?;
+                *self.writing_since.lock() = None;
+                return Ok(());
+            }
             match self.objects.head(&PROBE.into()).await {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
                 Err(error) => Err(error),
@@ -136,8 +154,11 @@ impl Bucket {
 
     pub(crate) async fn put(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
         let path = path(object);
+        self.writing_since.lock().get_or_insert_with(Instant::now);
         let put = self.hedged(bytes.len() as u64, || self.objects.put(&path, bytes.clone().into())).await;
-        put.map(drop).map_err(|error| self.noted(unavailable(error)))
+        put.map_err(|error| self.noted(unavailable(error)))?;
+        *self.writing_since.lock() = None;
+        Ok(())
     }
 
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes> {

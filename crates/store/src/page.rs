@@ -81,9 +81,10 @@ impl Page {
         self.picks.iter().flat_map(|pick| pick.rows().map(|rows| pick.block.weight_of(rows))).sum()
     }
 
-    /// Whether any of its blocks has a negative weight. If none has, each of its rows really is there.
-    pub fn may_cancel(&self) -> bool {
-        self.picks.iter().any(|pick| pick.block.size().retractions > 0)
+    /// The rows that really are there. They need adding up only if a block has a negative weight.
+    pub fn present(&self, wanted: Option<&[usize]>) -> Changes {
+        let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
+        if may_cancel { self.sorted(wanted).changes().clone() } else { self.changes(wanted) }
     }
 
     /// The rows in no order, and not added up. Columns that are not `wanted` have the type `Null`.

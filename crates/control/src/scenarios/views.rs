@@ -64,3 +64,11 @@ fn cancelling_takes_the_queued_views_too_but_spares_a_view_that_is_ready() {
     story.finish_stages("a", 2).finish_stages("b", 2).create("x", Some(2));
     story.command(Command::Cancel(RelationId(5))).expect_views("x ready 10/10 -");
 }
+
+#[test]
+fn a_flush_waits_for_a_command_that_it_may_have_overtaken() {
+    let mut story = Story::running(true);
+    story.stall(UPLOADS).command(Command::Flush).create("t", None).expect("2!; 3 +t");
+    story.resume().expect("committed 2; 4!; committed 4; ok; ok");
+    story.command(Command::Flush).expect("5!; committed 5; ok");
+}

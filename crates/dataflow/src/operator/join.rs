@@ -11,10 +11,11 @@
 use arrow::array::{BooleanArray, UInt32Array, new_null_array};
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result};
-use seamline_store::{Found, Layout, Rows, Sorted, Trace};
+use seamline_store::{Found, Layout, Matches, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::Region;
+use crate::Host;
 use crate::output::{Output, multiply};
 use crate::scalar::{Scalar, truth};
 
@@ -43,7 +44,10 @@ impl Join {
     ) -> Result<()> {
         let (keys, rows) = Found::of(layout, left);
         let left = Left { layout, rows };
-        let matched = self.emit_matches(&left, &right.lookup(&output.host.store, &keys).await?, output).await;
+        let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(output.host, right, &keys).await?);
+        while let Some(part) = parts.next().await? {
+            self.emit_matches(&left, &part, &mut matched, output).await;
+        }
         if self.kind == JoinKind::Left {
             left.emit_padded(matched.iter().map(|&matched| i64::from(!matched)), right.layout(), output);
         }
@@ -62,27 +66,28 @@ impl Join {
         self.probe(layout, &region.select(layout, &changes[0]), &right_after, output).await?;
 
         let (keys, right_changes) = Found::of(right_layout, &changes[1]);
-        let rows = before[0].lookup(&output.host.store, &keys).await?;
-        let partitions = rows.partitions(&keys);
-        let in_region =
-            region.contains(&Rows::new(&partitions, &rows.changes.columns, layout.order()), partitions.len());
-        let left = Left { layout, rows: rows.filter(&in_region) };
-        self.emit_matches(&left, &right_changes, output).await;
-        if self.kind == JoinKind::Left && !left.rows.keys.is_empty() {
-            let was_matched = self.has_match(&left, &keys, &before[1], output).await?;
-            let is_matched = self.has_match(&left, &keys, &right_after, output).await?;
-            let signs = was_matched.iter().zip(is_matched).map(|(&was, is)| i64::from(was) - i64::from(is));
-            left.emit_padded(signs, right_layout, output);
+        let mut parts = matches(output.host, &before[0], &keys).await?;
+        while let Some(rows) = parts.next().await? {
+            let partitions = rows.partitions(&keys);
+            let in_region =
+                region.contains(&Rows::new(&partitions, &rows.changes.columns, layout.order()), partitions.len());
+            let left = Left { layout, rows: rows.filter(&in_region) };
+            self.emit_matches(&left, &right_changes, &mut vec![false; left.rows.keys.len()], output).await;
+            if self.kind == JoinKind::Left && !left.rows.keys.is_empty() {
+                let was_matched = self.has_match(&left, &keys, &before[1], output).await?;
+                let is_matched = self.has_match(&left, &keys, &right_after, output).await?;
+                let signs = was_matched.iter().zip(is_matched).map(|(&was, is)| i64::from(was) - i64::from(is));
+                left.emit_padded(signs, right_layout, output);
+            }
         }
         Ok(())
     }
 
-    /// Emits the matching pairs, and says which left rows are in any.
-    async fn emit_matches(&self, left: &Left<'_>, right: &Found, output: &mut Output<'_>) -> Vec<bool> {
-        let mut matched = vec![false; left.rows.keys.len()];
+    /// Emits the matching pairs, and marks the left rows that are in any.
+    async fn emit_matches(&self, left: &Left<'_>, right: &Found, matched: &mut [bool], output: &mut Output<'_>) {
         for (left_rows, mut pairs) in left.pairs(right, output).await {
             let holds = self.condition.as_ref().map(|condition| truth(&output.evaluate(condition, &pairs)));
-            mark(&mut matched, &left_rows, holds.as_ref());
+            mark(matched, &left_rows, holds.as_ref());
             if let Some(holds) = holds {
                 pairs = pairs.filter(&holds);
             }
@@ -90,24 +95,25 @@ impl Join {
             // One key can have more pairs than fit in an epoch, and dropping its view must be able to stop them.
             tokio::task::yield_now().await;
         }
-        matched
     }
 
     /// Says which left rows have a match in `right`. A condition's errors were counted when its pairs were emitted.
     async fn has_match(&self, left: &Left<'_>, keys: &Sorted, right: &Trace, output: &Output<'_>) -> Result<Vec<bool>> {
-        let (host, right) = (output.host, right.locate(&output.host.store, keys).await?);
+        let host = output.host;
         let Some(condition) = &self.condition else {
-            let weights = right.weights();
+            let weights = right.locate(&host.store, keys).await?.weights();
             return Ok(left.rows.keys.iter().map(|&key| weights[key as usize] > 0).collect());
         };
-        let (mut matched, right) = (vec![false; left.rows.keys.len()], right.all(None));
-        for (left_rows, pairs) in left.pairs(&right, output).await {
-            mark(
-                &mut matched,
-                &left_rows,
-                Some(&truth(&condition.evaluate_each(&*host.compiler, &pairs, &mut |_, _| ()))),
-            );
-            tokio::task::yield_now().await;
+        let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(host, right, keys).await?);
+        while let Some(right) = parts.next().await? {
+            for (left_rows, pairs) in left.pairs(&right, output).await {
+                mark(
+                    &mut matched,
+                    &left_rows,
+                    Some(&truth(&condition.evaluate_each(&*host.compiler, &pairs, &mut |_, _| ()))),
+                );
+                tokio::task::yield_now().await;
+            }
         }
         Ok(matched)
     }
@@ -163,6 +169,12 @@ impl Left<'_> {
         }
         rows
     }
+}
+
+/// One key may match more rows than memory holds.
+async fn matches<'a>(host: &'a Host, trace: &'a Trace, keys: &'a Sorted) -> Result<Matches<'a>> {
+    let rows = trace.rows_in(host.tuning.output_bytes as usize / 128).min(host.tuning.read_ahead_rows);
+    trace.matches(&host.store, keys, rows).await
 }
 
 fn mark(matched: &mut [bool], left_rows: &UInt32Array, holds: Option<&BooleanArray>) {

@@ -5,16 +5,19 @@
 
 use arrow::array::{BooleanArray, UInt32Array};
 use seamline_core::catalog::Relation;
-use seamline_core::expr::{Expr, Selection};
+use seamline_core::expr::Expr;
 use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Changes, Result, SqlState};
 use seamline_store::{ArrangementId, Block, Key, Sorted, Trace, persevere};
 
 use super::put::one_for_each_key;
-use crate::Host;
+use super::too_many_rows;
 use crate::exchange::{Exchange, Piece};
 use crate::scalar::{Scalar, truth};
 use crate::selection::Selector;
+use crate::{Host, pages};
+
+const NEW_ROWS_AT_ONCE: usize = 4096;
 
 pub(super) struct Editor<'a> {
     pub host: &'a Host,
@@ -23,6 +26,10 @@ pub(super) struct Editor<'a> {
     pub id: ArrangementId,
     /// This worker's rows, after all earlier writes.
     pub latest: Trace,
+    /// What finds the rows of an `UPDATE` or a `DELETE`.
+    pub selector: Selector,
+    /// The size of the changes that earlier edits have made here in this epoch.
+    pub earlier_bytes: usize,
 }
 
 /// One worker's part of a statement.
@@ -48,13 +55,12 @@ impl Editor<'_> {
             .iter()
             .flat_map(|rows| Piece::deal(self.id, &sorted(rows), &self.exchange.ownership))
             .collect();
+        let old: Vec<_> = proposal.old.into_iter().map(|rows| sorted(&rows.negated())).collect();
+        drop(proposal.new);
         let (mut verdict, new) = self.exchange.vote(vote, new).await?;
 
         let new = new.into_iter().map(|piece| Block::merge(layout, &[piece.block]));
-        let changes = Sorted::merge(
-            layout,
-            &proposal.old.iter().map(|rows| sorted(&rows.negated())).chain(new).collect::<Vec<_>>(),
-        );
+        let changes = Sorted::merge(layout, &old.into_iter().chain(new).collect::<Vec<_>>());
         if verdict.is_ok() && self.may_change_keys(action) {
             let vote = persevere(|| self.check_unique(&changes)).await.map(|()| proposal.row_count);
             (verdict, _) = self.exchange.vote(vote, Vec::new()).await?;
@@ -65,13 +71,20 @@ impl Editor<'_> {
     async fn propose(&self, action: &Action) -> Result<Proposal> {
         let count = |rows: &[Changes]| rows.iter().map(|rows| rows.len() as u64).sum();
         Ok(match action {
-            Action::Delete(selection) => {
-                let old = self.select(selection).await?;
+            Action::Delete(_) => {
+                let old = self.select(1).await?;
                 Proposal { row_count: count(&old), old, new: Vec::new() }
             }
-            Action::Update(selection, row) => {
-                let old = self.select(selection).await?;
-                let new = old.iter().map(|old| self.new_rows(row, old, old)).collect::<Result<_>>()?;
+            Action::Update(_, row) => {
+                let old = self.select(2).await?;
+                let (mut new, mut bytes) = (Vec::new(), old.iter().map(Changes::bytes).sum());
+                // A few at a time, as a new row may be far larger than the old.
+                for old in old.iter().flat_map(|old| slices(old, NEW_ROWS_AT_ONCE)) {
+                    new.push(self.new_rows(row, &old, &old)?);
+                    bytes += new.last().map_or(0, Changes::bytes);
+                    self.make_room(bytes)?;
+                }
+                let new = Vec::from_iter((!new.is_empty()).then(|| Changes::concat(&new)));
                 Proposal { row_count: count(&old), old, new }
             }
             Action::Insert { rows, on_conflict } => {
@@ -81,15 +94,26 @@ impl Editor<'_> {
         })
     }
 
-    async fn select(&self, selection: &Selection) -> Result<Vec<Changes>> {
-        let selector = Selector::new(selection, self.latest.layout(), self.partition_count());
+    /// The selected rows, if there is room for this many `copies` of them.
+    async fn select(&self, copies: usize) -> Result<Vec<Changes>> {
         let (mut rows, mut next) = (Vec::new(), Some(Key::default()));
         while let Some(from) = next {
-            let page = selector.page(self.host, &self.latest, from, None).await?;
+            let page = self.selector.page(self.host, &self.latest, from, pages::MOST_BYTES, None).await?;
             rows.extend(page.rows);
+            self.make_room(copies * rows.iter().map(Changes::bytes).sum::<usize>())?;
             next = page.next;
         }
         Ok(rows)
+    }
+
+    fn make_room(&self, bytes: usize) -> Result<()> {
+        let limit = self.host.tuning.edit_bytes;
+        if bytes > limit {
+            return Err(too_many_rows(self.host));
+        } else if self.earlier_bytes + bytes > limit {
+            return Err(SqlState::POSTPONED.error("the statement waits for an epoch with room for it"));
+        }
+        Ok(())
     }
 
     /// The rows that go, and those that come.
@@ -163,4 +187,8 @@ impl Editor<'_> {
     fn partition_count(&self) -> usize {
         self.exchange.ownership.partition_count()
     }
+}
+
+fn slices(rows: &Changes, len: usize) -> impl Iterator<Item = Changes> {
+    (0..rows.len()).step_by(len).map(move |start| rows.slice(start..rows.len().min(start + len)))
 }

@@ -6,23 +6,28 @@
 mod edit;
 mod put;
 mod replay;
+mod search;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array};
 use futures::future::try_join_all;
-use seamline_core::source::SourceState;
-use seamline_core::write::{Put, Replay, Write};
-use seamline_core::{Catalog, Changes, Epoch, RelationId, Result, SqlState};
+use seamline_core::catalog::Definition;
+use seamline_core::expr::Expr;
+use seamline_core::write::{Action, Edit, Put, Replay, Write};
+use seamline_core::{Barrier, Catalog, Changes, Error, RelationId, Result, SqlState};
 use seamline_store::{Sorted, State, persevere};
 
 use self::edit::Editor;
 use self::replay::Puts;
+pub(crate) use self::search::Searches;
 use crate::exchange::Exchange;
 use crate::graph::{HIDDEN_KEY, rows_of};
 use crate::host::run_on;
-use crate::{Frame, Host};
+use crate::selection::Selector;
+use crate::{Frame, Host, offsets};
+use seamline_core::source::SourceState;
 
 /// One worker's part in applying one epoch's writes.
 pub(crate) struct Writer<'a> {
@@ -31,7 +36,7 @@ pub(crate) struct Writer<'a> {
     pub catalog: &'a Catalog,
     /// The tables as they were before this epoch.
     pub state: &'a State,
-    pub epoch: Epoch,
+    pub barrier: &'a Barrier,
 }
 
 /// What an epoch's writes came to.
@@ -55,7 +60,7 @@ struct Dispatched {
 }
 
 impl Writer<'_> {
-    pub async fn apply(&self, writes: Vec<Write>) -> Result<Written> {
+    pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches) -> Result<Written> {
         let Dispatched { frames, incomplete, mut outcomes, edit_places } = self.dispatch(writes);
         let mut frames = self.exchange.peers.exchange(frames).await?;
         if frames.iter().any(|frame| !frame.wanted.is_empty()) {
@@ -74,16 +79,19 @@ impl Writer<'_> {
             let trace = if truncated.contains(&table) { trace.blank() } else { trace };
             let partition_count = self.exchange.ownership.partition_count();
             let is_bag = self.catalog.get(table).is_some_and(|table| table.is_bag());
+            let is_keyless = self.catalog.get(table).is_some_and(|it| it.columns.len() < trace.layout().types().len());
             run_on(&self.host.foreground, async move {
-                let rows = Changes::concat(&rows);
+                let rows = Changes::concat(&{ rows });
                 let changes = match is_bag {
                     true => persevere(|| put::add(&store, &trace, &rows, partition_count)).await?,
+                    // Hidden keys are new, and replace nothing.
+                    false if is_keyless => Sorted::new(trace.layout(), &rows, partition_count),
                     false => persevere(|| put::resolve(&store, &trace, &rows, partition_count)).await?,
                 };
                 Ok((table, vec![changes]))
             })
         });
-        let mut changes: BTreeMap<_, _> = try_join_all(resolving).await?.into_iter().collect();
+        let mut changes: BTreeMap<_, Vec<_>> = try_join_all(resolving).await?.into_iter().collect();
 
         let source = |table: &RelationId| self.catalog.get(*table)?.source.as_ref();
         let is_copying = |table: &RelationId| source(table).is_some_and(|it| it.state == SourceState::Copying);
@@ -94,36 +102,98 @@ impl Writer<'_> {
             *changes = vec![Sorted::merge(trace.layout(), changes)];
         }
 
+        if self.barrier.definitions.iter().any(|definition| matches!(definition, Definition::Drop(_))) {
+            let offsets = self.state.trace(rows_of(RelationId::OFFSETS));
+            match persevere(|| offsets::of_dropped(&self.host.store, &offsets, self.catalog)).await {
+                // A drop must get through damage.
+                Err(error) if error.is_damage() => {}
+                removal => changes.entry(RelationId::OFFSETS).or_default().push(removal?),
+            }
+        }
+
+        let mut edited_bytes = 0;
         for (sender, index, edit) in edits {
             let changes = changes.entry(edit.table).or_default();
-            let editor = Editor {
-                host: self.host,
-                exchange: self.exchange,
-                table: self.catalog.get(edit.table).expect("checked by its sender"),
-                id: rows_of(edit.table),
-                latest: changes.iter().fold(self.state.trace(rows_of(edit.table)), |trace, rows| trace.with(rows)),
+            let outcome = match self.selector(&edit, changes, searches).await? {
+                Ok(selector) => self.edit(&edit, selector, changes, &mut edited_bytes).await?,
+                Err(error) => Err(error),
             };
-            let outcome = editor.apply(&edit.action).await?.map(|(row_count, edited)| {
-                // The puts' changes may be large, so only the edits' are merged as they go.
-                let earlier = changes.drain(changes.len().min(1)..);
-                let merged = Sorted::merge(editor.latest.layout(), &earlier.chain([edited]).collect::<Vec<_>>());
-                changes.push(merged);
-                row_count
-            });
             if sender == self.exchange.me {
                 outcomes[edit_places[index]] = outcome;
             }
         }
+        searches.follow(self.host, self.barrier, &changes);
         Ok(Written { changes, outcomes, restarted })
+    }
+
+    /// What finds an edit's rows here without a long scan, once all workers have one. The inner result is the statement's.
+    async fn selector(&self, edit: &Edit, changes: &[Sorted], searches: &mut Searches) -> Result<Result<Selector>> {
+        let (table, before) = (edit.table, self.state.trace(rows_of(edit.table)));
+        let (layout, partition_count) = (before.layout().clone(), self.exchange.ownership.partition_count());
+        let (Action::Delete(selection) | Action::Update(selection, _)) = &edit.action else {
+            return Ok(Ok(Selector::default()));
+        };
+        let (selector, filter) = (Selector::new(selection, &layout, partition_count), &selection.filter);
+        if selector.keys.is_some() {
+            return Ok(Ok(selector));
+        }
+        // A search would have a row pass the filter twice.
+        let is_volatile = |code| self.host.compiler.compile(code).is_ok_and(|function| function.is_volatile());
+        let is_large = before.stored_rows() > self.host.tuning.search_rows
+            && !matches!(filter, Some(Expr::Call { code, .. }) if is_volatile(code));
+        let is_ready =
+            if is_large { searches.is_finished(self.host, (table, before), filter, self.barrier.at) } else { Ok(true) };
+        Ok(match self.exchange.vote(is_ready.map(|is_ready| u64::from(!is_ready)), Vec::new()).await?.0 {
+            Ok(0) => {
+                let keys = is_large.then(|| searches.keys(self.host, table, filter, changes));
+                Ok(selector.among(keys.flatten(), &layout, partition_count))
+            }
+            Ok(_) => {
+                searches.renew(table, filter, self.barrier.at);
+                Err(SqlState::POSTPONED.error("the statement's rows are being searched for"))
+            }
+            Err(error) => {
+                searches.forget(table, filter);
+                Err(error)
+            }
+        })
+    }
+
+    /// Adds an edit's changes to the table's, and their size to `edited_bytes`.
+    async fn edit(
+        &self,
+        edit: &Edit,
+        selector: Selector,
+        changes: &mut Vec<Sorted>,
+        edited_bytes: &mut usize,
+    ) -> Result<Result<u64>> {
+        let editor = Editor {
+            selector,
+            earlier_bytes: *edited_bytes,
+            host: self.host,
+            exchange: self.exchange,
+            table: self.catalog.get(edit.table).expect("checked by its sender"),
+            id: rows_of(edit.table),
+            latest: changes.iter().fold(self.state.trace(rows_of(edit.table)), |trace, rows| trace.with(rows)),
+        };
+        Ok(editor.apply(&edit.action).await?.map(|(row_count, edited)| {
+            *edited_bytes += edited.bytes();
+            // The puts' changes may be large, so only the edits' are merged as they go.
+            let earlier = changes.drain(changes.len().min(1)..);
+            let merged = Sorted::merge(editor.latest.layout(), &earlier.chain([edited]).collect::<Vec<_>>());
+            changes.push(merged);
+            row_count
+        }))
     }
 
     /// Puts go to their keys' owners, and edits to everyone.
     fn dispatch(&self, writes: Vec<Write>) -> Dispatched {
         let (mut frames, mut outcomes, mut edit_places) = (self.exchange.frames(), Vec::new(), Vec::new());
         let (mut puts, mut rows_so_far) = (BTreeMap::<_, Puts>::new(), 0);
+        let is_gone = |table| self.catalog.get(table).is_none();
         for write in writes {
             let table = write.table();
-            if table != RelationId::OFFSETS && self.catalog.get(table).is_none() {
+            if table != RelationId::OFFSETS && is_gone(table) {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
                 continue;
             }
@@ -131,6 +201,9 @@ impl Writer<'_> {
                 puts.entry(table).or_default().prepare(replay);
             }
             match write {
+                Write::Put(put) if table == RelationId::OFFSETS && offsets::tables(put.rows.columns()).any(is_gone) => {
+                    outcomes.push(Ok(0));
+                }
                 Write::Put(put) | Write::Replay(Replay { put, .. }) => {
                     let rows = self.rows_of(put, rows_so_far);
                     rows_so_far += rows.len();
@@ -201,7 +274,15 @@ impl Writer<'_> {
 
     /// Keys that no committed row has: the epoch, the worker, and a count.
     fn hidden_keys(&self, rows_before: usize, count: usize) -> ArrayRef {
-        let first = i128::from(self.epoch.0) << 64 | (self.exchange.me as i128) << 40 | rows_before as i128;
+        let first = i128::from(self.barrier.epoch.0) << 64 | (self.exchange.me as i128) << 40 | rows_before as i128;
         Arc::new(Decimal128Array::from_iter_values(first..first + count as i128).with_data_type(HIDDEN_KEY))
     }
+}
+
+fn too_many_rows(host: &Host) -> Error {
+    SqlState::LIMIT_EXCEEDED.error(format!(
+        "one statement can change at most {} MiB of rows on a worker with this --memory, counting the old and the new; \
+         split it by a condition",
+        host.tuning.edit_bytes >> 20
+    ))
 }

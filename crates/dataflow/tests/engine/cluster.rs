@@ -221,8 +221,12 @@ impl Cluster {
 
     /// The selected rows at the last commit, sorted.
     pub async fn read(&self, relation: RelationId, selection: Selection) -> Result<Vec<Row>> {
+        let width = self.committed.as_ref().unwrap().1.get(relation).unwrap().columns.len();
+        self.rows(Read { relation, selection, columns: (0..width).collect() }).await
+    }
+
+    pub async fn rows(&self, read: Read) -> Result<Vec<Row>> {
         let (commit, catalog, _) = self.committed.as_ref().unwrap();
-        let read = Read { relation, selection, columns: (0..catalog.get(relation).unwrap().columns.len()).collect() };
         let caller: Arc<dyn Caller> = self.network.clone();
         let streams = seamline_dataflow::read(&self.network.hosts[0], &caller, commit, catalog, read).await?;
         let batches: Vec<_> = futures::stream::iter(streams).flatten().try_collect().await?;
@@ -254,6 +258,7 @@ impl Cluster {
             background: Handle::current(),
             threads: 2,
             memory_bytes: 1 << 30,
+            pages: Default::default(),
             processor_time: || seamline_model::PROCESSOR_TIME.get(),
             tuning: self.tuning,
         }

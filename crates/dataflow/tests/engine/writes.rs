@@ -1,9 +1,15 @@
 //! Statements apply in one order, and on all partitions or on none.
 
+use std::time::Duration;
+
+use seamline_core::catalog::Definition;
+use seamline_core::cluster::Read;
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::write::{Action, ConflictUpdate, Edit, Write};
 use seamline_core::{RelationId, SqlState};
+use seamline_dataflow::offsets;
 use seamline_model::{Op, Row, batch_of};
+use tokio::time::Instant;
 
 use crate::cluster::{Cluster, for_seeds};
 
@@ -92,5 +98,50 @@ fn a_table_without_a_key_keeps_equal_rows_apart() {
             cluster.commit().await;
         }
         assert_eq!(cluster.read(table, Selection::default()).await.unwrap().len(), 12);
+    });
+}
+
+#[test]
+fn no_epoch_waits_for_the_scan_of_an_edit_which_then_sees_the_rows_that_changed_meanwhile() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = ten_rows(seed).await;
+        cluster.put(table, rows((10..100).map(|key| (key, key))).into_iter().map(|row| (row, false)).collect());
+        cluster.commit().await;
+        cluster.tuning.search_rows = 0;
+        cluster.restart(1).await;
+        cluster.slow_reads(Duration::from_secs(5));
+        let delete = Action::Delete(Selection { filter: Some(Op::Less.of(&[0, 1])), pins: Vec::new() });
+
+        let began = Instant::now();
+        edit(&mut cluster, table, delete.clone());
+        assert_eq!(cluster.epoch().await[0].clone().unwrap_err().state, SqlState::POSTPONED);
+        assert!(began.elapsed() < Duration::from_secs(1), "the epoch waited for the store");
+        cluster.slow_reads(Duration::ZERO);
+        for changed in [[(1, 2), (2, 3), (100, 101)], [(2, 2), (3, 4), (4, 4)]] {
+            cluster.put(table, rows(changed).into_iter().map(|row| (row, false)).collect());
+            cluster.epoch().await;
+        }
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        cluster.put(table, vec![(vec![Some(5), Some(6)], false)]);
+        edit(&mut cluster, table, delete);
+        expect(cluster, table, &[Ok(4)], rows((0..100).filter(|key| ![1, 3, 5].contains(key)).map(|key| (key, key))))
+            .await;
+    });
+}
+
+#[test]
+fn a_dropped_table_takes_its_offsets_with_it_even_those_of_its_last_epoch() {
+    for_seeds(3, |seed| async move {
+        let (mut cluster, kept) = ten_rows(seed).await;
+        let dropped = cluster.create_table(2, &[0]);
+        for table in [kept, dropped] {
+            cluster.write(Write::Put(offsets::put(table, "early", 1)));
+        }
+        cluster.commit().await;
+        cluster.define(Definition::Drop(dropped));
+        cluster.write(Write::Put(offsets::put(dropped, "late", 1)));
+        cluster.commit().await;
+        let read = Read { relation: RelationId::OFFSETS, selection: Selection::default(), columns: vec![0] };
+        assert_eq!(cluster.rows(read).await.unwrap(), [[Some(kept.0.into())]]);
     });
 }

@@ -1,23 +1,19 @@
 //! `COPY ... FROM STDIN`: bytes in, cut anywhere, and one write out.
 //!
 //! Nothing is written until all the data has come and been found good, which makes the statement atomic. The price is
-//! that its rows are held in memory, as columns, and so are limited in size.
+//! that its rows are held in memory, as columns, under a [`Claim`](seamline_sql::Claim).
 
 mod records;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
+use seamline_core::Error;
 use seamline_core::write::Put;
-use seamline_core::{Error, SqlState};
 use seamline_sql::{CopyFormat, CopyIn};
 
 use self::records::{Fields, Next, malformed};
 use crate::value::{self, Format};
 
-const LIMIT_EXCEEDED: SqlState = SqlState::new("54000");
-
-/// The most that one statement's rows may take, as columns.
-const MAX_BYTES: usize = 1 << 30;
 /// Input is turned into columns in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
 const BATCH_ROWS: usize = 8192;
@@ -63,12 +59,17 @@ impl Loader {
         if self.copy.format == CopyFormat::Binary { Format::Binary } else { Format::Text }
     }
 
+    /// The memory that the rows so far take.
+    pub fn bytes(&self) -> usize {
+        self.bytes_held + self.input.len()
+    }
+
     /// Takes more of the data, and says whether it is time to [`Self::convert`].
     pub fn push(&mut self, data: &[u8]) -> bool {
         if !self.ended {
             self.input.extend_from_slice(data);
         }
-        self.input.len() >= self.convert_at.min(MAX_BYTES + 1)
+        self.input.len() >= self.convert_at
     }
 
     /// Turns the records that have come into columns.
@@ -90,11 +91,7 @@ impl Loader {
     fn convert_all(mut self, is_last: bool) -> Result<Self, BadData> {
         let input = std::mem::take(&mut self.input);
         let mut rest = &input[..];
-        while self.convert_batch(&mut rest, is_last)? == BATCH_ROWS && self.bytes_held <= MAX_BYTES {}
-        if self.bytes_held + rest.len() > MAX_BYTES {
-            let message = "one COPY takes at most 1 GiB; split the data, or stream it over Arrow Flight";
-            return Err(self.bad(0, None, LIMIT_EXCEEDED.error(message)));
-        }
+        while self.convert_batch(&mut rest, is_last)? == BATCH_ROWS {}
         self.input = rest.to_vec();
         self.convert_at = PIECE_BYTES.max(2 * rest.len());
         Ok(self)

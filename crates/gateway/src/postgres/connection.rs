@@ -16,7 +16,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::ParameterStatus;
 use seamline_core::write::{Put, Write};
 use seamline_core::{RelationId, Result, SqlState};
-use seamline_sql::{CopyIn, Parsed};
+use seamline_sql::{Claim, CopyIn, Parsed};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -186,8 +186,11 @@ impl<'a> Connection<'a> {
         interrupt: &Interrupt,
     ) -> Result<Option<Rows>, Failure> {
         if statement.is_blind_insert() {
-            let put = interrupt.guard(self.session.rows_of_insert(statement, parameters)).await?;
+            let (put, claim) = interrupt.guard(self.session.rows_of_insert(statement, parameters)).await?;
             self.gather(put).await?;
+            if claim.holds_any() {
+                self.settle().await?;
+            }
             return Ok(None);
         }
         self.settle().await?;
@@ -252,7 +255,7 @@ impl<'a> Connection<'a> {
 
     async fn copy_in(&mut self, copy: CopyIn, interrupt: &Interrupt) -> Result<(), Failure> {
         let columns = copy.target.columns.len();
-        let mut loader = Loader::new(copy);
+        let (mut loader, mut claim) = (Loader::new(copy), Claim::default());
         let format = loader.format();
         self.wire.send(CopyInResponse::new(format as i8, columns as i16, vec![format as i16; columns]));
         self.wire.flush().await?;
@@ -264,6 +267,7 @@ impl<'a> Connection<'a> {
             };
             match message {
                 Frontend::CopyData(data) => {
+                    interrupt.guard(claim.grow_to(loader.bytes() + data.data.len())).await?;
                     if loader.push(&data.data) {
                         loader = interrupt.guard(compute(move || Ok(loader.convert()))).await??;
                     }

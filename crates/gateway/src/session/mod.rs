@@ -17,7 +17,7 @@ use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result, SqlState};
-use seamline_sql::{Context, Control, CopyIn, Description, Parsed, Statement, Type};
+use seamline_sql::{Claim, Context, Control, CopyIn, Description, Parsed, Statement, Type};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -116,7 +116,8 @@ impl Session {
                 return Ok(Response::Rows(Rows::new(fields, batches, expires)));
             }
             Statement::Mutation(mutation) => {
-                let write = interrupt.guard(self.evaluate(mutation.into_write(self.cluster.clone(), snapshot))).await?;
+                let (write, _claim) =
+                    interrupt.guard(self.evaluate(mutation.into_write(self.cluster.clone(), snapshot))).await?;
                 let rows = self.write(write, 1, interrupt).await?;
                 return Ok(Response::Done(counted(tag, rows)));
             }
@@ -135,12 +136,12 @@ impl Session {
     }
 
     /// The rows of an `INSERT` that reads nothing, for [`Self::write`].
-    pub async fn rows_of_insert(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<Put> {
+    pub async fn rows_of_insert(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Put, Claim)> {
         self.admit(parsed)?;
         if let (Statement::Mutation(insert), snapshot) = self.plan(parsed, parameters).await?
-            && let Write::Put(put) = insert.into_write(self.cluster.clone(), snapshot).await?
+            && let (Write::Put(put), claim) = insert.into_write(self.cluster.clone(), snapshot).await?
         {
-            return Ok(put);
+            return Ok((put, claim));
         }
         unreachable!("an INSERT that reads nothing is a Put")
     }

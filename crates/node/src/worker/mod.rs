@@ -186,9 +186,14 @@ impl Shared {
             return self.pass_on(write).await;
         }
         let seat = self.seat()?;
+        if let Write::Put(put) = &write
+            && seat.terms.suspects_damage
+        {
+            self.snapshots.try_put(put).await?;
+        }
         let room = seat.inbox.room_for(std::slice::from_ref(&write)).await?;
         let (outcome, epoch) = seat.inbox.admit_statement(room, write).receipt().await?;
-        if seat.committed(epoch).await {
+        if outcome.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) || seat.committed(epoch).await {
             return outcome;
         }
         // The leader may have committed it without living to say so.
@@ -215,9 +220,12 @@ impl Cluster for Worker {
     }
 
     async fn write(&self, write: Write) -> Result<u64> {
-        match self.0.patiently(|| self.0.write(write.clone())).await {
-            Err(error) if error.state == SqlState::UNAVAILABLE => Err(self.0.with_troubles(error).await),
-            outcome => outcome,
+        loop {
+            match self.0.patiently(|| self.0.write(write.clone())).await {
+                Err(error) if error.state == SqlState::POSTPONED => sleep(RETRY_AFTER).await,
+                Err(error) if error.state == SqlState::UNAVAILABLE => return Err(self.0.with_troubles(error).await),
+                outcome => return outcome,
+            }
         }
     }
 

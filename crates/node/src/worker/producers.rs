@@ -139,6 +139,10 @@ struct AtHome {
 #[async_trait]
 impl Producer for AtHome {
     async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
+        let is_next = self.seat.producers.positions.lock()[&self.key].offset + 1 == offset;
+        if self.seat.terms.suspects_damage && is_next {
+            self.snapshots.try_put(&batch).await?;
+        }
         let admitted = self.admit(offset, batch).await;
         if admitted.as_ref().is_err_and(|error| error.state == SqlState::INVALID_ARGUMENT) {
             confirm_home(&self.snapshots, &self.seat).await?;

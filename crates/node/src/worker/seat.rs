@@ -120,7 +120,7 @@ impl Seat {
 
     async fn open(&self, host: &Host, world: &Environment, calls: Arc<Calls>, arriving: Arriving) -> Result<Dataflow> {
         let mesh = Mesh::connect(self, world, arriving).await?;
-        let Start { generation, workers, ownership, commit } = self.terms.clone();
+        let Start { generation, workers, ownership, commit, .. } = self.terms.clone();
         let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
         Dataflow::open(host.clone(), assignment, Arc::new(mesh), calls).await
     }
@@ -145,7 +145,11 @@ impl Seat {
                 }
             };
             last = barrier.epoch;
-            let mut sealed = dataflow.run_epoch(&barrier, self.inbox.take(barrier.epoch)).await?;
+            let sealed = dataflow.run_epoch(&barrier, self.inbox.take(barrier.epoch)).await;
+            if let Some(damage) = sealed.as_ref().err().filter(|error| error.is_damage()) {
+                self.leader.report(Progress::Damage(dataflow.failed_view(), damage.message.clone()));
+            }
+            let mut sealed = sealed?;
             if let Some(observer) = &probes.observer {
                 observer(self.terms.generation, barrier.epoch, &dataflow);
             }

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use seamline_control::{Horizon, Reads};
 use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Extent, Generation, Result, SqlState};
 use seamline_dataflow::{Caller, Host};
 use seamline_store::log::{CommitLog, Entry};
@@ -57,6 +58,13 @@ impl Snapshots {
         let (asker, answer) = oneshot::channel();
         let _ = self.askers.send(asker).await;
         answer.await.map_err(|_| unavailable("this worker is stopping"))?
+    }
+
+    /// Fails if a put would meet damaged rows. An epoch can't leave one write out, and would have to be given up.
+    pub(super) async fn try_put(&self, put: &Put) -> Result<()> {
+        let latest = self.latest().await?;
+        let trial = seamline_dataflow::try_put(&self.host, &self.caller, &latest.commit, &latest.catalog, put);
+        trial.or_else(|error| self.judge(latest.commit.epoch, error)).await
     }
 
     pub(super) fn hear_of(&self, commit: Epoch) {

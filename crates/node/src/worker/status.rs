@@ -29,7 +29,7 @@ impl Shared {
         Ok(status)
     }
 
-    /// Adds what the workers say of the store, since damage there looks to a write like one recovery after another.
+    /// Adds what the workers say of the store, since trouble there looks to a write like a recovery.
     pub(super) async fn with_troubles(&self, mut error: Error) -> Error {
         if let Ok(Ok(Status { nodes, .. })) = timeout(EXPLAIN_WITHIN, self.status()).await {
             error

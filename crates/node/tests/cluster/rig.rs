@@ -115,6 +115,7 @@ impl Rig {
             background: Handle::current(),
             threads: 1,
             memory_bytes: 64 << 20,
+            pages: Default::default(),
             processor_time: || Duration::ZERO,
             tuning: Tuning::default(),
         }

@@ -15,6 +15,7 @@ use tracing_subscriber::EnvFilter;
 const STACK_BYTES: usize = 32 << 20;
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
 const PURGE_DELAY_MS: libc::c_long = 1000;
+const WATCH_EVERY: Duration = Duration::from_millis(20);
 const LOWEST_PRIORITY: libc::c_int = 19;
 
 /// A set of threads with one job.
@@ -60,6 +61,29 @@ impl Pool {
 /// How long the calling thread has been running on a processor.
 pub fn processor_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// Has the allocator give freed memory back at once, whenever the process holds most of `memory_bytes`. Otherwise what
+/// one burst of work has freed counts for seconds, on top of what the next takes.
+pub fn release_memory_near(memory_bytes: u64) -> Result<()> {
+    // SAFETY: it only reads a constant.
+    let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
+    let held = move || {
+        let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+        let mut pages = counts.split(' ').skip(1).map_while(|count| count.parse::<u64>().ok());
+        let (resident, of_files) = (pages.next()?, pages.next()?);
+        Some(resident.saturating_sub(of_files) * page_bytes)
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(move || {
+        while let Some(bytes) = held() {
+            if bytes > memory_bytes / 4 * 3 {
+                // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
+                unsafe { libmimalloc_sys::mi_collect(true) };
+            }
+            std::thread::sleep(WATCH_EVERY);
+        }
+    })?;
+    Ok(())
 }
 
 /// Sets up logging, panics, the allocator and the limit on open files. Call it before any thread is started.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use seamline_core::Addresses;
 use seamline_core::cluster::Cluster;
-use seamline_dataflow::{Host, Tuning};
+use seamline_dataflow::{Host, Pages, Tuning};
 use seamline_gateway::{Gateway, serve_flight, serve_http, serve_sql};
 use seamline_node::Worker;
 use seamline_sql::SqlCompiler;
@@ -33,6 +33,7 @@ const SPARE_QUERY_THREADS: usize = 4;
 
 pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()> {
     process::prepare();
+    process::release_memory_near(resources.memory)?;
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
@@ -41,6 +42,8 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     let cache = identity.dir.join("cache");
     seamline_sql::limit_reads(resources.memory as usize / 3, &identity.dir.join("spill"), resources.cache)
         .context("can't make a folder for reads to spill to")?;
+    let tuning = Tuning::within(resources.memory);
+    seamline_sql::limit_writes(tuning.edit_bytes);
     let host = Host {
         store: Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?,
         compiler: Arc::new(SqlCompiler),
@@ -49,7 +52,8 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         threads,
         memory_bytes: resources.memory,
         processor_time: process::processor_time,
-        tuning: Tuning::within(resources.memory),
+        pages: Pages::default(),
+        tuning,
     };
     let address = |port| Some(identity.access.address(port));
     let addresses = Addresses { peer: peer_address, sql: address(ports.sql()), flight: address(ports.flight()) };

@@ -33,7 +33,10 @@ impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let (world, path) = (self.0.world, path.clone());
         let put = move || {
-            world.audit().object_put(name(&path), &Bytes::from(payload.clone()));
+            // A probe is no object.
+            if path.as_ref() != "probe" {
+                world.audit().object_put(name(&path), &Bytes::from(payload.clone()));
+            }
             at_once(world.objects.put_opts(&path, payload, options))
         };
         self.request(put).await

@@ -25,6 +25,10 @@ impl expr::Function for Scalar {
     fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef> {
         self.evaluate(arguments.columns(), arguments.num_rows())
     }
+
+    fn is_volatile(&self) -> bool {
+        Self::is_volatile(self)
+    }
 }
 
 impl Scalar {

@@ -49,7 +49,7 @@ async fn execute(memory: &mut Memory, sql: &str) -> Result<Answer> {
                     }
                 }
             }
-            Statement::Mutation(mutation) => memory.apply(mutation.into_write(cluster.clone(), cluster).await?)?,
+            Statement::Mutation(mutation) => memory.apply(mutation.into_write(cluster.clone(), cluster).await?.0)?,
             Statement::Command(Command::Create { relation, .. }) | Statement::CreateView { relation, .. } => {
                 memory.create(relation)
             }

@@ -1,0 +1,152 @@
+//! Finds the rows of an `UPDATE` or a `DELETE` in a large table, off the barrier's path.
+//!
+//! > **Invariant.** Between epochs, a finished search has the key of every row here that its filter may pass.
+//!
+//! It scans a sealed trace in the background, and each epoch adds the keys of the new rows that pass. Until it has
+//! finished everywhere, the statement does nothing and is sent again. It then runs as any other does, in one epoch and
+//! against the latest rows, but looks at those keys alone. So a search is only a cache, and losing one costs only time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use arrow::array::BooleanArray;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use seamline_core::expr::Expr;
+use seamline_core::{Barrier, Changes, RelationId, Result, SqlState};
+use seamline_store::{Cut, Key, Layout, Sorted, Trace, persevere};
+
+use super::too_many_rows;
+use crate::Host;
+use crate::host::run_on;
+use crate::scalar::{Scalar, truth};
+
+const PAGE_BYTES: usize = 4 << 20;
+/// A search is kept for this long, and for this many commits, after a statement last waited for it.
+const KEPT_FOR: Duration = Duration::from_secs(3);
+const KEPT_COMMITS: u32 = 4;
+
+/// One worker's searches.
+#[derive(Default)]
+pub(crate) struct Searches(Vec<Search>);
+
+struct Search {
+    table: RelationId,
+    sieve: Sieve,
+    scan: Shared<BoxFuture<'static, Result<()>>>,
+    awaited_at: SystemTime,
+    commits_since: u32,
+}
+
+/// Gathers keys, from the scan and from the epochs.
+#[derive(Clone)]
+struct Sieve {
+    layout: Arc<Layout>,
+    filter: Option<Expr>,
+    keys: Arc<Mutex<Vec<Changes>>>,
+}
+
+impl Searches {
+    /// Whether the search has finished. It is started from `table` as it was before this epoch, if it hasn't been.
+    pub fn is_finished(
+        &mut self,
+        host: &Host,
+        (table, before): (RelationId, Trace),
+        filter: &Option<Expr>,
+        now: SystemTime,
+    ) -> Result<bool> {
+        let Some(search) = self.0.iter().find(|search| search.is_for(table, filter)) else {
+            let sieve = Sieve { layout: before.layout().clone(), filter: filter.clone(), keys: Arc::default() };
+            let scan = run_on(&host.background, sieve.clone().scan(host.clone(), before)).boxed().shared();
+            self.0.push(Search { table, sieve, scan, awaited_at: now, commits_since: 0 });
+            return Ok(false);
+        };
+        Ok(search.scan.clone().now_or_never().transpose()?.is_some())
+    }
+
+    /// Keeps a search for a statement that will be sent again.
+    pub fn renew(&mut self, table: RelationId, filter: &Option<Expr>, now: SystemTime) {
+        for search in self.0.iter_mut().filter(|search| search.is_for(table, filter)) {
+            (search.awaited_at, search.commits_since) = (now, 0);
+        }
+    }
+
+    pub fn forget(&mut self, table: RelationId, filter: &Option<Expr>) {
+        self.0.retain(|search| !search.is_for(table, filter));
+    }
+
+    /// What a finished search has, and the keys that this epoch's `changes` add to that.
+    pub fn keys(&self, host: &Host, table: RelationId, filter: &Option<Expr>, changes: &[Sorted]) -> Option<Changes> {
+        let sieve = &self.0.iter().find(|search| search.is_for(table, filter))?.sieve;
+        let mut keys = vec![sieve.layout.of_key().nothing()];
+        keys.extend(changes.iter().map(|changes| sieve.keys_of(host, changes.changes())));
+        Some(Changes::concat(keys.iter().chain(sieve.keys.lock().iter())))
+    }
+
+    /// Takes the searches through an epoch's changes.
+    pub fn follow(&mut self, host: &Host, barrier: &Barrier, changes: &BTreeMap<RelationId, Vec<Sorted>>) {
+        self.0.retain_mut(|search| {
+            search.commits_since += u32::from(barrier.commit);
+            let is_recent = barrier.at.duration_since(search.awaited_at).is_ok_and(|age| age < KEPT_FOR);
+            is_recent || search.commits_since <= KEPT_COMMITS
+        });
+        for Search { table, sieve, .. } in &self.0 {
+            changes.get(table).into_iter().flatten().for_each(|changes| _ = sieve.add(host, changes.changes()));
+        }
+        if self.0.iter().map(|search| search.sieve.bytes()).sum::<usize>() > host.tuning.edit_bytes {
+            let largest = self.0.iter_mut().max_by_key(|search| search.sieve.bytes()).expect("one that has keys");
+            let crowded = SqlState::OUT_OF_MEMORY.error("too many large updates and deletes at once; try again");
+            largest.scan = std::future::ready(Err(crowded)).boxed().shared();
+            largest.sieve.keys = Arc::default();
+        }
+    }
+}
+
+impl Search {
+    fn is_for(&self, table: RelationId, filter: &Option<Expr>) -> bool {
+        self.table == table && self.sieve.filter == *filter
+    }
+}
+
+impl Sieve {
+    async fn scan(self, host: Host, table: Trace) -> Result<()> {
+        let wanted = [&self.layout.key_columns()[..], self.filter.as_ref().map_or(&[][..], Expr::columns)].concat();
+        let (mut range, mut found) = (Key::everything(), 0);
+        while !range.is_empty() {
+            let page = persevere(|| table.page(&host.store, &range, table.rows_in(PAGE_BYTES), Cut::Anywhere)).await?;
+            found += self.add(&host, &page.present(Some(&wanted)));
+            if found > table.rows_in(host.tuning.edit_bytes) {
+                return Err(too_many_rows(&host));
+            }
+            range.start = page.end;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Returns how many keys it added.
+    fn add(&self, host: &Host, rows: &Changes) -> usize {
+        let keys = self.keys_of(host, rows);
+        let count = keys.len();
+        self.keys.lock().extend((count > 0).then_some(keys));
+        count
+    }
+
+    /// A row on which the filter fails is kept too: the statement must fail if that row is still there when it runs.
+    fn keys_of(&self, host: &Host, rows: &Changes) -> Changes {
+        let rows = rows.filter(&rows.weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
+        let keys = rows.project(&self.layout.key_columns());
+        let Some(filter) = self.filter.as_ref().map(Scalar::from) else { return keys };
+        let mut has_failed = false;
+        let values = filter.evaluate_each(&*host.compiler, &rows, &mut |_, _| has_failed = true);
+        let passes = truth(&values);
+        let may_pass = |row| passes.value(row) || values.is_null(row);
+        keys.filter(&if has_failed { (0..rows.len()).map(may_pass).collect() } else { passes })
+    }
+
+    fn bytes(&self) -> usize {
+        self.keys.lock().iter().map(Changes::bytes).sum()
+    }
+}

@@ -1,0 +1,93 @@
+"""`--memory` and `--cache` are real bounds, as the operating system sees them."""
+
+import contextlib
+import re
+import threading
+from pathlib import Path
+
+import pytest
+
+from harness import PATIENCE_S, in_background, refused
+
+MEMORY_MIB = 256
+ROW = "id bigint PRIMARY KEY, key int, n bigint, text text"
+
+
+@pytest.fixture
+def cluster(launch):
+    """One worker, which must stay within a quarter more than its memory, mapped files aside."""
+    cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB", cache="64MiB")
+    status = Path(f"/proc/{cluster.workers[0].pid}/status")
+    with peak_of(lambda: int(re.search(r"RssAnon:\s*(\d+)", status.read_text())[1]) >> 10) as peak:
+        yield cluster
+    print(f"at most {peak[0]} MiB")
+    assert peak[0] <= MEMORY_MIB * 1.25
+
+
+@contextlib.contextmanager
+def peak_of(measure):
+    peak, stop = [0], threading.Event()
+
+    def watch():
+        while not stop.wait(0.005):
+            peak[0] = max(peak[0], measure())
+
+    watching = in_background(watch)
+    try:
+        yield peak
+    finally:
+        stop.set()
+    watching.result()
+
+
+def rows_between(first, last):
+    """About 100 bytes each, which don't compress, and all with one `key`."""
+    text = "md5(id::text) || md5((-id)::text)"
+    return f"SELECT id, 7, 0, {text} FROM generate_series({first}, {last}) AS ids (id)"
+
+
+def load(cluster, rows):
+    cluster.sql(f"CREATE TABLE t ({ROW})")
+    for first in range(0, rows, 200_000):
+        cluster.sql(f"INSERT INTO t {rows_between(first + 1, min(rows, first + 200_000))}")
+
+
+def copy(cluster, first, rows):
+    with cluster.connect() as connection, connection.cursor().copy("COPY t FROM STDIN") as data:
+        for start in range(first, first + rows, 10_000):
+            data.write("".join(f"{id}\t7\t0\t{id:080}\n" for id in range(start, start + 10_000)))
+
+
+def test_statements_that_are_too_large_fail_alone_and_large_ones_take_turns(cluster):
+    load(cluster, 0)
+    with refused("54000", "split it"):
+        copy(cluster, 0, 2_000_000)
+    with refused("54000", "split it"):
+        cluster.sql(f"INSERT INTO t {rows_between(1, 10**9)}")
+    for copying in [in_background(copy, cluster, first, 250_000) for first in range(0, 3_000_000, 250_000)]:
+        copying.result(PATIENCE_S)
+    for statement in ["UPDATE t SET n = 1", "DELETE FROM t", "UPDATE t SET text = repeat(text, 40) WHERE id < 100000"]:
+        with refused("54000", "split it"):
+            cluster.sql(statement)
+    assert cluster.sql("SELECT count(*), sum(n), max(length(text)) FROM t") == [(3_000_000, 0, 80)]
+
+
+def test_edits_that_scan_a_large_table_lose_no_increment(cluster):
+    load(cluster, 600_000)
+    statements = [f"UPDATE t SET n = n + 1 WHERE id % 100 < {1 + client % 2}" for client in range(8)]
+    for client in [in_background(cluster.sql, *[statement] * 3) for statement in statements]:
+        client.result(PATIENCE_S)
+    assert cluster.sql("SELECT n, count(*) FROM t WHERE n > 0 GROUP BY 1 ORDER BY 1") == [(12, 6000), (24, 6000)]
+    with refused("22012"):
+        cluster.sql("DELETE FROM t WHERE 1 / (id - 500000) > 0")
+    cluster.sql("DELETE FROM t WHERE random() < 0.1")
+    assert 535_000 < cluster.value("SELECT count(*) FROM t") < 545_000
+
+
+def test_many_clients_may_stop_fetching(cluster):
+    load(cluster, 600_000)
+    with contextlib.ExitStack() as stack:
+        for _ in range(80):
+            rows = stack.enter_context(cluster.connect()).cursor().stream("SELECT * FROM t")
+            next(stack.enter_context(contextlib.closing(rows)))
+        assert cluster.value("SELECT count(text) FROM t") == 600_000
