@@ -1,25 +1,34 @@
 //! Whether the cluster can afford a view for good.
 //!
-//! A scan can be slowed, but a view's *upkeep*, what the live changes cost it, can't. So that is watched throughout the
-//! backfill, and a view is refused once it has *strained* the cluster for some seconds: epochs leave no reserve, the
-//! view's processor time is a large part of them, and the load is not to blame. A pause or a busy machine makes epochs
-//! long too, but adds no processor time.
+//! An unfinished view may trail, but once it is ready every epoch pays its *upkeep*: what the live changes cost it. So
+//! that is measured throughout the backfill, and the view joins only if the epochs have room for it. Otherwise it waits,
+//! as the load may pass; and is refused if the load doesn't, or if the view is so costly that the load is not to blame.
+//!
+//! Upkeep is processor time. A pause or a slow store makes a view trail too, but adds nothing to that.
 
 use std::time::Duration;
 
-use seamline_core::BuildProgress;
+use seamline_core::{BuildProgress, EpochReport};
 
-/// Epochs this long leave less than a fifth of the usual time between barriers.
-const NO_RESERVE: Duration = Duration::from_millis(200);
-/// Epochs this long are falling behind.
-const BEHIND: Duration = Duration::from_millis(500);
+/// The share of the time that epochs may take, with the view in them. What is left is the reserve.
+const MOST_BUSY: f64 = 0.9;
+/// With this much room, there is no need to look twice.
+const AT_EASE: f64 = 0.5;
+/// A view that takes less of a thread than this is ready as soon as it is built.
+const SLIGHT: f64 = 0.15;
+/// One that takes this much, and is costly, strains the cluster.
+const HEAVY: f64 = 0.75;
+/// A flow runs on one thread in an epoch, so a view can't count on many.
+const THREADS_FOR_A_VIEW: usize = 2;
 /// Ordinary views take a microsecond or two.
 const COSTLY_CHANGE: Duration = Duration::from_micros(20);
-const MAX_STRAIN: Duration = Duration::from_secs(3);
+/// How long a view may go without room: if it is costly, and otherwise.
+const MAX_STRAIN: Duration = Duration::from_secs(8);
+const MAX_WAIT: Duration = Duration::from_secs(60);
+/// Producers that are pushed back for this long send as fast as they are let. They would never leave any room.
+const BULK_LOAD: Duration = Duration::from_secs(30);
 /// One epoch counts for no more than this, and averages reach about this far back.
 const MOMENT: Duration = Duration::from_secs(1);
-/// A view that takes less of a thread than this is ready as soon as it is built. Others are watched a moment longer.
-const SLIGHT: f64 = 0.15;
 
 /// One epoch, as the leader saw it.
 #[derive(Clone, Copy)]
@@ -40,63 +49,98 @@ impl Lap {
         let weight = self.elapsed.min(MOMENT).div_duration_f64(MOMENT);
         *average = *average * (1.0 - weight) + amount / self.elapsed.max(MOMENT).as_secs_f64();
     }
+
+    /// Moves a count of the time for which something has mostly been so.
+    fn count(&self, time: &mut Duration, is_so: bool) {
+        let moment = self.elapsed.min(MOMENT);
+        *time = if is_so { *time + moment } else { time.saturating_sub(moment) };
+    }
 }
 
 /// What the cluster has had to do lately.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
-    changes_per_second: f64,
     /// The share of the time that it spent in epochs.
     busy: f64,
+    /// Those of the smallest worker.
+    threads: usize,
+    /// For how long it has mostly been pushing back.
+    pushing_back: Duration,
 }
 
 impl Load {
-    pub(crate) fn observe(&mut self, lap: Lap) {
-        lap.average(&mut self.changes_per_second, lap.changes as f64);
+    pub(crate) fn observe(&mut self, lap: Lap, reports: &[EpochReport]) {
         lap.average(&mut self.busy, lap.took.as_secs_f64());
+        self.threads = reports.iter().map(|report| report.threads).min().unwrap_or(1);
+        lap.count(&mut self.pushing_back, reports.iter().any(|report| report.pushed_back));
+        self.pushing_back = self.pushing_back.min(BULK_LOAD + 5 * MOMENT);
+    }
+
+    /// What `busy` would be, with this many more threads' worth of work on a worker.
+    fn with(&self, threads: f64) -> f64 {
+        self.busy + threads / self.threads.clamp(1, THREADS_FOR_A_VIEW) as f64
     }
 }
 
 /// The case for and against one view.
+#[derive(Default)]
 pub(crate) struct Admission {
-    /// The load before the view came.
-    before: Load,
     /// The threads that its upkeep takes on the worker where that is most.
     threads: f64,
+    /// All its upkeep so far, and all changes to tables meanwhile.
+    upkeep: Duration,
+    changes: u64,
+    /// For how long it has mostly been costly and heavy, and for how long held up for lack of room.
     strain: Duration,
+    waited: Duration,
+    is_crowded: bool,
     built_at: Option<Duration>,
 }
 
 impl Admission {
-    pub(crate) fn new(before: Load) -> Self {
-        Self { before, threads: 0.0, strain: Duration::ZERO, built_at: None }
-    }
-
     /// Takes every worker's report of the view for one epoch. Returns why it is refused, if it is.
-    pub(crate) fn observe(&mut self, lap: Lap, load: Load, parts: &[&BuildProgress]) -> Option<String> {
+    pub(crate) fn observe(&mut self, lap: Lap, load: Load, parts: &[&BuildProgress], is_built: bool) -> Option<String> {
         let upkeeps = || parts.iter().map(|part| part.upkeep);
-        let most = upkeeps().max().unwrap_or_default();
-        lap.average(&mut self.threads, most.as_secs_f64());
+        lap.average(&mut self.threads, upkeeps().max().unwrap_or_default().as_secs_f64());
+        (self.upkeep, self.changes) = (self.upkeep + upkeeps().sum(), self.changes + lap.changes);
+        let strains = self.is_costly() && self.threads >= HEAVY;
+        lap.count(&mut self.strain, strains);
 
-        let is_costly = upkeeps().sum::<Duration>() > COSTLY_CHANGE.mul_f64(lap.changes as f64);
-        // The cluster coped with as much before.
-        let is_last_straw = self.before.busy < 0.8 && load.changes_per_second <= self.before.changes_per_second * 1.25;
-        let strains =
-            most * 3 >= lap.took && (is_costly && lap.took >= NO_RESERVE || is_last_straw && lap.took >= BEHIND);
-        let moment = lap.elapsed.min(MOMENT);
-        self.strain = if strains { self.strain + moment } else { self.strain.saturating_sub(moment) };
-        (self.strain >= MAX_STRAIN).then(|| {
-            format!(
-                "keeping it up to date takes {most:.0?} of processor time in each epoch on one worker, which leaves the \
-                 cluster no reserve. Add workers, or make the view cheaper: filter earlier, or join on a more selective key"
-            )
-        })
+        let is_trailing = parts.iter().any(|part| part.is_trailing);
+        let lacks_room = load.with(self.threads) > MOST_BUSY;
+        let is_kept_out = is_built && self.threads >= SLIGHT && load.pushing_back < BULK_LOAD;
+        self.is_crowded = lacks_room && (is_trailing || is_kept_out);
+        lap.count(&mut self.waited, self.is_crowded);
+        let (threads, busy) = (self.threads, load.busy.min(1.0) * 100.0);
+        if self.strain >= MAX_STRAIN {
+            Some(format!(
+                "keeping it up to date takes {threads:.1} threads on one worker, which leaves the cluster no reserve. \
+                 Add workers, or make the view cheaper: filter earlier, or join on a more selective key"
+            ))
+        } else {
+            (self.waited >= MAX_WAIT).then(|| {
+                format!(
+                    "the cluster is {busy:.0}% busy without it, and for a minute has had no reserve to keep it up to \
+                     date. Add workers, drop other views, or try again when the load is lower"
+                )
+            })
+        }
     }
 
-    /// Whether the view, all of which is built, may become ready.
-    pub(crate) fn admits(&mut self, now: Duration) -> bool {
-        let built_at = *self.built_at.get_or_insert(now);
-        self.strain.is_zero() && (self.threads < SLIGHT || now >= built_at + MOMENT)
+    /// Whether the live load is what keeps the view from being ready.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    /// Whether the view, all of which is built and has caught up, may become ready.
+    pub(crate) fn admits(&mut self, now: Duration, load: Load) -> bool {
+        let is_watched = now >= *self.built_at.get_or_insert(now) + MOMENT * if self.is_costly() { 2 } else { 1 };
+        let is_plain = !self.is_costly() && (self.threads < SLIGHT || load.with(self.threads) < AT_EASE);
+        self.strain.is_zero() && !self.is_crowded && (is_plain || is_watched)
+    }
+
+    fn is_costly(&self) -> bool {
+        self.upkeep > MOMENT / 10 + COSTLY_CHANGE.mul_f64(self.changes as f64)
     }
 }
 

@@ -3,7 +3,7 @@
 //! Each step follows from the catalog and from one epoch's reports, and workers repeat their reports every epoch. So
 //! a recovery has nothing to rebuild: forgetting what is remembered here could only delay a refusal.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::catalog::{Definition, View, ViewState};
@@ -61,8 +61,6 @@ fn views(catalog: &Catalog) -> impl Iterator<Item = (RelationId, &View)> {
 pub(crate) struct Builds {
     builds: BTreeMap<RelationId, Build>,
     admissions: BTreeMap<RelationId, Admission>,
-    /// Those that have been cut off once.
-    restarted: BTreeSet<RelationId>,
     load: Load,
 }
 
@@ -104,39 +102,28 @@ impl Builds {
             by_view.entry(part.view).or_default().push(part);
         }
         let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
-        self.load.observe(lap);
+        self.load.observe(lap, reports);
         let mut steps = Vec::new();
         // The catalog is ahead of the reports: a view may be gone, or at its next stage.
-        for (id, reason) in reports[0].cut_off.iter().filter(|(id, _)| backfilling(catalog, *id).is_some()) {
-            steps.push(Definition::SetState(*id, self.after_cut_off(*id, reason)));
-        }
         for (id, parts) in by_view {
             let Some((view, stage)) = backfilling(catalog, id) else { continue };
             self.show(lap, id, view, stage, &parts);
-            let admission = self.admissions.entry(id).or_insert_with(|| Admission::new(self.load));
-            let refusal = admission::hopeless(&parts, store_free_bytes)
-                .or_else(|| may_refuse.then(|| admission.observe(lap, self.load, &parts))?);
             let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
+            let (admission, is_last) = (self.admissions.entry(id).or_default(), stage + 1 == parts[0].stages);
+            let refusal = admission::hopeless(&parts, store_free_bytes)
+                .or_else(|| may_refuse.then(|| admission.observe(lap, self.load, &parts, is_done && is_last))?);
             let state = match refusal {
                 Some(reason) => ViewState::Failed(reason),
                 None if !is_done => continue,
-                None if stage + 1 < parts[0].stages => ViewState::Backfilling { stage: stage + 1 },
-                None if admission.admits(lap.now) => ViewState::Ready { rows_scanned: self.builds[&id].rows_scanned },
+                None if !is_last => ViewState::Backfilling { stage: stage + 1 },
+                None if admission.admits(lap.now, self.load) => {
+                    ViewState::Ready { rows_scanned: self.builds[&id].rows_scanned }
+                }
                 None => continue,
             };
             steps.push(Definition::SetState(id, state));
         }
         steps
-    }
-
-    /// Once may be bad luck, such as an update of a whole table that it joins, so the view starts again.
-    fn after_cut_off(&mut self, id: RelationId, reason: &str) -> ViewState {
-        self.admissions.remove(&id);
-        if self.restarted.insert(id) {
-            return ViewState::Queued;
-        }
-        let advice = "Filter or aggregate before the join, or join on a more selective key";
-        ViewState::Failed(format!("{reason}, which would hold up the other views. {advice}"))
     }
 
     fn show(&mut self, lap: Lap, id: RelationId, view: &View, stage: u32, parts: &[&BuildProgress]) {
@@ -157,7 +144,6 @@ impl Builds {
     pub(crate) fn retain(&mut self, catalog: &Catalog) {
         self.builds.retain(|id, _| catalog.get(*id).is_some());
         self.admissions.retain(|id, _| backfilling(catalog, *id).is_some());
-        self.restarted.retain(|id| catalog.get(*id).is_some());
     }
 
     /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
@@ -182,7 +168,11 @@ impl Builds {
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),
                 (ViewState::Backfilling { .. }, limit) => {
-                    (limit.map(|_| "rate limit").or(governed_by), build.and_then(|build| build.eta_seconds(limit)))
+                    let crowded = self.admissions.get(&id).filter(|it| it.is_crowded()).map(|_| "live load");
+                    (
+                        limit.map(|_| "rate limit").or(crowded).or(governed_by),
+                        build.and_then(|build| build.eta_seconds(limit)),
+                    )
                 }
             };
             let (name, throttled_by) = (name.clone(), throttled_by.map(String::from));

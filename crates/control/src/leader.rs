@@ -276,7 +276,6 @@ impl Leader {
         match &mut self.phase {
             Phase::Running(run) if run.goes_on() => {
                 take(&mut self.commands).into_iter().for_each(|(_, asker, command)| run.command(asker, command, out));
-                out.extend(run.halts());
                 out.extend(run.barrier(now, &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}

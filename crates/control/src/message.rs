@@ -83,8 +83,6 @@ pub enum FromLeader {
     Start(Start),
     /// Run an epoch.
     Barrier(Generation, Barrier),
-    /// Cut this unfinished view off, in whatever epoch is running. It is being dropped, and that shouldn't wait for it.
-    Halt(Generation, RelationId),
     /// The log has taken this commit.
     Committed(Generation, Epoch),
     /// The generation is over, and all its commits have been announced.

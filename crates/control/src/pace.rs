@@ -22,8 +22,6 @@ pub(crate) struct Pace {
     /// When it did, and when each barrier after that was sent.
     finished_at: Duration,
     in_flight: VecDeque<Duration>,
-    /// Whether the next barrier must wait until the workers have run all before it.
-    single_file: bool,
     next_timed: Duration,
     /// Whether the next barrier should go as soon as the workers are idle.
     hurried: bool,
@@ -47,7 +45,6 @@ impl Pace {
             finished: start,
             finished_at: now,
             in_flight: VecDeque::new(),
-            single_file: false,
             next_timed: now + settings.barrier_interval,
             hurried: false,
             last_commit: (start, now),
@@ -64,10 +61,6 @@ impl Pace {
         self.sent
     }
 
-    pub(crate) fn finished(&self) -> Epoch {
-        self.finished
-    }
-
     /// As the settings have it.
     pub(crate) fn between_commits(&self) -> Duration {
         self.settings.barrier_interval * self.settings.commit_every
@@ -79,12 +72,6 @@ impl Pace {
         self.finished = epoch;
         let before = std::mem::replace(&mut self.finished_at, now);
         (now - before, now - before.max(self.in_flight.pop_front().expect("its barrier")))
-    }
-
-    /// Whether no epoch is running. If one is, it will be so when that has finished.
-    pub(crate) fn settle(&mut self) -> bool {
-        self.single_file = true;
-        self.in_flight.is_empty()
     }
 
     /// Does nothing if the barrier that follows `after` has already gone.
@@ -102,7 +89,7 @@ impl Pace {
 
     /// When the timer will call for a barrier, unless that has to wait for the workers anyway.
     pub(crate) fn deadline(&self) -> Option<Duration> {
-        (self.in_flight.len() < if self.single_file { 1 } else { MAX_IN_FLIGHT }).then_some(self.next_timed)
+        (self.in_flight.len() < MAX_IN_FLIGHT).then_some(self.next_timed)
     }
 
     /// The barrier to send now, if any, and whether it commits. It can't while another commit is in flight. The
@@ -121,7 +108,7 @@ impl Pace {
             let on_time = now < self.next_timed + barrier_interval / 2;
             self.next_timed = if on_time { self.next_timed } else { now } + barrier_interval;
         }
-        (self.sent, self.hurried, self.single_file) = (self.sent.next(), false, false);
+        (self.sent, self.hurried) = (self.sent.next(), false);
         self.in_flight.push_back(now);
 
         let between = self.between_commits().saturating_sub(if early_commit { lead } else { Duration::ZERO });

@@ -76,8 +76,6 @@ pub(crate) struct Run {
     /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
     pub(crate) catalog: Catalog,
     definitions: Vec<Definition>,
-    /// The unfinished views that those drop.
-    to_halt: Vec<RelationId>,
     pace: Pace,
     /// Without protection, it hears of nothing and so holds nothing back.
     pub(crate) governor: Governor,
@@ -104,7 +102,6 @@ impl Run {
             links,
             catalog,
             definitions: Vec::new(),
-            to_halt: Vec::new(),
             course: Course::Open,
             reports: BTreeMap::new(),
             committing: None,
@@ -176,13 +173,6 @@ impl Run {
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
-            for definition in &definitions {
-                if let &Definition::Drop(view) = definition
-                    && builds::backfilling(&self.catalog, view).is_some()
-                {
-                    self.to_halt.push(view);
-                }
-            }
             self.define(definitions);
             outcome
         });
@@ -235,16 +225,6 @@ impl Run {
         contents.row_count += lap.changes;
         contents.slowest_epoch = contents.slowest_epoch.max(took);
 
-        // The commit in flight may have lost the state of a view that its catalog was still building.
-        if let Some(Committing { catalog, contents, .. }) = self.committing.as_mut().filter(|it| epoch <= it.epoch) {
-            for &(view, _) in &reports[0].cut_off {
-                if builds::backfilling(catalog, view).is_some() {
-                    catalog.apply(&Definition::SetState(view, ViewState::Queued));
-                    contents.catalog_changed = true;
-                }
-            }
-        }
-
         if self.pace.held {
             self.governor.forget_latency();
         }
@@ -253,9 +233,7 @@ impl Run {
             self.governor.observe(lap, waiting.unwrap_or_default(), &reports);
         }
 
-        let mut steps = builds.observe(lap, &self.catalog, &reports, self.protection);
-        // An epoch that is still running could cut the view off.
-        steps.retain(|step| !matches!(step, Definition::SetState(_, ViewState::Ready { .. })) || self.pace.settle());
+        let steps = builds.observe(lap, &self.catalog, &reports, self.protection);
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if steps.iter().any(is_final) {
@@ -315,16 +293,6 @@ impl Run {
             catalog,
             CommitStatus { epoch, barrier_at, committed_at, row_count, slowest_epoch, object_count, manifest_bytes },
         )
-    }
-
-    /// Stops the work of views whose drop is stuck behind running epochs. An epoch that commits is left to finish: the
-    /// drop could yet be undone, and must then not have cost the view its progress.
-    pub(crate) fn halts(&mut self) -> Vec<Action> {
-        if self.committing.as_ref().is_some_and(|committing| committing.epoch > self.pace.finished()) {
-            return Vec::new();
-        }
-        let halt = |view| Action::Send(self.links.clone(), FromLeader::Halt(self.terms.generation, view));
-        self.to_halt.drain(..).map(halt).collect()
     }
 
     /// The barrier that is due, if one is.

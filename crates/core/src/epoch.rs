@@ -57,7 +57,7 @@ pub struct Allowance {
     pub share: f64,
     /// Whether scans may be started. They aren't while a commit is stuck, as a failure would undo all that they did.
     pub may_scan: bool,
-    /// Whether their work in an epoch has a budget. Only to see what happens without one is it ever false.
+    /// Whether their output is held to what can be flushed in time. Only to see what happens otherwise is it ever false.
     pub is_enforced: bool,
     /// The workers that are there to take scans.
     pub scanners: Vec<Scanner>,
@@ -87,9 +87,8 @@ pub struct EpochReport {
     pub row_count: u64,
     /// One entry for each view that is backfilling.
     pub builds: Vec<BuildProgress>,
-    /// The unfinished views whose work this epoch cut off, and why. All workers name the same ones, and have dropped
-    /// their state: no commit of this epoch or a later one may say that they are backfilling.
-    pub cut_off: Vec<(RelationId, String)>,
+    /// How many threads it runs epochs on.
+    pub threads: usize,
     /// The room that is left in the store, if it has an end.
     pub store_free_bytes: Option<u64>,
     /// Whether writes had to wait for room in this epoch.
@@ -109,15 +108,17 @@ pub struct BuildProgress {
     pub stage: u32,
     /// How many stages the view has.
     pub stages: u32,
-    /// Whether this worker's partitions of that stage are all covered.
+    /// Whether this worker's partitions of that stage are all covered, and lack only the latest changes.
     pub stage_done: bool,
+    /// Whether it is further behind the live changes than it means to be.
+    pub is_trailing: bool,
     /// The rows of upstream tables and views that the scans of these partitions have passed on.
     pub rows_scanned: u64,
     /// An estimate of what `rows_scanned` will come to.
     pub rows_total: u64,
     /// The rows of the view's own arrangements that its later stages have scanned, and an estimate of all.
     pub later_rows: (u64, u64),
-    /// The processor time that this epoch's changes cost it. Unlike the scans', that cost would stay for good.
+    /// The processor time that live changes have cost it since the last report. Unlike the scans', that cost would stay.
     pub upkeep: Duration,
     /// What it takes up in the store.
     pub stored_bytes: u64,

@@ -2,7 +2,7 @@
 //!
 //! An epoch applies its barrier's definitions, turns its writes into changes, runs those through the flows, and only
 //! then appends everything to the arrangements. So between epochs, all arrangements and all scan positions are of one
-//! moment, and that is when read-aheads start, flows attach and checkpoints are taken.
+//! moment, and that is when backfills' steps start, flows attach and checkpoints are taken.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,19 +13,19 @@ use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Definition, Placement, ViewState};
 use seamline_core::write::Write;
 use seamline_core::{
-    Barrier, Catalog, Changes, Commit, EpochReport, Generation, Ownership, Partition, RelationId, Result, Scanner,
-    SqlState, Upload, WorkerIndex,
+    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
+    Scanner, SqlState, Upload, WorkerIndex,
 };
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
 use crate::backfill::{Backfill, Pace, Progress};
 use crate::exchange::Exchange;
 use crate::graph::{Graphs, errors_of, rows_of};
-use crate::round::{Delta, Rounds};
+use crate::round::{Cargo, Delta, Rounds};
 use crate::scheduler::Scheduler;
 use crate::view::{Build, UpstreamScan, View};
 use crate::write::{Searches, Writer, Written};
-use crate::{Brake, Caller, Host, Peers, Scans, Witness};
+use crate::{Caller, Host, Peers, Scans, Witness};
 
 /// How often scans that wait for a flush look again.
 const FLUSH_POLL: Duration = Duration::from_millis(5);
@@ -68,10 +68,7 @@ pub struct Dataflow {
     state: State,
     searches: Searches,
     views: BTreeMap<RelationId, View>,
-    /// The views that were cut off, until the catalog has caught up with that.
-    cut_off: BTreeSet<RelationId>,
     failed: Option<RelationId>,
-    brake: Brake,
     scheduler: Scheduler,
     /// Whether a barrier has been asked for since the last one.
     hurried: bool,
@@ -89,6 +86,7 @@ impl Dataflow {
         let ownership = Arc::new(ownership);
         let (name, address) = workers[next_worker(me, workers.len())].clone();
         let other = (workers.len() > 1).then_some(Scanner { name, address, threads: host.threads });
+        let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
         let mut dataflow = Self {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
@@ -102,10 +100,8 @@ impl Dataflow {
             ),
             searches: Searches::default(),
             views: BTreeMap::new(),
-            cut_off: BTreeSet::new(),
             failed: None,
-            brake: Brake::default(),
-            scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership.clone()),
+            scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership.clone(), start),
             exchange: Exchange { peers, me, workers: workers.len(), ownership },
             names: workers.into_iter().map(|(name, _)| name).collect(),
             hurried: false,
@@ -137,26 +133,19 @@ impl Dataflow {
         if let Poll::Ready(outcome) = self.scheduler.poll(&mut self.views, &mut Context::from_waker(Waker::noop())) {
             outcome?;
         }
-        let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let rounds =
-            Rounds { host, exchange, state, brake: &self.brake, views: &mut self.views, failed: &mut self.failed };
-        let (appends, cut_off) = rounds.run(delta, &barrier.allowance).await?;
-        for (id, block) in appends {
-            self.state.append(id, block);
+        let mut cargo = Cargo::new();
+        let loads = self.views.values_mut().map(|view| view.cargo(host, state, &exchange.ownership));
+        for (round, pieces) in try_join_all(loads).await?.into_iter().flatten() {
+            cargo.entry(round).or_default().extend(pieces);
         }
-        for (&view, reason) in &cut_off {
-            tracing::warn!(?view, "a view is cut off: {reason}");
-            self.remove(view);
-            self.cut_off.insert(view);
+        let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
+        let rounds = Rounds { host, exchange, state, views: &self.views };
+        for (id, block) in rounds.run(delta, cargo, &mut self.failed).await? {
+            self.state.append(id, barrier.epoch, block);
         }
 
-        for view in self.views.values_mut() {
-            view.attach(&self.state, &self.partitions);
-            if let Some(build) = &mut view.build {
-                build.pace.fill(barrier.at);
-                build.backfills.values_mut().for_each(|backfill| backfill.keep_at_most(self.host.memory_bytes / 4));
-            }
-        }
+        self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
+        self.keep_backlogs(barrier.epoch);
         let upload = if barrier.commit {
             Some(self.checkpoint())
         } else {
@@ -164,16 +153,18 @@ impl Dataflow {
             None
         };
         self.hurried = false;
-        self.scheduler.obey(barrier, &self.views, &mut self.state);
+        self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
-        let builds: Vec<_> = self.views.iter().filter_map(|(id, view)| view.progress(*id, &self.state)).collect();
+        let lags = &self.scheduler.lags;
+        let builds: Vec<_> =
+            self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         let report = EpochReport {
             row_count,
             most_runs: self.state.most_runs(|id| builds.iter().all(|build| build.view != id)),
             builds,
-            cut_off: cut_off.into_iter().collect(),
+            threads: self.host.threads,
             store_free_bytes,
             memory_used: self.state.unflushed_bytes() as f64 / (self.host.memory_bytes / 4) as f64,
             pushed_back: false,
@@ -181,12 +172,12 @@ impl Dataflow {
         Ok(Sealed { report, outcomes, upload })
     }
 
-    /// Keeps read-aheads going between epochs. Returns when a barrier now would move a backfill on, at most once for
+    /// Keeps backfills going between epochs. Returns when a barrier now would move a backfill on, at most once for
     /// each epoch; or with an error that ends the generation. It is safe to cancel.
     pub async fn idle(&mut self) -> Result<()> {
         loop {
             let waits_for_flush = self.scheduler.launch(&mut self.views, &self.state);
-            if !self.hurried && self.scheduler.wants_step(&self.views) {
+            if !self.hurried && self.scheduler.wants_barrier(&self.views, &self.state) {
                 self.hurried = true;
                 return Ok(());
             }
@@ -197,11 +188,6 @@ impl Dataflow {
                 () = tokio::time::sleep(FLUSH_POLL), if waits_for_flush => {}
             }
         }
-    }
-
-    /// A way to stop views while [`Self::run_epoch`] is under way.
-    pub fn brake(&self) -> Brake {
-        self.brake.clone()
     }
 
     /// After an epoch has failed: the view whose upkeep did, if any.
@@ -245,7 +231,7 @@ impl Dataflow {
                 let pace = self.pace(limit);
                 if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
                     // They were started under the old limit, and would move a paused scan.
-                    build.backfills.values_mut().for_each(Backfill::abandon_read_aheads);
+                    build.backfills.values_mut().for_each(Backfill::abandon_steps);
                     build.pace = pace;
                 }
             }
@@ -258,20 +244,29 @@ impl Dataflow {
         let Some(definition) = relation.view() else { return self.create_arrangements(id) };
         let stage = match definition.state {
             ViewState::Queued | ViewState::Failed(_) => return self.remove(id),
-            ViewState::Backfilling { .. } if self.cut_off.contains(&id) => return,
             ViewState::Backfilling { stage } => Some(stage),
             ViewState::Ready { .. } => None,
         };
-        assert!(!self.cut_off.contains(&id), "a view that was cut off was called ready");
         if !self.views.contains_key(&id) {
             self.create_arrangements(id);
-            let build = Some(Build::new(self.pace(definition.rate_limit), definition.placement));
+            let build = stage.map(|_| Build::new(self.pace(definition.rate_limit), definition.placement));
             self.views.insert(id, View { graph: self.graphs.get(&self.catalog, id), build });
         }
-        let view = self.views.get_mut(&id).expect("just added");
-        let build = view.build.take().expect("a view that was not ready");
-        assert!(stage == Some(build.stage) || build.backfills.values().all(Backfill::is_done), "a stage was cut short");
-        view.build = stage.map(|stage| Build { stage, ..build });
+        let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
+        assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
+        (build.stage, build.is_joining) = (stage.unwrap_or(build.stage), stage.is_none());
+    }
+
+    /// Has the state keep what the backfills have yet to see, at the end of `epoch`.
+    fn keep_backlogs(&mut self, epoch: Epoch) {
+        let mut after = BTreeMap::new();
+        for (flow, backfill) in self.views.values().flat_map(View::backfills) {
+            for &input in &flow.inputs {
+                let lowest = after.entry(input).or_insert(epoch);
+                *lowest = backfill.epoch().unwrap_or(epoch).min(*lowest);
+            }
+        }
+        self.state.keep_backlogs(&after);
     }
 
     fn create_arrangements(&mut self, relation: RelationId) {
@@ -282,7 +277,6 @@ impl Dataflow {
 
     fn remove(&mut self, id: RelationId) {
         self.views.remove(&id);
-        self.cut_off.remove(&id);
         self.graphs.forget(id);
         self.state.remove(id);
     }
@@ -299,7 +293,7 @@ impl Dataflow {
             ownership.partition_count(),
         );
         if ownership.owner(row.partitions()[0]) == self.exchange.me {
-            self.state.append(rows_of(RelationId::UNIT), Block::pack(&row));
+            self.state.append(rows_of(RelationId::UNIT), Epoch::default(), Block::pack(&row));
         }
     }
 
@@ -333,7 +327,7 @@ impl Dataflow {
         let mut positions = Positions::new();
         for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
             let had = commit.ownership.partitions_of(owner).collect();
-            manifest.traces.iter().for_each(|(id, trace)| self.state.adopt(*id, trace, kept, &had));
+            self.state.adopt(&manifest, kept, &had);
             let theirs: Positions =
                 postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
             for (flow, progress) in theirs {
@@ -352,6 +346,7 @@ impl Dataflow {
                 build.backfills.insert(index, Backfill::resume(&self.state.trace(flow.inputs[0]), progress));
             }
         }
+        self.keep_backlogs(commit.epoch);
         Ok(())
     }
 }

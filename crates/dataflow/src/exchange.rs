@@ -4,7 +4,6 @@
 //! empty or not, and waits for one from each. The frame is the barrier: it carries all views' rows for that peer, so the
 //! number of messages doesn't depend on the number of views.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -43,12 +42,7 @@ pub struct Frame {
     pub(crate) edits: Vec<Edit>,
     /// The rows that the sender's part of an edit would write, or why it fails.
     pub(crate) vote: Option<Result<u64>>,
-    /// The views whose work the sender has cut off in this round.
-    pub(crate) cut_off: CutOff,
 }
-
-/// Unfinished views that have overrun their budget, each with the reason.
-pub(crate) type CutOff = BTreeMap<RelationId, String>;
 
 /// The workers of one generation.
 #[async_trait]
@@ -72,13 +66,9 @@ impl Exchange {
         (0..self.workers).map(|_| Frame::default()).collect()
     }
 
-    /// Sends rows to their owners, and returns those that belong here, with the views that any worker has cut off.
-    pub async fn route(&self, pieces: Vec<Piece>, cut_off: &CutOff) -> Result<(Vec<Piece>, CutOff)> {
-        let mut frames = self.deal(pieces);
-        frames.iter_mut().for_each(|frame| frame.cut_off = cut_off.clone());
-        let frames = self.peers.exchange(frames).await?;
-        let cut_off = frames.iter().flat_map(|frame| frame.cut_off.clone()).collect();
-        Ok((frames.into_iter().flat_map(|frame| frame.pieces).collect(), cut_off))
+    /// Sends rows to their owners, and returns those that belong here.
+    pub async fn route(&self, pieces: Vec<Piece>) -> Result<Vec<Piece>> {
+        Ok(self.peers.exchange(self.deal(pieces)).await?.into_iter().flat_map(|frame| frame.pieces).collect())
     }
 
     /// Routes rows along with a vote. Every worker gets the same verdict: the first error, or else the sum.

@@ -39,16 +39,16 @@ pub struct Host {
 pub struct Tuning {
     /// Those of stored things.
     pub sizes: Sizes,
-    /// The most rows that one read-ahead scans.
-    pub read_ahead_rows: usize,
+    /// The most rows that one step of a backfill scans.
+    pub step_rows: usize,
     /// The most rows that an operator takes or gives at a time.
     pub batch_rows: usize,
     /// How many rows of a flow's output are sorted together. More make fewer runs, and fewer stay in the CPU's cache.
     pub sort_rows: usize,
-    /// The most pairs of rows that a join may form in one worker's backfill, unless its inputs are very large. The bounds
-    /// for one epoch and for one read-ahead are fractions of it.
+    /// The most pairs of rows that a join may form in one worker's backfill, unless its inputs are very large. The bound
+    /// for one step is a fraction of it.
     pub max_pairs: u64,
-    /// The bounds on the output of one epoch and of one read-ahead are fractions of this.
+    /// The bounds on the output of one step are fractions of this.
     pub output_bytes: u64,
     /// The most that one epoch's edits may change on one worker, as old rows and new.
     pub edit_bytes: usize,
@@ -60,7 +60,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             sizes: Sizes::default(),
-            read_ahead_rows: 1 << 20,
+            step_rows: 1 << 20,
             batch_rows: 1 << 17,
             sort_rows: 1 << 16,
             max_pairs: 1 << 30,

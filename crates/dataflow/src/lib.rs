@@ -4,7 +4,7 @@
 //!   row by row, and adds it to other arrangements, through the `exchange`.
 //! * Each flow starts by `backfill`: one rule, whatever its operator and whatever it reads.
 //! * [`Dataflow`] runs all flows, one epoch at a time, after applying that epoch's writes to the tables.
-//!   An unfinished view's share of an epoch has a `budget`.
+//!   An unfinished view's flows run in the background instead, as the `scheduler` allows.
 //! * [`read()`] serves committed epochs from the store, and needs no [`Dataflow`].
 //!
 //! The network is passed in, as [`Peers`] and [`Caller`].
@@ -12,7 +12,6 @@
 pub mod offsets;
 
 mod backfill;
-mod budget;
 mod dataflow;
 mod exchange;
 mod graph;
@@ -31,7 +30,6 @@ mod view;
 mod witness;
 mod write;
 
-pub use budget::Brake;
 pub use dataflow::{Assignment, Dataflow, Sealed};
 pub use exchange::{Frame, Peers};
 pub use host::{Host, Tuning};

@@ -3,6 +3,7 @@
 //! Cost is counted in processor time, bytes and pairs, and never by the wall clock. So a busy machine, a paused process
 //! or a slow store makes nothing look expensive.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
@@ -41,6 +42,17 @@ impl Meter {
     pub async fn expect(&self, pairs: u64) {
         self.0.lock().pairs += pairs;
         tokio::task::yield_now().await;
+    }
+
+    /// Runs `work` to its end, and counts its time.
+    pub async fn count<T>(&self, host: &Host, work: impl Future<Output = T>) -> T {
+        let Ok((outcome, _)) = self.run(host, work, |_| None::<Infallible>).await;
+        outcome
+    }
+
+    /// The time so far, which is then counted afresh.
+    pub fn take_time(&self) -> Duration {
+        std::mem::take(&mut self.0.lock().time)
     }
 
     /// Runs `work`, and returns it with the time that it took. Each time that it yields, and once more at its end,

@@ -156,7 +156,7 @@ impl<'a> Output<'a> {
         buffer.bytes -= freed;
         self.meter.hold(-(freed as i64));
         buffer.is_diverse = (combiner.rows() - before) * 2 > added;
-        !buffer.is_diverse && combiner.rows() < self.host.tuning.read_ahead_rows
+        !buffer.is_diverse && combiner.rows() < self.host.tuning.step_rows
     }
 
     fn sort(&mut self, sink: usize) {
@@ -209,6 +209,13 @@ impl Measure {
             _ => weigh::<Decimal128Type>(column, &weights),
         }
     }
+}
+
+/// The changes that undo these, in their sums too.
+pub(crate) fn negate(layout: &Layout, rows: &Sorted) -> Sorted {
+    let mut undoing = rows.changes().negated();
+    undoing.columns[layout.first_sum()..].iter_mut().for_each(|sums| *sums = multiply(sums, &vec![-1; rows.len()]));
+    rows.reweighed(undoing)
 }
 
 /// A column of sums, with each row multiplied by its factor.

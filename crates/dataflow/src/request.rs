@@ -10,11 +10,11 @@ use seamline_store::persevere;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
-use crate::backfill::scan::{Scan, Scanned};
+use crate::backfill::step::{Step, Stepped};
 use crate::host::run_on;
 use crate::selection::{PageRead, Selected};
 
-/// A page of a read, or a backfill's scan.
+/// A page of a read, or a backfill's step.
 #[derive(Serialize, Deserialize)]
 pub struct Request(pub(crate) Ask);
 
@@ -24,13 +24,13 @@ pub struct Response(pub(crate) Reply);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Ask {
-    Scan(Scan),
+    Step(Step),
     Read(PageRead),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
-    Scanned(Scanned),
+    Stepped(Stepped),
     Read(Selected),
 }
 
@@ -45,25 +45,25 @@ pub trait Caller: Send + Sync {
 pub async fn serve(host: &Host, request: Request) -> Result<Response> {
     let reply = match request.0 {
         Ask::Read(read) => Reply::Read(read.run(host).await?),
-        Ask::Scan(scan) => {
+        Ask::Step(step) => {
             let lent = host.clone();
-            Reply::Scanned(run_on(&host.background, async move { scan.run(&lent).await }).await?)
+            Reply::Stepped(run_on(&host.background, async move { step.run(&lent).await }).await?)
         }
     };
     Ok(Response(reply))
 }
 
-/// Runs a scan at `scanner`, if there is one and it answers, and otherwise here.
-pub(crate) async fn scan_at(host: &Host, scan: Scan, scanner: Option<(Arc<dyn Caller>, Scanner)>) -> Result<Scanned> {
+/// Runs a step at `scanner`, if there is one and it answers, and otherwise here.
+pub(crate) async fn step_at(host: &Host, step: Step, scanner: Option<(Arc<dyn Caller>, Scanner)>) -> Result<Stepped> {
     if let Some((caller, Scanner { name, address, .. })) = scanner {
-        match caller.call(&address, Request(Ask::Scan(scan.with_replicas()))).await.map(|response| response.0) {
-            Ok(Reply::Scanned(scanned)) => return Ok(Scanned { scanner: Some(name), ..scanned }),
-            Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a scan")),
+        match caller.call(&address, Request(Ask::Step(step.with_replicas()))).await.map(|response| response.0) {
+            Ok(Reply::Stepped(stepped)) => return Ok(Stepped { scanner: Some(name), ..stepped }),
+            Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a step")),
             Err(error) if error.state == SqlState::REFUSED => return Err(error),
             Err(error) => tracing::warn!(address, %error, "a scan failed there, and is run here instead"),
         }
     }
-    persevere(|| scan.run(host)).await
+    persevere(|| step.run(host)).await
 }
 
 impl fmt::Debug for Request {

@@ -3,23 +3,29 @@
 //! A view is built stage by stage. While a stage's flows backfill, the flows after them are not attached, so what they
 //! emit is only appended: no lookups, and no results that would later be retracted. The next stage then backfills from
 //! those arrangements by the same rule.
+//!
+//! All that happens in the background. Once the last stage is done and has caught up, the view *joins* the epochs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
+use futures::future::try_join_all;
 use seamline_core::catalog::Placement;
 use seamline_core::cluster::PartitionScan;
-use seamline_core::{BuildProgress, Partition, RelationId};
-use seamline_store::{ArrangementId, Key, Layout, Sorted, State, Trace};
+use seamline_core::{BuildProgress, Epoch, Ownership, Partition, RelationId, Result};
+use seamline_store::{ArrangementId, Key, Layout, State, persevere};
 
-use crate::backfill::{Backfill, Pace, Progress, Step};
+use crate::Host;
+use crate::backfill::step::Step;
+use crate::backfill::{Backfill, Lags, Pace, Progress};
+use crate::exchange::Piece;
 use crate::graph::{Flow, Graph};
-use crate::operator::{Region, Update};
+use crate::host::run_on;
+use crate::meter::Meter;
 
 pub(crate) struct View {
     pub graph: Arc<Graph>,
-    /// Until the view is ready.
+    /// Until the view has joined the others in the epochs' rounds.
     pub build: Option<Build>,
 }
 
@@ -29,64 +35,102 @@ pub(crate) struct Build {
     pub backfills: BTreeMap<usize, Backfill>,
     pub pace: Pace,
     pub placement: Placement,
-    /// See [`BuildProgress`].
-    pub upkeep: Duration,
+    /// What catching up has cost since the last report.
+    pub upkeep: Arc<Meter>,
+    /// Whether that report said that the stage is done.
+    pub was_done: bool,
+    /// Whether the catalog calls it ready.
+    pub is_joining: bool,
     pub hopeless: Option<String>,
 }
 
 impl Build {
     pub fn new(pace: Pace, placement: Placement) -> Self {
-        Self { stage: 0, backfills: BTreeMap::new(), pace, placement, upkeep: Duration::ZERO, hopeless: None }
+        let (backfills, upkeep) = Default::default();
+        Self { stage: 0, backfills, pace, placement, upkeep, was_done: false, is_joining: false, hopeless: None }
+    }
+
+    pub fn is_scanned(&self) -> bool {
+        self.backfills.values().all(Backfill::is_scanned)
+    }
+}
+
+impl Flow {
+    /// The V that a partition needs, to have seen all changes through `epoch`.
+    pub fn needed_epoch(&self, state: &State, epoch: Epoch) -> Epoch {
+        self.inputs.iter().filter_map(|&input| state.last_change(input, epoch)).max().unwrap_or_default()
     }
 }
 
 impl View {
-    /// The flows that take live changes, with their indices.
-    pub fn attached(&self) -> impl Iterator<Item = (usize, &Arc<Flow>)> {
-        let is_attached = |index| self.build.as_ref().is_none_or(|build| build.backfills.contains_key(&index));
-        self.graph.flows.iter().enumerate().filter(move |(index, _)| is_attached(*index))
+    /// The flows that are backfilling, with their backfills.
+    pub fn backfills(&self) -> impl Iterator<Item = (&Arc<Flow>, &Backfill)> {
+        self.build.iter().flat_map(|build| &build.backfills).map(|(flow, it)| (&self.graph.flows[*flow], it))
     }
 
-    /// Attaches the flows of the present stage, at the end of an epoch.
-    pub fn attach(&mut self, state: &State, partitions: &[Partition]) {
+    /// Attaches the flows of the present stage, at the end of `epoch`.
+    pub fn attach(&mut self, state: &State, epoch: Epoch, partitions: &[Partition]) {
         let Some(build) = &mut self.build else { return };
         for (index, flow) in self.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
-            build.backfills.entry(index).or_insert_with(|| Backfill::attach(&state.trace(flow.inputs[0]), partitions));
+            let attach = || Backfill::attach(&state.trace(flow.inputs[0]), epoch, partitions);
+            build.backfills.entry(index).or_insert_with(attach);
         }
     }
 
-    /// What an attached flow is to emit in an epoch, given the changes to each of its inputs.
-    pub fn step(&mut self, flow: usize, state: &State, changes: Vec<Vec<Sorted>>) -> Step {
-        let before = || self.graph.flows[flow].inputs.iter().map(|&input| state.trace(input)).collect::<Vec<Trace>>();
-        match self.build.as_mut().and_then(|build| build.backfills.get_mut(&flow)) {
-            Some(backfill) => backfill.step(before(), changes),
-            None if changes.iter().all(Vec::is_empty) => Step::default(),
-            None => {
-                let update = Update { before: before(), changes, region: Region::outside(Vec::new()) };
-                Step { live: Some(update), ..Step::default() }
-            }
+    /// Whether its attached flows have seen all changes through `epoch`.
+    pub fn has_seen(&self, state: &State, epoch: Epoch) -> bool {
+        self.backfills().all(|(flow, backfill)| backfill.epoch().is_none_or(|it| it >= flow.needed_epoch(state, epoch)))
+    }
+
+    /// What its steps have produced since the last epoch, by the round that is to carry it.
+    ///
+    /// A view that is joining takes a last step first, in the foreground. Each of its flows is then at the epoch before
+    /// this one, and its output is among the changes that the next flows get in this.
+    pub async fn cargo(
+        &mut self,
+        host: &Host,
+        state: &State,
+        ownership: &Arc<Ownership>,
+    ) -> Result<Vec<(u32, Vec<Piece>)>> {
+        let Some(build) = &mut self.build else { return Ok(Vec::new()) };
+        if !build.is_joining {
+            return Ok(vec![(0, build.backfills.values_mut().flat_map(Backfill::take_output).collect())]);
         }
+        let last_steps = std::mem::take(&mut build.backfills).into_iter().map(|(index, mut backfill)| {
+            let step = Step::new(self.graph.flows[index].clone(), &backfill, |_| true, state, ownership.clone());
+            let (host, mut pieces) = (host.clone(), backfill.take_output());
+            run_on(&host.foreground.clone(), async move {
+                pieces.extend(persevere(|| step.run_whole(&host)).await?.pieces);
+                Ok((step.flow.round, pieces))
+            })
+        });
+        let last_steps = try_join_all(last_steps);
+        self.build = None;
+        last_steps.await
     }
 
     /// The backfills that scan users' tables and views, each with what it scans.
     pub fn upstream_backfills(&self) -> impl Iterator<Item = (RelationId, &Backfill)> {
-        let backfills = self.build.iter().flat_map(|build| &build.backfills);
-        backfills.filter_map(|(flow, backfill)| Some((self.graph.flows[*flow].upstream()?, backfill)))
+        self.backfills().filter_map(|(flow, backfill)| Some((flow.upstream()?, backfill)))
     }
 
     /// The report of the epoch that has just run.
-    pub fn progress(&self, view: RelationId, state: &State) -> Option<BuildProgress> {
+    pub fn report(&mut self, view: RelationId, state: &State, lags: &Lags) -> Option<BuildProgress> {
+        let is_scanned = self.build.as_ref()?.is_scanned();
+        let is_trailing = !self.has_seen(state, if is_scanned { lags.settled() } else { lags.stale() });
+        self.build.as_mut()?.was_done = is_scanned && !is_trailing;
         let build = self.build.as_ref()?;
         let arrangements = (0..self.graph.layouts.len() as u32).map(|index| ArrangementId { relation: view, index });
         Some(BuildProgress {
             view,
             stage: build.stage,
             stages: self.graph.flows.iter().map(|flow| flow.stage + 1).max().unwrap_or(1),
-            stage_done: build.backfills.values().all(Backfill::is_done),
+            stage_done: build.was_done,
+            is_trailing,
             rows_scanned: self.upstream_backfills().map(|(_, backfill)| backfill.rows_scanned()).sum(),
             rows_total: self.upstream_backfills().map(|(_, backfill)| backfill.rows_total()).sum(),
             later_rows: self.later_rows(build, state),
-            upkeep: build.upkeep,
+            upkeep: build.upkeep.take_time(),
             stored_bytes: arrangements.map(|id| state.trace(id).bytes_in_bucket()).sum(),
             hopeless: build.hopeless.clone(),
         })

@@ -6,53 +6,54 @@
 use std::collections::BTreeMap;
 
 use seamline_core::Result;
-use seamline_store::{ArrangementId, Block, Key, State, Trace};
+use seamline_store::{ArrangementId, Block, State, Trace};
 
 use crate::Host;
-use crate::backfill::scan::Scan;
+use crate::backfill::step::{Step, covered};
 use crate::exchange::Exchange;
+use crate::meter::Meter;
+use crate::output::Output;
 use crate::view::View;
 
-/// One worker's part of the unfinished views, between two epochs.
+/// One worker's part of the unfinished views, at the end of an epoch.
 pub struct Witness {
     /// How many workers have a part.
     pub workers: usize,
     /// What their arrangements hold.
     pub held: BTreeMap<ArrangementId, Trace>,
-    /// For each attached flow, a scan of all that is covered.
-    covered: Vec<Scan>,
+    /// For each attached flow, a step of all partitions. It is never taken, but says where they stand.
+    steps: Vec<Step>,
 }
 
 impl Witness {
     pub(crate) fn of<'a>(views: impl Iterator<Item = &'a View>, state: &State, exchange: &Exchange) -> Self {
-        let mut witness = Self { workers: exchange.workers, held: BTreeMap::new(), covered: Vec::new() };
-        for (view, build) in views.filter_map(|view| Some((view, view.build.as_ref()?))) {
+        let mut witness = Self { workers: exchange.workers, held: BTreeMap::new(), steps: Vec::new() };
+        for view in views.filter(|view| view.build.is_some()) {
             for flow in &view.graph.flows {
                 let targets = flow.sinks.iter().map(|sink| sink.target.id).chain([flow.errors.id]);
                 witness.held.extend(targets.map(|id| (id, state.trace(id))));
             }
-            for (&index, backfill) in &build.backfills {
-                let flow = view.graph.flows[index].clone();
-                let inputs = flow.inputs.iter().map(|&input| state.trace(input)).collect();
-                let (mut ranges, mut rest) = (Vec::new(), Key::everything());
-                for uncovered in backfill.uncovered() {
-                    ranges.push(std::mem::replace(&mut rest.start, uncovered.end)..uncovered.start);
-                }
-                ranges.push(rest);
-                let (max_rows, page_rows, pairs_left) = (usize::MAX, usize::MAX, u64::MAX);
-                let ownership = exchange.ownership.clone();
-                witness.covered.push(Scan { flow, inputs, ranges, max_rows, page_rows, pairs_left, ownership });
+            for (flow, backfill) in view.backfills() {
+                witness.steps.push(Step::new(flow.clone(), backfill, |_| true, state, exchange.ownership.clone()));
             }
         }
         witness
     }
 
-    /// The attached flows' output over this worker's covered rows, computed afresh. It must fit in one of `host`'s
-    /// read-aheads.
+    /// The attached flows' output over this worker's covered rows, each as of its partition's epoch, computed afresh.
     pub async fn due(&self, host: &Host) -> Result<Vec<(ArrangementId, Block)>> {
-        let mut due = Vec::new();
-        for scan in &self.covered {
-            due.extend(scan.run(host).await?.pieces.into_iter().map(|piece| (piece.id, piece.block)));
+        let (meter, mut due) = (Meter::default(), Vec::new());
+        for step @ Step { flow, ownership, legs, .. } in &self.steps {
+            let mut output = Output::new(host, &meter, &flow.sinks, &flow.errors, ownership);
+            for leg in legs {
+                let (inputs, _) = step.rewind(&host.store, &leg.backlogs, &leg.uncovered).await?;
+                for mut rest in covered(&leg.uncovered) {
+                    while !rest.is_empty() {
+                        rest.start = flow.operator.scan(&inputs, &rest, usize::MAX, &mut output).await?.end;
+                    }
+                }
+            }
+            due.extend(output.finish().into_iter().map(|piece| (piece.id, piece.block)));
         }
         Ok(due)
     }

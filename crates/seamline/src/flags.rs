@@ -84,7 +84,7 @@ pub struct Cadence {
     /// Whether a waiting statement brings the next commit forward
     #[arg(long, value_enum, default_value_t = Switch::On)]
     early_commit: Switch,
-    /// Whether new views are throttled, cut off or refused to keep the others fresh. Off is only for comparison
+    /// Whether new views are throttled or refused to keep the others fresh. Off is only for comparison
     #[arg(long, value_enum, default_value_t = Switch::On)]
     protection: Switch,
 }

@@ -47,9 +47,9 @@ impl Shape {
             flush_bytes: dice::pick(&[1_000, 1 << 20]),
             small_merge_rows: 30,
         };
-        let (read_ahead_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
+        let (step_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
         let (sort_rows, search_rows) = (batch_rows, batch_rows as u64);
-        let tuning = Tuning { sizes, read_ahead_rows, batch_rows, sort_rows, search_rows, ..Tuning::default() };
+        let tuning = Tuning { sizes, step_rows, batch_rows, sort_rows, search_rows, ..Tuning::default() };
         // The least memory lets one write at a time into an epoch.
         let memory_bytes = dice::pick(&[2 << 10, 1 << 20, 1 << 30]);
         Self {
@@ -189,8 +189,10 @@ impl Cluster {
     }
 }
 
-/// Work is free, but for a rare piece that takes more than any budget.
+/// Work is free, but for a rare piece that takes two seconds.
 fn erratic_processor_time() -> Duration {
     static SECONDS: AtomicU64 = AtomicU64::new(0);
-    Duration::from_secs(SECONDS.fetch_add(if dice::chance(0.02) { 2 } else { 0 }, Ordering::Relaxed))
+    let is_costly = dice::chance(0.02);
+    Mark::WorkWasCostly.hit_if(is_costly);
+    Duration::from_secs(SECONDS.fetch_add(if is_costly { 2 } else { 0 }, Ordering::Relaxed))
 }

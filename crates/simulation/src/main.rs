@@ -9,7 +9,7 @@
 //! cargo run -p seamline-simulation -- 1234        one seed, with the log of every node
 //! ```
 //!
-//! Seeds from [`GOVERNED`] on also have a scanner, and unfinished views that overrun their budgets.
+//! Seeds from [`GOVERNED`] on also have a scanner, and work that is now and then so costly that views are refused.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 

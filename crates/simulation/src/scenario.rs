@@ -54,7 +54,7 @@ pub fn run(is_governed: bool) {
         Mark::DroppedWithoutRecovery.hit_if(Mark::DroppedMidBackfill.count() > 0);
     }
     scenario.bereave();
-    assert!(is_governed || Mark::ViewOverranBudget.count() == 0, "a view is cut off, though work is free");
+    assert!(is_governed || Mark::ViewFailed.count() == 0, "a view is refused, though work is free");
     Mark::Seed.hit();
 }
 

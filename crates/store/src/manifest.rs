@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seamline_core::RelationId;
+use seamline_core::{Epoch, RelationId};
 use serde::{Deserialize, Serialize};
 
 use crate::Trace;
@@ -22,6 +22,8 @@ pub struct ArrangementId {
 pub struct Manifest {
     /// The arrangements that have any runs.
     pub traces: BTreeMap<ArrangementId, Trace>,
+    /// For those that unfinished views read, the changes of each epoch that some of them have yet to see.
+    pub backlogs: BTreeMap<ArrangementId, Vec<(Epoch, Trace)>>,
     /// The worker's scan positions. They are stored here so that they can't commit apart from what they describe.
     pub scans: Bytes,
 }

@@ -93,6 +93,11 @@ impl Sorted {
         Rows::new(&self.partitions, &self.changes.columns, layout.key())
     }
 
+    /// The same rows, with other weights and sums.
+    pub fn reweighed(&self, changes: Changes) -> Self {
+        Self { partitions: self.partitions.clone(), changes }
+    }
+
     /// Adjacent rows, without a copy.
     pub fn slice(&self, rows: Range<usize>) -> Self {
         Self { partitions: self.partitions.slice(rows.start, rows.len()), changes: self.changes.slice(rows) }

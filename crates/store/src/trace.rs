@@ -62,10 +62,14 @@ impl Trace {
         self.runs.iter().map(|run| run.size.net_rows).sum::<i64>().max(0) as u64
     }
 
+    /// About what its rows would take in memory.
+    pub fn unpacked_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.size.unpacked_bytes).sum()
+    }
+
     /// About how many of its rows make up `bytes`; one at least.
     pub fn rows_in(&self, bytes: usize) -> usize {
-        let stored_bytes: u64 = self.runs.iter().map(|run| run.size.unpacked_bytes).sum();
-        (bytes / stored_bytes.div_ceil(self.stored_rows().max(1)).max(1) as usize).max(1)
+        (bytes / self.unpacked_bytes().div_ceil(self.stored_rows().max(1)).max(1) as usize).max(1)
     }
 
     /// A key that none is above, in any partition; or none if it is blank. No stored rows are read.

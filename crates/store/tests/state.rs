@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use object_store::memory::InMemory;
 use rand::prelude::*;
-use seamline_core::{Changes, Generation, RelationId, Result, SqlState, Upload};
+use seamline_core::{Changes, Epoch, Generation, RelationId, Result, SqlState, Upload};
 use seamline_store::{ArrangementId, Block, Bucket, Cut, Key, Layout, Sizes, Sorted, State, Store, Trace};
 use tokio::runtime::Handle;
 
@@ -49,7 +49,7 @@ fn churn(rng: &mut StdRng, state: &mut State, model: &mut Model) {
     let mut rows: Vec<_> = (0..60).map(|_| ((hot_or_not(rng), rng.random_range(0..1_000)), 1)).collect();
     rows.extend(model.iter().take(20).map(|(row, weight)| (*row, -weight)));
     add(model, sorted(&rows).changes());
-    state.append(ID, Block::pack(&sorted(&rows)));
+    state.append(ID, Epoch::default(), Block::pack(&sorted(&rows)));
 }
 
 async fn scan(store: &Store, trace: &Trace, page_rows: usize) -> Result<Model> {
@@ -144,15 +144,15 @@ async fn compaction_keeps_stored_rows_and_objects_in_line_with_live_rows() {
     let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
     let mut state = state_in(&store);
     let version = |value, weight| sorted(&Vec::from_iter((0..300).map(|key| ((key, value), weight))));
-    state.append(ID, Block::pack(&version(0, 1)));
+    state.append(ID, Epoch::default(), Block::pack(&version(0, 1)));
     for value in 1..100 {
-        state.append(ID, Block::pack(&version(value - 1, -1)));
-        state.append(ID, Block::pack(&version(value, 1)));
+        state.append(ID, Epoch::default(), Block::pack(&version(value - 1, -1)));
+        state.append(ID, Epoch::default(), Block::pack(&version(value, 1)));
         let upload = checkpoint(&mut state).await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert!(state.trace(ID).stored_rows() <= 600 && upload.held.len() <= 8);
     }
-    state.append(ID, Block::pack(&version(99, -1)));
+    state.append(ID, Epoch::default(), Block::pack(&version(99, -1)));
     checkpoint(&mut state).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert!(state.trace(ID).is_blank());

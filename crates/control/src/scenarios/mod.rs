@@ -43,7 +43,6 @@ struct Story {
     stalled: Vec<Event>,
     trace: Vec<String>,
     status: Option<Status>,
-    halted: Vec<RelationId>,
     /// Those of the last barrier.
     share: f64,
     may_scan: bool,
@@ -68,7 +67,6 @@ impl Story {
             stalled: Vec::new(),
             trace: Vec::new(),
             status: None,
-            halted: Vec::new(),
             share: 1.0,
             may_scan: true,
             reassured_at: Duration::ZERO,
@@ -243,7 +241,6 @@ impl Story {
             }
             FromLeader::Barrier(_, barrier) => return self.run_epoch(to, &barrier),
             FromLeader::Committed(_, epoch) => self.trace.push(format!("committed {epoch}")),
-            FromLeader::Halt(_, view) => self.halted.push(view),
             FromLeader::Stop => self.trace.push("stop".into()),
             FromLeader::Outcome(_, outcome) => {
                 self.trace.push(outcome.map_or_else(|e| e.state.as_str().into(), |_| "ok".into()))
@@ -287,7 +284,7 @@ impl Story {
                     ..BuildProgress::default()
                 })
             });
-            let mut report = EpochReport { builds: builds.collect(), ..EpochReport::default() };
+            let mut report = EpochReport { builds: builds.collect(), threads: 2, ..EpochReport::default() };
             (self.symptoms)(barrier, &mut report);
             news.push((link, Progress::Ran(barrier.epoch, report)));
             let upload = Upload { manifest: NOWHERE, failing: Vec::new(), held: Vec::new(), next_sequence: 0 };

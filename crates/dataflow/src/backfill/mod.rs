@@ -1,198 +1,167 @@
 //! The one backfill: how a new flow comes to have seen all of its input, while that input goes on changing.
 //!
-//! For each partition, a flow has a range still to scan, from its *position* to its *end*. The end is fixed when the
-//! flow attaches, just above the highest key, committed or not. Whatever lies outside the range is *covered*.
+//! For each partition, a flow has a range still to scan, from its *position* to its *end*, and an epoch of its own, V.
+//! The end is fixed when the flow attaches, just above the highest key, committed or not. Whatever lies outside the
+//! range is *covered*.
 //!
-//! > **Invariant.** At the end of each epoch, the flow has emitted exactly its operator's output over the covered
-//! > rows, as of that epoch.
+//! > **Invariant.** In each partition, the flow has emitted exactly its operator's output over the covered rows, as of V.
 //!
-//! It holds at first, as no covered row exists. In the background, a [`ReadAhead`] computes the output over some of
-//! the range as of a sealed epoch B, from traces that never change. Each epoch E then takes a [`Step`], which emits
+//! It holds at first, as no covered row exists. A *step* takes some partitions from there to the latest sealed epoch S.
+//! It runs in the background, on traces that never change, and emits
 //!
 //! ```text
-//!   what the changes of E do to the output over the rows that were covered before this step
-//! + the output of each read-ahead that has finished, as of its B
-//! + what the changes in (B, E] do to the output over that read-ahead's range
+//!   what the changes in (V, S] do to the output over the covered rows      it catches up
+//! + the output over the next range, as of S                                it scans
 //! ```
 //!
-//! and moves the positions past those ranges. Changes add, so the three needn't be merged or ordered. A step never
-//! waits for a read-ahead, and a position passes over deleted rows like any others. Positions are committed in the
-//! same manifest as what was emitted, and read-aheads are not stored at all: losing one costs only its work.
+//! Then V becomes S, and the position moves past that range, over deleted rows like any others. The changes after V wait
+//! in the input's *backlog*. So no barrier waits for an unfinished view, which may trail as far as the load makes it.
 //!
-//! This file decides, and does no I/O. [`scan`] does the reading, on this worker or on any other.
+//! A finished step's output goes out with the next epoch, and is committed in the same manifest as its positions and the
+//! backlog. A running step is not stored at all: losing one costs only its work.
+//!
+//! This file decides, and does no I/O. [`step`] does the reading, on this worker or on any other.
 
+mod lag;
 mod pace;
-pub(crate) mod scan;
+pub(crate) mod step;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use seamline_core::Partition;
-use seamline_store::{Key, Sorted, Trace};
+use seamline_core::{Epoch, Partition};
+use seamline_store::{Key, Trace};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::lag::Lags;
 pub(crate) use self::pace::Pace;
-use self::scan::Scanned;
+use self::step::Stepped;
 use crate::exchange::Piece;
-use crate::operator::{Region, Update};
 
-/// How far one partition's scan has come. It belongs to the partition, and moves with it.
+/// How far a flow has come in one partition. It belongs to the partition, and moves with it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Progress {
     /// From the position to the end.
     pub uncovered: Range<Key>,
+    /// V.
+    pub epoch: Epoch,
     pub rows_scanned: u64,
 }
+
+/// Partitions that are at one epoch, with no other of this worker's between them.
+pub(crate) struct Stretch {
+    pub epoch: Epoch,
+    pub uncovered: Vec<(Partition, Range<Key>)>,
+}
+
+/// Names a step.
+pub(crate) type Ticket = u64;
 
 /// One flow's backfill of one worker's partitions.
 pub(crate) struct Backfill {
     progress: BTreeMap<Partition, Progress>,
-    /// What is uncovered and in no read-ahead, in order.
-    unclaimed: VecDeque<Range<Key>>,
-    running: BTreeMap<Ticket, ReadAhead>,
-    /// In the order that they finished, which for each partition is the order of their ranges.
-    finished: Vec<(ReadAhead, Scanned)>,
+    /// Each step that is running, with its S and its partitions. A partition is in one at most.
+    running: BTreeMap<Ticket, (Epoch, BTreeSet<Partition>)>,
+    /// The output of finished steps, which counts as emitted and goes out with the next epoch.
+    output: Vec<Piece>,
     /// The size of the first input when the scan started or resumed.
     input_rows: u64,
-    /// What its read-aheads have formed since then, and what the last of them advised.
+    /// What its scans have formed since then, and what the last step advised.
     pub pairs: u64,
     pub page_rows: usize,
     /// The partitions whose last scan ran on another worker, with its name.
     pub scanners: BTreeMap<Partition, String>,
 }
 
-/// Names a read-ahead.
-pub(crate) type Ticket = u64;
-
-struct ReadAhead {
-    /// At most one for each partition.
-    ranges: Vec<Range<Key>>,
-    /// The inputs as of B.
-    base: Vec<Trace>,
-    /// For each input, its changes since B. They are kept until the read-ahead is used, however much commits meanwhile.
-    since: Vec<Vec<Sorted>>,
-}
-
-/// What a flow is to emit in one epoch.
-#[derive(Default)]
-pub(crate) struct Step {
-    /// For the epoch's own changes.
-    pub live: Option<Update>,
-    /// For the changes since each read-ahead's trace.
-    pub patches: Vec<Update>,
-    pub scanned: Vec<Piece>,
-}
-
 impl Backfill {
-    /// Starts at the end of an epoch, when the flow's first input is `input`.
-    pub fn attach(input: &Trace, partitions: &[Partition]) -> Self {
+    /// Starts at the end of `epoch`, when the flow's first input is `input`.
+    pub fn attach(input: &Trace, epoch: Epoch, partitions: &[Partition]) -> Self {
         let highest = input.highest_key();
         let progress = partitions.iter().map(|&partition| {
             let start = Key::start_of(partition);
             let end = highest.as_ref().map_or(start.clone(), |key| key.in_partition(partition).successor());
-            (partition, Progress { uncovered: start..end, rows_scanned: 0 })
+            (partition, Progress { uncovered: start..end, epoch, rows_scanned: 0 })
         });
         Self::resume(input, progress.collect())
     }
 
     /// Goes on from committed positions.
     pub fn resume(input: &Trace, progress: BTreeMap<Partition, Progress>) -> Self {
-        let (unclaimed, running, finished, scanners) = Default::default();
-        let mut backfill = Self {
-            progress,
-            unclaimed,
-            running,
-            finished,
-            input_rows: input.net_rows(),
-            pairs: 0,
-            page_rows: usize::MAX,
-            scanners,
-        };
-        backfill.abandon_read_aheads();
-        backfill
+        let (running, output, scanners) = Default::default();
+        Self { progress, running, output, input_rows: input.net_rows(), pairs: 0, page_rows: usize::MAX, scanners }
     }
 
-    /// Takes the flow from `before` through one epoch's `changes`.
-    pub fn step(&mut self, before: Vec<Trace>, changes: Vec<Vec<Sorted>>) -> Step {
-        for read_ahead in self.running.values_mut().chain(self.finished.iter_mut().map(|(finished, _)| finished)) {
-            read_ahead.since.iter_mut().zip(&changes).for_each(|(since, changes)| since.extend_from_slice(changes));
+    /// The partitions that no step is at.
+    pub fn free(&self) -> impl Iterator<Item = (Partition, &Progress)> {
+        let is_free = |partition| self.running.values().all(|(_, claimed)| !claimed.contains(partition));
+        self.progress.iter().filter(move |(partition, _)| is_free(*partition)).map(|(&it, progress)| (it, progress))
+    }
+
+    /// Starts a step of some free partitions to `sealed`, between two epochs.
+    pub fn claim(&mut self, ticket: Ticket, sealed: Epoch, partitions: BTreeSet<Partition>) {
+        self.running.insert(ticket, (sealed, partitions));
+    }
+
+    /// Takes a step's result. It may have stopped short, and then leaves its other partitions as they were.
+    pub fn finish(&mut self, ticket: Ticket, stepped: Stepped) {
+        let (sealed, _) = self.running.remove(&ticket).expect("a step that is awaited");
+        for (partition, scanned, rows) in stepped.reached {
+            let progress = self.progress.get_mut(&partition).expect("a partition of this worker");
+            assert_eq!(progress.uncovered.start, scanned.start, "a range was skipped, or scanned twice");
+            match stepped.scanner.clone() {
+                _ if scanned.is_empty() => None,
+                Some(scanner) => self.scanners.insert(partition, scanner),
+                None => self.scanners.remove(&partition),
+            };
+            progress.uncovered.start = scanned.end;
+            progress.epoch = sealed;
+            progress.rows_scanned += rows;
         }
-        let covered = Region::outside(self.uncovered().collect());
-        let mut step = Step { live: Some(Update { before, changes, region: covered }), ..Step::default() };
-        for (ReadAhead { base, since, .. }, scanned) in self.finished.drain(..) {
-            for (range, rows) in &scanned.ranges {
-                let progress = self.progress.get_mut(&range.start.partition()).expect("a partition of this worker");
-                assert_eq!(progress.uncovered.start, range.start, "a range was skipped, or scanned twice");
-                progress.uncovered.start = range.end.clone();
-                progress.rows_scanned += rows;
-                match scanned.scanner.clone() {
-                    Some(scanner) => self.scanners.insert(range.start.partition(), scanner),
-                    None => self.scanners.remove(&range.start.partition()),
-                };
-            }
-            let region = Region::inside(scanned.ranges.into_iter().map(|(range, _)| range).collect());
-            step.patches.push(Update { before: base, changes: since, region });
-            step.scanned.extend(scanned.pieces);
-        }
-        step
+        (self.pairs, self.page_rows) = (self.pairs + stepped.pairs, stepped.page_rows);
+        self.output.extend(stepped.pieces);
     }
 
-    /// Starts a read-ahead between two epochs, when the inputs are `base`. Returns ranges with about `rows` rows.
-    pub fn claim(&mut self, ticket: Ticket, base: Vec<Trace>, rows: usize) -> Vec<Range<Key>> {
-        let partitions = (rows * self.progress.len()) / base[0].stored_rows().max(1) as usize;
-        let ranges: Vec<_> = self.unclaimed.drain(..partitions.clamp(1, self.unclaimed.len())).collect();
-        self.running.insert(ticket, ReadAhead { ranges: ranges.clone(), since: vec![Vec::new(); base.len()], base });
-        ranges
-    }
-
-    /// Keeps a read-ahead's result for the next step. It may have stopped short.
-    pub fn finish(&mut self, ticket: Ticket, scanned: Scanned) {
-        let read_ahead = self.running.remove(&ticket).expect("a read-ahead that is awaited");
-        let mut rest = read_ahead.ranges.clone();
-        rest.iter_mut().zip(&scanned.ranges).for_each(|(rest, (range, _))| rest.start = range.end.clone());
-        for range in rest.into_iter().filter(|range| !range.is_empty()) {
-            self.unclaimed.insert(self.unclaimed.partition_point(|other| other.start < range.start), range);
-        }
-        (self.pairs, self.page_rows) = (self.pairs + scanned.pairs, scanned.page_rows);
-        self.finished.push((read_ahead, scanned));
-    }
-
-    /// Forgets all that is ahead of the positions.
-    pub fn abandon_read_aheads(&mut self) {
+    /// Forgets the steps that are running.
+    pub fn abandon_steps(&mut self) {
         self.running.clear();
-        self.finished.clear();
-        self.unclaimed = self.uncovered().collect();
     }
 
-    /// Starts over from the positions if a read-ahead hangs for so long that the changes kept for it outgrow `bytes`.
-    pub fn keep_at_most(&mut self, bytes: u64) {
-        let kept = self.running.values().take(1).flat_map(|oldest| oldest.since.iter().flatten());
-        if kept.map(|changes| changes.bytes() as u64).sum::<u64>() > bytes {
-            tracing::warn!("a read-ahead is taking too long, and starts over");
-            self.abandon_read_aheads();
-        }
+    pub fn awaits(&self, ticket: Ticket) -> bool {
+        self.running.contains_key(&ticket)
+    }
+
+    pub fn take_output(&mut self) -> Vec<Piece> {
+        std::mem::take(&mut self.output)
+    }
+
+    pub fn output_bytes(&self) -> u64 {
+        self.output.iter().map(|piece| piece.block.bytes().len() as u64).sum()
     }
 
     pub fn progress(&self) -> &BTreeMap<Partition, Progress> {
         &self.progress
     }
 
+    /// The chosen partitions, those that trail most first.
+    pub fn stretches(&self, is_chosen: impl Fn(Partition) -> bool) -> Vec<Stretch> {
+        let all: Vec<_> = self.progress.iter().map(|(&it, progress)| (is_chosen(it), it, progress)).collect();
+        let alike = all.chunk_by(|a, b| (a.0, a.2.epoch) == (b.0, b.2.epoch)).filter(|alike| alike[0].0);
+        let mut stretches = Vec::from_iter(alike.map(|alike| Stretch {
+            epoch: alike[0].2.epoch,
+            uncovered: alike.iter().map(|(_, partition, progress)| (*partition, progress.uncovered.clone())).collect(),
+        }));
+        stretches.sort_by_key(|stretch| stretch.epoch);
+        stretches
+    }
+
+    /// The lowest V. The backlogs must have all that is later.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.progress.values().map(|progress| progress.epoch).min()
+    }
+
     /// Whether everything is covered.
-    pub fn is_done(&self) -> bool {
-        self.uncovered().next().is_none()
-    }
-
-    /// Whether everything will be covered after the next step.
     pub fn is_scanned(&self) -> bool {
-        self.unclaimed.is_empty() && self.running.is_empty()
-    }
-
-    pub fn has_unclaimed(&self) -> bool {
-        !self.unclaimed.is_empty()
-    }
-
-    pub fn awaits(&self, ticket: Ticket) -> bool {
-        self.running.contains_key(&ticket)
+        self.progress.values().all(|progress| progress.uncovered.is_empty())
     }
 
     pub fn rows_scanned(&self) -> u64 {
@@ -201,16 +170,6 @@ impl Backfill {
 
     /// An estimate of what [`Self::rows_scanned`] will come to.
     pub fn rows_total(&self) -> u64 {
-        if self.is_done() { self.rows_scanned() } else { self.rows_scanned().max(self.input_rows) }
-    }
-
-    /// The size of what the next step will emit for read-aheads.
-    pub fn finished_bytes(&self) -> u64 {
-        self.finished.iter().map(|(_, scanned)| scanned.bytes).sum()
-    }
-
-    /// The ranges still to scan, in order.
-    pub fn uncovered(&self) -> impl Iterator<Item = Range<Key>> {
-        self.progress.values().map(|progress| &progress.uncovered).filter(|range| !range.is_empty()).cloned()
+        if self.is_scanned() { self.rows_scanned() } else { self.rows_scanned().max(self.input_rows) }
     }
 }

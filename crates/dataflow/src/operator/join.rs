@@ -173,7 +173,7 @@ impl Left<'_> {
 
 /// One key may match more rows than memory holds.
 async fn matches<'a>(host: &'a Host, trace: &'a Trace, keys: &'a Sorted) -> Result<Matches<'a>> {
-    let rows = trace.rows_in(host.tuning.output_bytes as usize / 128).min(host.tuning.read_ahead_rows);
+    let rows = trace.rows_in(host.tuning.output_bytes as usize / 128).min(host.tuning.step_rows);
     trace.matches(&host.store, keys, rows).await
 }
 

@@ -52,6 +52,11 @@ pub(crate) struct Advance {
 }
 
 impl Operator {
+    /// Whether a scan of some changes gives just what they do to its output.
+    pub fn is_linear(&self) -> bool {
+        matches!(self, Self::Pass(_))
+    }
+
     /// Emits its output from the start of `range` on, for about `max_rows` rows of its first input.
     pub async fn scan(
         &self,

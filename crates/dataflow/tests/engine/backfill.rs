@@ -53,7 +53,7 @@ fn a_scan_on_another_worker_sees_uncommitted_writes_through_its_replica() {
 }
 
 #[test]
-fn a_read_ahead_that_outlasts_many_barriers_and_commits_is_brought_up_to_date() {
+fn a_step_that_outlasts_many_barriers_and_commits_is_brought_up_to_date() {
     for_seeds(20, |seed| async move {
         let (mut cluster, table) = loaded(seed, 2, 2).await;
         // The owners' caches are warm, and those of the workers that scan are cold.
@@ -125,9 +125,10 @@ fn rate_limits_are_kept_down_to_one_row_a_second_and_to_none() {
         let view = cluster.create_view(totals(table), Some(0), Placement::Owner);
         cluster.epoch().await;
         for limit in [0, 1, 2, 0] {
-            let before = cluster.rows_scanned[&view];
             cluster.define(Definition::SetRateLimit(view, Some(limit)));
-            for _ in 0..=80 {
+            cluster.epoch().await;
+            let before = cluster.rows_scanned[&view];
+            for _ in 0..80 {
                 cluster.epoch().await;
             }
             let scanned = cluster.rows_scanned[&view] - before;
@@ -165,13 +166,32 @@ fn no_row_is_scanned_twice_or_never_as_partitions_move_mid_scan() {
                 cluster.epoch().await;
             }
             cluster.commit().await;
-            let committed: u64 = cluster.scans().iter().map(|scan| scan.rows_scanned).sum();
+            let committed: u64 = cluster.scans.iter().map(|scan| scan.rows_scanned).sum();
             cluster.epoch().await;
             cluster.restart(workers).await;
-            assert_eq!(cluster.scans().iter().map(|scan| scan.rows_scanned).sum::<u64>(), committed);
+            assert_eq!(cluster.scans.iter().map(|scan| scan.rows_scanned).sum::<u64>(), committed);
         }
         cluster.finish_backfills().await;
         assert_eq!(cluster.rows_scanned[&view], 200);
+    });
+}
+
+#[test]
+fn a_view_that_trails_takes_its_backlog_through_crashes_and_moves() {
+    for_seeds(20, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 6).await;
+        let view = cluster.create_view(totals(table), Some(200), Placement::Other);
+        for (round, workers) in (0..).zip([3, 1, 2, 3, 2, 3]) {
+            for epoch in 0..12 {
+                cluster.allowance.may_scan = epoch < 3;
+                write(&mut cluster, table, epoch * 17..epoch * 17 + 30, (epoch % 4 > 0).then_some(round + epoch));
+                let _ = if epoch % 5 == 0 { cluster.commit().await } else { cluster.epoch().await };
+            }
+            assert!(round > 0 || !cluster.catalog.get(view).unwrap().is_ready());
+            cluster.restart(workers).await;
+        }
+        cluster.allowance.may_scan = true;
+        cluster.finish_backfills().await;
     });
 }
 

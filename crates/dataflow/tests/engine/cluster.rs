@@ -39,6 +39,8 @@ pub struct Cluster {
     pub catalog: Catalog,
     /// The rows that each view has scanned, as last reported.
     pub rows_scanned: BTreeMap<RelationId, u64>,
+    /// As of the last epoch or restart.
+    pub scans: Vec<PartitionScan>,
     pub network: Arc<Network>,
     pub allowance: Allowance,
     objects: Arc<ThrottledStore<InMemory>>,
@@ -67,7 +69,7 @@ impl Cluster {
         };
         let tuning = Tuning {
             sizes,
-            read_ahead_rows: pick(&[3, 10, 100]),
+            step_rows: pick(&[3, 10, 100]),
             batch_rows: pick(&[2, 7, 100]),
             sort_rows: pick(&[2, 20]),
             ..Tuning::default()
@@ -78,6 +80,7 @@ impl Cluster {
             tables: Tables::new(),
             catalog: Catalog::default(),
             rows_scanned: BTreeMap::new(),
+            scans: Vec::new(),
             network: Arc::default(),
             allowance: Allowance::default(),
             objects,
@@ -119,6 +122,7 @@ impl Cluster {
             let host = self.network.hosts[me].clone();
             self.workers.push(Dataflow::open(host, assignment, Arc::new(link), self.network.clone()).await.unwrap());
         }
+        self.look_at_scans();
     }
 
     /// Makes every read of the bucket take this long.
@@ -235,8 +239,8 @@ impl Cluster {
         Ok(rows)
     }
 
-    pub fn scans(&self) -> Vec<PartitionScan> {
-        self.workers.iter().flat_map(|worker| worker.scans().rows()).collect()
+    fn look_at_scans(&mut self) {
+        self.scans = self.workers.iter().flat_map(|worker| worker.scans().rows()).collect();
     }
 
     fn create(&mut self, width: usize, kind: Kind) -> RelationId {
@@ -274,17 +278,14 @@ impl Cluster {
         self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
         let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));
         let mut sealed = try_join_all(running).await.unwrap();
-        for (view, reason) in &sealed[0].report.cut_off {
-            self.define(Definition::SetState(*view, ViewState::Failed(reason.clone())));
-        }
-        assert!(sealed.iter().all(|other| other.report.cut_off == sealed[0].report.cut_off));
+        self.look_at_scans();
         if commit {
             let uploads = try_join_all(sealed.iter_mut().map(|sealed| sealed.upload.take().unwrap()));
             self.uploading = Some((self.epoch, self.catalog.clone(), self.tables.clone(), Box::pin(uploads)));
         }
         self.advance_views(sealed.iter().flat_map(|sealed| &sealed.report.builds).collect());
 
-        // Sometimes the next barrier comes at once, while read-aheads are still running.
+        // Sometimes the next barrier comes at once, while steps are still running.
         if self.rng.random() {
             let idle = self.workers.iter_mut().map(|worker| tokio::time::timeout(BARRIER_INTERVAL, worker.idle()));
             join_all(idle).await.into_iter().flatten().for_each(Result::unwrap);

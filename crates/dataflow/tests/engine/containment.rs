@@ -6,7 +6,7 @@ use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement, ViewState};
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_dataflow::Tuning;
-use seamline_model::Op;
+use seamline_model::{Op, PROCESSOR_TIME};
 
 use crate::cluster::{Cluster, for_seeds};
 
@@ -68,7 +68,7 @@ async fn pause_at_the_join(cluster: &mut Cluster, table: RelationId) -> Relation
 #[test]
 fn a_page_with_too_much_output_is_cut_until_it_fits() {
     for_seeds(10, |seed| async move {
-        // One row's pairs take 2.5 kB, and a read-ahead may hold 4 kB.
+        // One row's pairs take 2.5 kB, and a step may hold 4 kB.
         let (mut cluster, table) = bounded(seed, 60, 1 << 30, 64 << 10).await;
         cluster.create_view(self_join(table), None, Placement::Other);
         cluster.finish_backfills().await;
@@ -94,45 +94,49 @@ fn a_join_that_would_never_end_fails_its_view() {
 }
 
 #[test]
-fn live_changes_that_pair_too_many_rows_cut_the_view_off_on_all_workers() {
+fn live_changes_that_pair_too_many_rows_fail_the_view() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 100, 16_000, 1 << 30).await;
         let view = pause_at_the_join(&mut cluster, table).await;
         write(&mut cluster, table, 1000..1010);
-        cluster.commit().await;
+        for _ in 0..20 {
+            cluster.commit().await;
+        }
         assert_eq!(state(&cluster, view), ViewState::Backfilling { stage: 1 });
-        write(&mut cluster, table, 1010..1060);
-        expect_failure(&mut cluster, table, view, "would make its joins pair").await;
+        write(&mut cluster, table, 1010..1400);
+        expect_failure(&mut cluster, table, view, "its joins would pair").await;
     });
 }
 
 #[test]
-fn live_changes_with_too_much_output_cut_the_view_off() {
+fn live_changes_with_too_much_output_fail_the_view() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 100, 1 << 30, 256 << 10).await;
         let view = pause_at_the_join(&mut cluster, table).await;
         write(&mut cluster, table, 1000..1060);
-        expect_failure(&mut cluster, table, view, "made it produce").await;
+        expect_failure(&mut cluster, table, view, "one partition's live changes").await;
     });
 }
 
 #[test]
-fn slow_work_cuts_off_an_unfinished_view_but_not_one_that_is_ready() {
+fn epochs_do_none_of_an_unfinished_views_work() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
-        let slow = || Plan::Project(scan(table), vec![Op::Slow(100).of(&[0])]);
-        let ready = cluster.create_view(slow(), None, Placement::Owner);
-        cluster.finish_backfills().await;
-        let view = cluster.create_view(slow(), Some(0), Placement::Owner);
+        cluster.allowance.may_scan = false;
+        cluster.create_view(Plan::Project(scan(table), vec![Op::Slow(100).of(&[0])]), None, Placement::Owner);
         cluster.epoch().await;
+        let before = PROCESSOR_TIME.get();
         write(&mut cluster, table, 10..100);
-        expect_failure(&mut cluster, table, view, "cost it over").await;
-        assert!(cluster.catalog.get(ready).unwrap().is_ready());
+        cluster.commit().await;
+        assert_eq!(PROCESSOR_TIME.get(), before);
+        cluster.allowance.may_scan = true;
+        cluster.finish_backfills().await;
+        assert!(PROCESSOR_TIME.get() > before);
     });
 }
 
 #[test]
-fn a_bulk_load_does_not_cut_off_an_ordinary_view() {
+fn a_bulk_load_does_not_fail_an_ordinary_view() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 16 << 10).await;
         let view = cluster.create_view(*scan(table), Some(0), Placement::Owner);
@@ -147,7 +151,7 @@ fn a_bulk_load_does_not_cut_off_an_ordinary_view() {
 fn a_small_share_slows_scans_in_proportion_and_views_take_turns() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = bounded(seed, 3000, 1 << 30, 1 << 30).await;
-        cluster.tuning.read_ahead_rows = 10;
+        cluster.tuning.step_rows = 10;
         cluster.restart(1).await;
         // An eighth of a thread is 125 of these rows a second.
         cluster.allowance.share = 1.0 / 64.0;
@@ -175,19 +179,5 @@ fn no_scan_starts_while_the_leader_forbids_it() {
         assert_eq!(cluster.rows_scanned[&view], 0);
         cluster.allowance.may_scan = true;
         cluster.finish_backfills().await;
-    });
-}
-
-#[test]
-fn a_view_that_is_halted_on_one_worker_is_cut_off_on_all() {
-    for_seeds(5, |seed| async move {
-        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
-        cluster.restart(2).await;
-        let view = cluster.create_view(*scan(table), Some(0), Placement::Owner);
-        cluster.epoch().await;
-        let owner: usize = cluster.scans()[0].worker.parse().unwrap();
-        cluster.workers[owner].brake().halt(view);
-        write(&mut cluster, table, 10..100);
-        expect_failure(&mut cluster, table, view, "dropped").await;
     });
 }

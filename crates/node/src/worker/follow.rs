@@ -118,9 +118,6 @@ impl Shared {
                     seat.queue(barrier);
                 }
             }
-            FromLeader::Halt(generation, view) => {
-                seat_in(generation).iter().filter_map(|seat| seat.brake.get()).for_each(|brake| brake.halt(view));
-            }
             FromLeader::Committed(generation, epoch) => {
                 self.snapshots.hear_of(epoch);
                 if let Some(seat) = seat_in(generation) {

@@ -16,7 +16,7 @@ use seamline_store::{ArrangementId, Manifest};
 use super::ledger::Table;
 use super::{Audit, at_once, contents};
 use crate::clock;
-use crate::marks::{Mark, has_overrun};
+use crate::marks::Mark;
 
 /// A commit that has passed its checks.
 pub struct Committed {
@@ -68,7 +68,10 @@ impl Audit {
         let catalog: Catalog = at_once(store.bucket().get_document(commit.catalog)).expect("a commit's catalog");
         let manifest = |member: &Member| at_once(store.manifest(member.manifest)).expect("a manifest");
         let manifests: Vec<_> = commit.members.iter().map(manifest).collect();
+        let backlogs = || manifests.iter().flat_map(|manifest| manifest.backlogs.values());
+        Mark::LongBacklogCommitted.hit_if(backlogs().any(|epochs| epochs.len() > 12));
         let traces = manifests.iter().flat_map(|manifest| manifest.traces.values());
+        let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
         let documents = commit.members.iter().map(|member| member.manifest.object).chain([commit.catalog.object]);
         let objects = traces.flat_map(|trace| trace.objects()).chain(documents).collect();
         self.objects.named_by_commit(&objects);
@@ -128,6 +131,12 @@ impl Audit {
     }
 }
 
+/// Upkeep has to take most of a thread for eight seconds, which is three costly pieces of work at least.
+fn is_too_costly(view: &View) -> bool {
+    matches!(&view.state, ViewState::Failed(reason) if reason.contains("threads on one worker"))
+        && Mark::WorkWasCostly.count() >= 3
+}
+
 fn has_failed(view: &View) -> bool {
     matches!(view.state, ViewState::Failed(_))
 }
@@ -167,7 +176,7 @@ fn compare_views(last: &Committed, next: &Committed) {
         let was_ready = before.is_some_and(|before| before.is_ready());
         assert!(relation.is_ready() || !was_ready, "{} is no longer ready", relation.name);
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
-        let has_cause = has_overrun(id) || relation.upstream().iter().any(upstream_has_failed);
+        let has_cause = is_too_costly(view) || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
         Mark::ViewCreated.hit_if(before.is_none());
@@ -190,9 +199,7 @@ fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>
     let after: BTreeMap<_, _> = next.scans.iter().map(|scan| (place(scan), scan)).collect();
     assert_eq!(after.len(), next.scans.len(), "a partition has two scans");
     for before in &last.scans {
-        // A view that is cut off starts again.
-        let is_cut_off = next.catalog.find(&before.view).is_some_and(|(id, _)| has_overrun(id));
-        if is_cut_off || !next.unfinished().any(|(relation, _)| relation.name == before.view) {
+        if !next.unfinished().any(|(relation, _)| relation.name == before.view) {
             continue;
         }
         let after = after.get(&place(before)).unwrap_or_else(|| panic!("{before:?} has been lost"));

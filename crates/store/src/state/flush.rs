@@ -12,28 +12,36 @@ use seamline_core::{RelationId, Result, Upload};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use super::backlog::{Backlog, Slot};
 use super::{Arrangement, Shared};
 use crate::run::Run;
 use crate::{ArrangementId, Manifest, persevere};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
+    pub backlogs: Vec<Slot>,
     pub checkpoint: Option<Checkpoint>,
 }
 
 pub(super) struct Checkpoint {
     /// Those that existed at its epoch.
     pub arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
+    pub backlogs: BTreeMap<ArrangementId, Backlog>,
     pub scans: Bytes,
     pub failing: Vec<RelationId>,
     pub done: oneshot::Sender<Upload>,
 }
 
 pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Flush>) -> Result<()> {
-    while let Some(Flush { runs, checkpoint }) = queue.recv().await {
+    while let Some(Flush { runs, backlogs, checkpoint }) = queue.recv().await {
         let (began, all_bytes) = (Instant::now(), runs.iter().map(|(_, runs)| super::bytes(runs)).sum::<u64>());
-        let traces: Vec<_> = runs.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())).collect();
-        for ((arrangement, flushed), stored) in runs.into_iter().zip(shared.objects.write(traces).await?) {
+        let traces = runs.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone()));
+        let traces = traces.chain(backlogs.iter().map(|slot| slot.lock().clone())).collect();
+        let mut written = shared.objects.write(traces).await?;
+        for (slot, stored) in backlogs.into_iter().zip(written.split_off(runs.len())) {
+            slot.lock().runs = stored.into_iter().collect();
+        }
+        for ((arrangement, flushed), stored) in runs.into_iter().zip(written) {
             let mut runs = arrangement.runs.lock();
             runs.memory.drain(..flushed.len());
             runs.flushing -= flushed.len();
@@ -57,10 +65,11 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
 }
 
 async fn write_manifest(shared: &Shared, checkpoint: Checkpoint) -> Result<()> {
-    let Checkpoint { arrangements, scans, failing, done } = checkpoint;
+    let Checkpoint { arrangements, backlogs, scans, failing, done } = checkpoint;
     let traces =
         arrangements.iter().map(|(id, arrangement)| (*id, arrangement.trace(arrangement.runs.lock().stored.clone())));
-    let manifest = Manifest { traces: traces.filter(|(_, trace)| !trace.is_blank()).collect(), scans };
+    let traces = traces.filter(|(_, trace)| !trace.is_blank()).collect();
+    let manifest = Manifest { traces, backlogs: backlogs.iter().map(|(id, it)| (*id, it.traces())).collect(), scans };
 
     let (store, name) = (&shared.objects.store, shared.objects.next_name());
     let extent = persevere(|| store.bucket().put_document(*name, &manifest)).await?;

@@ -4,6 +4,7 @@
 //! merge stored runs. Both only ever swap runs for others with the same sum, so an arrangement's contents depend on
 //! its appends alone, and none of this work is on a barrier's path.
 
+mod backlog;
 mod compaction;
 mod flush;
 mod writer;
@@ -16,16 +17,17 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use seamline_core::{Error, Generation, Partition, RelationId, Result, SqlState, Upload, WorkerIndex};
+use seamline_core::{Epoch, Error, Generation, Partition, RelationId, Result, SqlState, Upload, WorkerIndex};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
+use self::backlog::{Backlog, Slot};
 use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 use self::writer::Objects;
 use crate::run::Run;
-use crate::{ArrangementId, Block, Layout, Store, Trace, joined};
+use crate::{ArrangementId, Block, Layout, Manifest, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +54,7 @@ const MAX_EPOCHS_IN_MEMORY: u32 = 16;
 /// The arrangements of one worker in one generation. Dropping it stops its tasks.
 pub struct State {
     shared: Arc<Shared>,
+    backlogs: BTreeMap<ArrangementId, Backlog>,
     /// Its length is bounded by the push-back on [`State::unflushed_bytes`].
     flushes: mpsc::UnboundedSender<Flush>,
     fresh_bytes: u64,
@@ -121,7 +124,7 @@ impl State {
         tasks.spawn_on(flush::run(shared.clone(), queue), foreground);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), foreground);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), background);
-        Self { shared, flushes, fresh_bytes: 0, fresh_epochs: 0, tasks }
+        Self { shared, backlogs: BTreeMap::new(), flushes, fresh_bytes: 0, fresh_epochs: 0, tasks }
     }
 
     /// Adds an empty arrangement.
@@ -129,18 +132,31 @@ impl State {
         self.shared.arrangements.lock().insert(id, Arc::new(Arrangement { layout, runs: Mutex::default() }));
     }
 
-    /// Takes over the partitions `kept` of a committed trace, out of those that its worker `had`.
-    pub fn adopt(&mut self, id: ArrangementId, trace: &Trace, kept: &BTreeSet<Partition>, had: &BTreeSet<Partition>) {
-        let arrangement = self.arrangement(id);
-        assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
-        for mut run in trace.runs.iter().filter_map(|run| run.restricted_to(kept, had)) {
-            run.holds = run.objects.iter().map(|&(name, _)| self.shared.objects.hold(name)).collect();
-            arrangement.runs.lock().stored.push(Arc::new(run));
+    /// Takes over the partitions `kept` from a committed manifest, out of those that its worker `had`.
+    pub fn adopt(&mut self, manifest: &Manifest, kept: &BTreeSet<Partition>, had: &BTreeSet<Partition>) {
+        let objects = &self.shared.objects;
+        let runs = |trace: &Trace| {
+            Vec::from_iter(trace.runs.iter().filter_map(|run| run.restricted_to(kept, had)).map(|mut run| {
+                run.holds = run.objects.iter().map(|&(name, _)| objects.hold(name)).collect();
+                Arc::new(run)
+            }))
+        };
+        for (&id, trace) in &manifest.traces {
+            let arrangement = self.arrangement(id);
+            assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
+            arrangement.runs.lock().stored.extend(runs(trace));
+        }
+        for (&id, epochs) in &manifest.backlogs {
+            for (epoch, trace) in epochs {
+                let backlog = self.backlogs.entry(id).or_insert_with(|| Backlog::new(trace.layout.clone()));
+                runs(trace).into_iter().for_each(|run| backlog.push_stored(*epoch, run));
+            }
         }
     }
 
     /// Removes a relation's arrangements. A checkpoint that is under way still has them.
     pub fn remove(&mut self, relation: RelationId) {
+        self.backlogs.retain(|id, _| id.relation != relation);
         self.shared.arrangements.lock().retain(|id, arrangement| {
             if id.relation == relation {
                 let fresh_bytes = arrangement.fresh_bytes();
@@ -158,14 +174,36 @@ impl State {
         arrangement.trace([&runs.stored[..], &runs.memory].concat())
     }
 
-    /// Adds changes to an arrangement.
-    pub fn append(&mut self, id: ArrangementId, changes: Block) {
+    /// Adds some of an epoch's changes to an arrangement.
+    pub fn append(&mut self, id: ArrangementId, epoch: Epoch, changes: Block) {
         if changes.rows() > 0 {
-            let run = Run::in_memory(changes);
+            let run = Arc::new(Run::in_memory(changes));
             self.fresh_bytes += run.packed_bytes();
             self.shared.unflushed_bytes.fetch_add(run.packed_bytes(), Ordering::Relaxed);
-            self.arrangement(id).runs.lock().memory.push(Arc::new(run));
+            if let Some(backlog) = self.backlogs.get_mut(&id) {
+                backlog.push(epoch, run.clone());
+            }
+            self.arrangement(id).runs.lock().memory.push(run);
         }
+    }
+
+    /// From now on, keeps the changes of just these arrangements apart, each after its epoch.
+    pub fn keep_backlogs(&mut self, after: &BTreeMap<ArrangementId, Epoch>) {
+        self.backlogs.retain(|id, _| after.contains_key(id));
+        for (&id, &epoch) in after {
+            let layout = self.arrangement(id).layout.clone();
+            self.backlogs.entry(id).or_insert_with(|| Backlog::new(layout)).forget(epoch);
+        }
+    }
+
+    /// The part of an arrangement's backlog that is later than `epoch`.
+    pub fn changes_since(&self, id: ArrangementId, epoch: Epoch) -> Trace {
+        self.backlogs[&id].since(epoch)
+    }
+
+    /// The last epoch in an arrangement's backlog that is no later than `epoch`.
+    pub fn last_change(&self, id: ArrangementId, epoch: Epoch) -> Option<Epoch> {
+        self.backlogs[&id].last_through(epoch)
     }
 
     /// The bytes of runs that are only in memory.
@@ -196,7 +234,7 @@ impl State {
         let fresh_bytes: u64 = arrangements.iter().map(|arrangement| arrangement.fresh_bytes()).sum();
         if fresh_bytes >= at_least_bytes.max(1) {
             self.fresh_bytes -= fresh_bytes;
-            self.send(&arrangements, None);
+            self.send(&arrangements, Vec::new(), None);
         }
     }
 
@@ -205,7 +243,7 @@ impl State {
         self.fresh_epochs += 1;
         let due =
             self.fresh_bytes >= self.shared.objects.sizes.flush_bytes || self.fresh_epochs >= MAX_EPOCHS_IN_MEMORY;
-        if due && self.fresh_bytes > 0 {
+        if due && (self.fresh_bytes > 0 || !self.backlogs.is_empty()) {
             self.flush(None);
         }
     }
@@ -214,7 +252,7 @@ impl State {
     pub fn checkpoint(&mut self, scans: Bytes, failing: Vec<RelationId>) -> BoxFuture<'static, Result<Upload>> {
         let (done, upload) = oneshot::channel();
         let arrangements = self.shared.arrangements.lock().clone();
-        self.flush(Some(Checkpoint { arrangements, scans, failing, done }));
+        self.flush(Some(Checkpoint { arrangements, backlogs: self.backlogs.clone(), scans, failing, done }));
         upload.map(|upload| upload.map_err(|_| SqlState::UNAVAILABLE.error("the upload was abandoned"))).boxed()
     }
 
@@ -232,10 +270,11 @@ impl State {
     fn flush(&mut self, checkpoint: Option<Checkpoint>) {
         let arrangements: Vec<_> = self.shared.arrangements.lock().values().cloned().collect();
         (self.fresh_bytes, self.fresh_epochs) = (0, 0);
-        self.send(&arrangements, checkpoint);
+        let backlogs = self.backlogs.values_mut().flat_map(Backlog::freeze).collect();
+        self.send(&arrangements, backlogs, checkpoint);
     }
 
-    fn send(&self, arrangements: &[Arc<Arrangement>], checkpoint: Option<Checkpoint>) {
+    fn send(&self, arrangements: &[Arc<Arrangement>], backlogs: Vec<Slot>, checkpoint: Option<Checkpoint>) {
         let freeze = |arrangement: &Arc<Arrangement>| {
             let runs = &mut *arrangement.runs.lock();
             let fresh = runs.memory[std::mem::replace(&mut runs.flushing, runs.memory.len())..].to_vec();
@@ -243,7 +282,7 @@ impl State {
         };
         let runs = arrangements.iter().filter_map(freeze).collect();
         // If the task has gone, `failure` says why.
-        let _ = self.flushes.send(Flush { runs, checkpoint });
+        let _ = self.flushes.send(Flush { runs, backlogs, checkpoint });
     }
 
     fn of(&self, relation: RelationId) -> Vec<Arc<Arrangement>> {

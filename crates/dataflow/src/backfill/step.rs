@@ -1,0 +1,277 @@
+//! A step's work: reading, computing, partitioning and sorting, all off the barrier's path.
+//!
+//! A [`Step`] is a pure function of what it carries, so any worker can run it. Another worker gets a *replica* of the
+//! inputs and their backlogs: pointers to their stored runs, and a copy of the uncommitted writes that are still in the
+//! owner's memory. The positions stay with the owner, so a scanning worker takes no part in barriers and losing it costs
+//! a retry.
+//!
+//! Its cost is bounded whatever the flow does with a row. It stops early, between pages, once it has done enough; and
+//! if one page alone is too much, it starts again with smaller pages.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::{Ownership, Partition, Result, SqlState};
+use seamline_store::{Cut, Key, Sorted, State, Store, Trace};
+use serde::{Deserialize, Serialize};
+
+use super::{Backfill, Stretch};
+use crate::Host;
+use crate::exchange::Piece;
+use crate::graph::Flow;
+use crate::meter::{Cost, Meter};
+use crate::operator::{Region, Update};
+use crate::output::{Output, negate};
+
+/// Wide rows are scanned fewer at a time.
+const PAGE_BYTES: usize = 16 << 20;
+/// A step gives up its turn after this long.
+const ENOUGH_TIME: Duration = Duration::from_millis(500);
+/// By how much a page that was too much is cut.
+const SHRINK: usize = 8;
+/// A partition's changes may yield this many times their own size, on top of a fixed share of the memory.
+const FAN_OUT: u64 = 4;
+const ADVICE: &str = "Filter or aggregate before the join, or join on a more selective key";
+
+/// The partitions of a [`Stretch`], each with its uncovered range.
+type Uncovered = [(Partition, Range<Key>)];
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub flow: Arc<Flow>,
+    /// As of S.
+    pub inputs: Vec<Trace>,
+    /// They are taken in order, until it has done enough.
+    pub legs: Vec<Leg>,
+    /// How many partitions a backlog's rows are spread over.
+    pub partitions: usize,
+    /// The most rows to scan. With none, it only catches up.
+    pub max_rows: usize,
+    /// The most rows in a page, as the last step advised.
+    pub page_rows: usize,
+    /// The pairs that the flow's whole scan may still form.
+    pub pairs_left: u64,
+    pub ownership: Arc<Ownership>,
+    /// Is told the cost of catching up as it arises, if that is on the owner.
+    #[serde(skip)]
+    pub upkeep: Arc<Meter>,
+}
+
+/// A step's part in one [`Stretch`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Leg {
+    pub uncovered: Vec<(Partition, Range<Key>)>,
+    /// For each input, its changes in (V, S].
+    pub backlogs: Vec<Trace>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stepped {
+    /// Each partition that is now at S, with the range that was scanned and the rows that it had.
+    pub reached: Vec<(Partition, Range<Key>, u64)>,
+    pub pieces: Vec<Piece>,
+    /// Those formed by scanning.
+    pub pairs: u64,
+    pub time: Duration,
+    /// The name of the worker that ran it, unless that is the owner.
+    pub scanner: Option<String>,
+    /// What the next step should start with.
+    pub page_rows: usize,
+}
+
+impl Step {
+    /// One that only catches the chosen partitions up, to `state` as it is now.
+    pub fn new(
+        flow: Arc<Flow>,
+        backfill: &Backfill,
+        is_chosen: impl Fn(Partition) -> bool,
+        state: &State,
+        ownership: Arc<Ownership>,
+    ) -> Self {
+        let leg = |Stretch { epoch, uncovered }| Leg {
+            uncovered,
+            backlogs: flow.inputs.iter().map(|&input| state.changes_since(input, epoch)).collect(),
+        };
+        Self {
+            inputs: flow.inputs.iter().map(|&input| state.trace(input)).collect(),
+            legs: backfill.stretches(is_chosen).into_iter().map(leg).collect(),
+            flow,
+            partitions: backfill.progress().len(),
+            max_rows: 0,
+            page_rows: usize::MAX,
+            pairs_left: u64::MAX,
+            ownership,
+            upkeep: Arc::default(),
+        }
+    }
+
+    /// Fails with `REFUSED` if the backfill has no hope.
+    pub async fn run(&self, host: &Host) -> Result<Stepped> {
+        if self.max_rows > 0 {
+            self.inputs[0].prefetch(&host.store, &self.span(), self.max_rows).await?;
+        }
+        let is_enough = |Cost { time, bytes, pairs }| {
+            time >= ENOUGH_TIME || bytes >= host.tuning.output_bytes / 64 || pairs >= host.tuning.max_pairs / 64
+        };
+        let mut page_rows = self.page_rows.min(self.inputs[0].rows_in(PAGE_BYTES));
+        // A bulk load is not the view's fault.
+        let backlog_bytes = self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::unpacked_bytes).sum::<u64>());
+        let given_bytes = backlog_bytes.max().unwrap_or(0) / self.partitions as u64;
+        loop {
+            let is_too_much = |cost: Cost| match page_rows {
+                _ if cost.pairs > self.pairs_left => true,
+                // The last resort may take more, as few rows are that heavy.
+                1 => cost.bytes > host.tuning.output_bytes / 4 + FAN_OUT * given_bytes,
+                _ => cost.bytes > host.tuning.output_bytes / 16 || cost.pairs > host.tuning.max_pairs / 16,
+            };
+            let meter = Meter::default();
+            let attempt = self.attempt(host, &meter, page_rows, is_enough);
+            let Cost { bytes, pairs, .. } = match meter.run(host, attempt, |it| is_too_much(it).then_some(it)).await {
+                Ok((stepped, time)) => return stepped.map(|stepped| Stepped { time, ..stepped }),
+                Err(cost) => cost,
+            };
+            let refusal = |reason: &str| SqlState::REFUSED.error(format!("{reason}. {ADVICE}"));
+            if pairs > self.pairs_left {
+                return Err(refusal("its joins would pair billions of rows"));
+            } else if page_rows == 1 {
+                let what = "a single row or group, or one partition's live changes,";
+                return Err(refusal(&format!("{what} would yield over {} MiB", bytes >> 20)));
+            }
+            page_rows = page_rows.div_ceil(SHRINK);
+        }
+    }
+
+    /// Goes all the way, whatever it costs.
+    pub async fn run_whole(&self, host: &Host) -> Result<Stepped> {
+        self.attempt(host, &Meter::default(), host.tuning.batch_rows, |_| false).await
+    }
+
+    async fn attempt(
+        &self,
+        host: &Host,
+        meter: &Meter,
+        page_rows: usize,
+        is_enough: impl Fn(Cost) -> bool,
+    ) -> Result<Stepped> {
+        let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, &self.ownership);
+        let (mut reached, mut rows_left, mut upkeep_pairs) = (Vec::new(), self.max_rows, 0);
+        // A page of changes is whole partitions, as a partition has only one epoch.
+        let pages = self.legs.iter().flat_map(|leg| {
+            let rows: u64 = leg.backlogs.iter().map(Trace::stored_rows).sum();
+            let partitions = page_rows.saturating_mul(self.partitions) / rows.max(1) as usize;
+            leg.uncovered.chunks(partitions.max(1)).map(move |uncovered| (leg, uncovered))
+        });
+        for (leg, uncovered) in pages.collect::<Vec<_>>() {
+            let pairs = meter.read().pairs;
+            self.upkeep.count(host, self.catch_up(&leg.backlogs, uncovered, page_rows, &mut output)).await?;
+            upkeep_pairs += meter.read().pairs - pairs;
+            for (partition, range) in uncovered {
+                let (mut rest, mut net_rows) = (range.clone(), 0);
+                while !rest.is_empty() && rows_left > 0 {
+                    let rows = rows_left.min(page_rows);
+                    let advance = self.flow.operator.scan(&self.inputs, &rest, rows, &mut output).await?;
+                    rest.start = advance.end;
+                    // Copies of a row are stored as one, which can't be scanned a part at a time to suit a rate limit.
+                    net_rows += advance.net_rows.min(advance.rows_read as i64);
+                    tokio::task::yield_now().await;
+                    rows_left = if is_enough(meter.read()) { 0 } else { rows_left.saturating_sub(advance.rows_read) };
+                }
+                reached.push((*partition, range.start.clone()..rest.start, net_rows.max(0) as u64));
+            }
+            if is_enough(meter.read()) || rows_left == 0 && self.max_rows > 0 {
+                break;
+            }
+        }
+        let finish = async { output.finish() };
+        let pieces = if self.max_rows == 0 { self.upkeep.count(host, finish).await } else { finish.await };
+        let cost @ Cost { pairs, time, .. } = meter.read();
+        let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
+        Ok(Stepped { reached, pieces, pairs: pairs - upkeep_pairs, time, scanner: None, page_rows })
+    }
+
+    /// Emits what the backlogs do to the output over the covered rows of some partitions.
+    async fn catch_up(
+        &self,
+        backlogs: &[Trace],
+        uncovered: &Uncovered,
+        page_rows: usize,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        if backlogs.iter().all(Trace::is_blank) {
+            return Ok(());
+        }
+        let (operator, covered) = (&self.flow.operator, covered(uncovered));
+        if operator.is_linear() {
+            for mut rest in covered {
+                while !rest.is_empty() {
+                    rest.start = operator.scan(backlogs, &rest, page_rows, output).await?.end;
+                    tokio::task::yield_now().await;
+                }
+            }
+        } else {
+            let (before, changes) = self.rewind(&output.host.store, backlogs, uncovered).await?;
+            let changes = changes.into_iter().map(|changes| vec![changes]).collect();
+            operator.update(&Update { before, changes, region: Region::inside(covered) }, output).await?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// The inputs as some partitions had them at V, and the changes that they have had since.
+    pub async fn rewind(
+        &self,
+        store: &Store,
+        backlogs: &[Trace],
+        uncovered: &Uncovered,
+    ) -> Result<(Vec<Trace>, Vec<Sorted>)> {
+        let (mut before, mut changes) = (Vec::new(), Vec::new());
+        for (input, backlog) in self.inputs.iter().zip(backlogs) {
+            let since = backlog.page(store, &whole(uncovered), usize::MAX, Cut::Anywhere).await?.sorted(None);
+            before.push(input.with(&negate(input.layout(), &since)));
+            changes.push(since);
+        }
+        Ok((before, changes))
+    }
+
+    /// The same step, for another worker to run.
+    pub fn with_replicas(&self) -> Self {
+        // Whole partitions, as a join probes its right input by keys that may begin before a position.
+        let replicas = |traces: &[Trace], range| traces.iter().map(|trace| trace.replica(&range)).collect();
+        let leg = |Leg { uncovered, backlogs }: &Leg| Leg {
+            uncovered: uncovered.clone(),
+            backlogs: replicas(backlogs, whole(uncovered)),
+        };
+        let span = self.span();
+        Self {
+            flow: self.flow.clone(),
+            inputs: replicas(&self.inputs, Key::start_of(span.start.partition())..span.end),
+            legs: self.legs.iter().map(leg).collect(),
+            ownership: self.ownership.clone(),
+            upkeep: Arc::default(),
+            ..*self
+        }
+    }
+
+    /// From its first position to the end of its last partition.
+    fn span(&self) -> Range<Key> {
+        let start = self.legs.iter().map(|leg| leg.uncovered[0].1.start.clone()).min();
+        let end = self.legs.iter().map(|leg| whole(&leg.uncovered).end).max();
+        start.expect("a leg")..end.expect("a leg")
+    }
+}
+
+fn whole(uncovered: &Uncovered) -> Range<Key> {
+    Key::start_of(uncovered[0].0)..Key::start_of(uncovered[uncovered.len() - 1].0 + 1)
+}
+
+/// What lies around and between the ranges, in their partitions.
+pub(crate) fn covered(uncovered: &Uncovered) -> Vec<Range<Key>> {
+    let (mut covered, mut rest) = (Vec::new(), whole(uncovered));
+    for (_, range) in uncovered.iter().filter(|(_, range)| !range.is_empty()) {
+        covered.push(std::mem::replace(&mut rest.start, range.end.clone())..range.start.clone());
+    }
+    covered.push(rest);
+    covered.retain(|range| !range.is_empty());
+    covered
+}

@@ -1,0 +1,65 @@
+//! An arrangement's latest changes, kept apart epoch by epoch for the flows that have yet to see them.
+//!
+//! They are the very blocks that were appended, so keeping them costs nothing until a flush. Those that are still wanted
+//! then go to the bucket with it, and are never merged.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use seamline_core::Epoch;
+
+use crate::run::Run;
+use crate::{Layout, Trace};
+
+/// One epoch's changes. A flush swaps its runs for a stored one.
+pub(super) type Slot = Arc<Mutex<Trace>>;
+
+#[derive(Clone)]
+pub(super) struct Backlog {
+    layout: Arc<Layout>,
+    epochs: BTreeMap<Epoch, Slot>,
+    /// The later ones have not been given to a flush.
+    flushed: Epoch,
+}
+
+impl Backlog {
+    pub fn new(layout: Arc<Layout>) -> Self {
+        Self { layout, epochs: BTreeMap::new(), flushed: Epoch::default() }
+    }
+
+    pub fn push(&mut self, epoch: Epoch, run: Arc<Run>) {
+        let blank = || Arc::new(Mutex::new(Trace { layout: self.layout.clone(), runs: Vec::new() }));
+        self.epochs.entry(epoch).or_insert_with(blank).lock().runs.push(run);
+    }
+
+    pub fn push_stored(&mut self, epoch: Epoch, run: Arc<Run>) {
+        self.push(epoch, run);
+        self.flushed = self.flushed.max(epoch);
+    }
+
+    /// Forgets `epoch`, and all before it.
+    pub fn forget(&mut self, epoch: Epoch) {
+        self.epochs = self.epochs.split_off(&epoch.next());
+    }
+
+    pub fn since(&self, epoch: Epoch) -> Trace {
+        let runs = self.epochs.range(epoch.next()..).flat_map(|(_, slot)| slot.lock().runs.clone());
+        Trace { layout: self.layout.clone(), runs: runs.collect() }
+    }
+
+    pub fn last_through(&self, epoch: Epoch) -> Option<Epoch> {
+        self.epochs.range(..=epoch).next_back().map(|(&last, _)| last)
+    }
+
+    /// Those that the next flush is to store.
+    pub fn freeze(&mut self) -> Vec<Slot> {
+        let fresh = self.epochs.range(self.flushed.next()..).map(|(_, slot)| slot.clone()).collect();
+        self.flushed = self.epochs.last_key_value().map_or(self.flushed, |(&last, _)| last);
+        fresh
+    }
+
+    pub fn traces(&self) -> Vec<(Epoch, Trace)> {
+        self.epochs.iter().map(|(&epoch, slot)| (epoch, slot.lock().clone())).collect()
+    }
+}
