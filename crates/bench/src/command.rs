@@ -16,6 +16,7 @@ use crate::report::{Line, Report, thousands};
 use crate::run::{Built, Run, interrupted};
 use crate::scenario::Scenario;
 use crate::shard::Shard;
+use crate::storage::Storage;
 use crate::trace::trace;
 use crate::workload::{Table, Variant, View, Workload};
 
@@ -219,6 +220,7 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
         run.load.set_rate(options.rate);
         let ended = Instant::now();
         print_scan_rate(run, &built).await?;
+        let storage = Storage::of(&run.cluster).await?;
 
         let mut verdicts = check(run, shard, &checked).await?;
         let new =
@@ -228,7 +230,7 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
         let views = new.chain(sample.iter().map(|&view| (view, None))).map(line).collect();
         let [staleness, staleness_in_checks] =
             [began..ended, ended..Instant::now()].map(|span| run.staleness_during(span));
-        Ok(Some(Report { views, staleness, staleness_in_checks, peak_rss_mib: None }))
+        Ok(Some(Report { views, staleness, staleness_in_checks, storage, peak_rss_mib: None }))
     })
     .await?;
     shard.leave(&cluster).await.map(|()| report)

@@ -18,6 +18,7 @@ mod run;
 mod scenario;
 mod shard;
 mod staleness;
+mod storage;
 mod trace;
 
 pub use command::{Options, bench};

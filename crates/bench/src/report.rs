@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::oracle::Verdict;
 use crate::staleness::Ages;
+use crate::storage::Storage;
 
 pub(crate) struct Report {
     pub(crate) views: Vec<Line>,
@@ -12,6 +13,8 @@ pub(crate) struct Report {
     pub(crate) staleness: Ages,
     /// Afterwards, while whole views were read.
     pub(crate) staleness_in_checks: Ages,
+    /// Once all views were ready.
+    pub(crate) storage: Storage,
     /// None for a cluster whose processes aren't ours to see.
     pub(crate) peak_rss_mib: Option<u64>,
 }
@@ -48,6 +51,7 @@ impl Display for Report {
             "While these were read and checked, staleness was at most {} s.",
             seconds(self.staleness_in_checks.max)
         )?;
+        writeln!(out, "{}", self.storage)?;
 
         let times = || self.views.iter().filter_map(|line| Some(line.build?.0));
         write!(

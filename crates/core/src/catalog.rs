@@ -117,6 +117,11 @@ impl Relation {
         }
     }
 
+    /// What SQL calls such a relation.
+    pub fn noun(&self) -> &'static str {
+        if self.view().is_some() { "materialized view" } else { "table" }
+    }
+
     /// Whether it can be read, and backfilled from.
     pub fn is_ready(&self) -> bool {
         self.view().is_none_or(|view| matches!(view.state, ViewState::Ready { .. }))

@@ -58,6 +58,18 @@ pub trait Snapshot: Send + Sync {
     ///
     /// Fails with `NOT_READY` for an unfinished view, and with its query's error for a view that has one.
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
+
+    /// What each relation that has anything in the store has there.
+    async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>>;
+}
+
+/// A row of `seamline.storage`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stored {
+    /// The bytes of the relation's own rows.
+    pub rows_bytes: u64,
+    /// The bytes of all else that it keeps, to maintain them.
+    pub state_bytes: u64,
 }
 
 /// What to read of a relation.

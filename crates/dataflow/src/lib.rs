@@ -34,7 +34,7 @@ pub use dataflow::{Assignment, Dataflow, Sealed};
 pub use exchange::{Frame, Peers};
 pub use host::{Host, Tuning};
 pub use pages::Pages;
-pub use read::{read, try_put};
+pub use read::{read, storage, try_put};
 pub use request::{Caller, Request, Response, serve};
 pub use view::Scans;
 pub use witness::Witness;

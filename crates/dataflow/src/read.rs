@@ -3,7 +3,7 @@
 //! A read follows one commit record to its manifests, so all that it sees is of that epoch. Each manifest's pages are
 //! asked of the worker that wrote it only because its cache is warm: if it doesn't answer, they are read here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
-use seamline_core::cluster::Read;
+use seamline_core::cluster::{Read, Stored};
 use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
 use seamline_core::write::Put;
@@ -92,6 +92,17 @@ fn owners(selector: &Selector, commit: &Commit) -> BTreeSet<usize> {
         Some(keys) => keys.partitions().map(|(partition, _)| commit.ownership.owner(partition)).collect(),
         None => (0..commit.members.len()).collect(),
     }
+}
+
+/// What each relation has in the store at `commit`. It reads manifests, and no rows.
+pub async fn storage(host: &Host, commit: &Commit) -> Result<BTreeMap<RelationId, Stored>> {
+    let manifests = try_join_all(commit.members.iter().map(|member| host.store.manifest(member.manifest))).await?;
+    let mut storage = BTreeMap::<_, Stored>::new();
+    for (id, trace) in manifests.iter().flat_map(|manifest| &manifest.traces) {
+        let Stored { rows_bytes, state_bytes } = storage.entry(id.relation).or_default();
+        *(if *id == rows_of(id.relation) { rows_bytes } else { state_bytes }) += trace.bytes_in_bucket();
+    }
+    Ok(storage)
 }
 
 fn check_ready(catalog: &Catalog, id: RelationId) -> Result<()> {

@@ -25,6 +25,7 @@ pub enum SystemView {
     Nodes,
     Commits,
     Users,
+    Storage,
 }
 
 impl SystemView {
@@ -37,6 +38,7 @@ impl SystemView {
             Self::Nodes,
             Self::Commits,
             Self::Users,
+            Self::Storage,
         ];
         all.into_iter().find(|view| view.name() == name)
     }
@@ -50,6 +52,7 @@ impl SystemView {
             Self::Nodes => "nodes",
             Self::Commits => "commits",
             Self::Users => "users",
+            Self::Storage => "storage",
         }
     }
 
@@ -95,6 +98,7 @@ impl SystemView {
                 ("flight_address", Text),
                 ("error", Text),
             ],
+            Self::Storage => &[("name", Text), ("kind", Text), ("rows_bytes", BigInt), ("state_bytes", BigInt)],
             Self::Commits => &[
                 ("epoch", BigInt),
                 ("barrier_at", TimestampTz),
@@ -119,6 +123,7 @@ impl SystemView {
             Self::Users => {
                 snapshot.catalog().users().iter().map(|(name, user)| vec![text(name), text(user.role.name())]).collect()
             }
+            Self::Storage => storage(snapshot).await?,
         };
         let column = |(index, (_, ty)): (usize, &(_, Type))| ty.parse(rows.iter().map(|row| row[index].as_deref()));
         self.columns().iter().enumerate().map(column).collect::<Result<_, _>>().map_err(|(_, error)| error)
@@ -194,6 +199,15 @@ fn sources(catalog: &Catalog, status: &Status) -> Vec<Row> {
         Some(vec![text(&table.name), text(&source.connector), text(state), error, source.slot.clone(), text(source)])
     };
     catalog.iter().filter_map(row).collect()
+}
+
+async fn storage(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {
+    let storage = snapshot.storage().await?;
+    let rows = snapshot.catalog().iter().map(|(id, relation)| {
+        let stored = storage.get(&id).copied().unwrap_or_default();
+        vec![text(&relation.name), text(relation.noun()), text(stored.rows_bytes), text(stored.state_bytes)]
+    });
+    Ok(rows.collect())
 }
 
 /// The offsets of the tables that still exist.

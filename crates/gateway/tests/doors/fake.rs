@@ -1,5 +1,6 @@
 //! A cluster of one mutex, whose tables only grow; and a client for it.
 
+use std::collections::BTreeMap;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::{
-    Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, ViewStatus,
+    Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, ViewStatus,
 };
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
@@ -165,6 +166,10 @@ struct FakeSnapshot {
 
 #[async_trait]
 impl Snapshot for FakeSnapshot {
+    async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>> {
+        Ok(BTreeMap::new())
+    }
+
     fn epoch(&self) -> Epoch {
         self.epoch
     }

@@ -12,9 +12,9 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use seamline_control::{Horizon, Reads};
-use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::cluster::{Read, Snapshot, Stored};
 use seamline_core::write::Put;
-use seamline_core::{Catalog, Commit, Epoch, Error, Extent, Generation, Result, SqlState};
+use seamline_core::{Catalog, Commit, Epoch, Error, Extent, Generation, RelationId, Result, SqlState};
 use seamline_dataflow::{Caller, Host};
 use seamline_store::log::{CommitLog, Entry};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -185,5 +185,11 @@ impl Snapshot for Pinned {
             stream.or_else(judge).boxed()
         };
         Ok(streams.into_iter().map(pinned).collect())
+    }
+
+    async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>> {
+        let snapshots = &self.pin.snapshots;
+        let adding_up = seamline_dataflow::storage(&snapshots.host, &self.commit);
+        adding_up.or_else(|error| snapshots.judge(self.commit.epoch, error)).await
     }
 }
