@@ -204,14 +204,19 @@ impl Dataflow {
                 Some(Placement::Other) => next_worker(self.exchange.me, self.exchange.workers),
                 _ => self.exchange.me,
             };
-            scans.extend(view.upstream_backfills().map(|(upstream, backfill)| UpstreamScan {
-                view: name(*id),
-                upstream: name(upstream),
-                worker: self.names[worker].clone(),
-                scanners: backfill.scanners.clone(),
-                layout: self.state.trace(rows_of(upstream)).layout().clone(),
-                progress: backfill.progress().clone(),
-            }));
+            for (index, flow) in view.graph.flows.iter().enumerate() {
+                let (Some(build), Some(upstream)) = (&view.build, flow.upstream()) else { continue };
+                let backfill = build.backfills.get(&index);
+                let unstarted = || self.partitions.iter().map(|&it| (it, Progress::unstarted(it))).collect();
+                scans.push(UpstreamScan {
+                    view: name(*id),
+                    upstream: name(upstream),
+                    worker: self.names[worker].clone(),
+                    scanners: backfill.map(|backfill| backfill.scanners.clone()).unwrap_or_default(),
+                    layout: self.state.trace(flow.inputs[0]).layout().clone(),
+                    progress: backfill.map_or_else(unstarted, |backfill| backfill.progress().clone()),
+                });
+            }
         }
         Scans(Arc::new(scans))
     }

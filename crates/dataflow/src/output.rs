@@ -126,10 +126,8 @@ impl<'a> Output<'a> {
         let columns = match step {
             Step::Filter(predicate) => return changes.filter(&truth(&self.evaluate(predicate, &changes))),
             Step::NotNull(columns) => {
-                let add =
-                    |all: Option<NullBuffer>, &c: &usize| NullBuffer::union(all.as_ref(), changes.columns[c].nulls());
-                return match columns.iter().fold(None, add) {
-                    Some(nulls) => changes.filter(&BooleanArray::from(nulls.into_inner())),
+                return match not_null(&changes, columns) {
+                    Some(has_values) => changes.filter(&has_values),
                     None => changes,
                 };
             }
@@ -216,6 +214,12 @@ pub(crate) fn negate(layout: &Layout, rows: &Sorted) -> Sorted {
     let mut undoing = rows.changes().negated();
     undoing.columns[layout.first_sum()..].iter_mut().for_each(|sums| *sums = multiply(sums, &vec![-1; rows.len()]));
     rows.reweighed(undoing)
+}
+
+/// Which rows have a value in each of `columns`, unless all are known to.
+pub(crate) fn not_null(rows: &Changes, columns: &[usize]) -> Option<BooleanArray> {
+    let add = |all: Option<NullBuffer>, &column: &usize| NullBuffer::union(all.as_ref(), rows.columns[column].nulls());
+    columns.iter().fold(None, add).map(|nulls| nulls.into_inner().into())
 }
 
 /// A column of sums, with each row multiplied by its factor.

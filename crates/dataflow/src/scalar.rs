@@ -23,6 +23,10 @@ impl From<&Expr> for Scalar {
 }
 
 impl Scalar {
+    pub fn expr(&self) -> &Expr {
+        &self.expr
+    }
+
     pub fn data_type(&self, input: &[DataType]) -> DataType {
         match &self.expr {
             Expr::Column(index) => input[*index].clone(),

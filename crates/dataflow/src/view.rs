@@ -109,9 +109,9 @@ impl View {
         last_steps.await
     }
 
-    /// The backfills that scan users' tables and views, each with what it scans.
-    pub fn upstream_backfills(&self) -> impl Iterator<Item = (RelationId, &Backfill)> {
-        self.backfills().filter_map(|(flow, backfill)| Some((flow.upstream()?, backfill)))
+    /// The backfills that scan users' tables and views.
+    fn upstream_backfills(&self) -> impl Iterator<Item = &Backfill> {
+        self.backfills().filter_map(|(flow, backfill)| flow.upstream().map(|_| backfill))
     }
 
     /// The report of the epoch that has just run.
@@ -121,14 +121,16 @@ impl View {
         self.build.as_mut()?.was_done = is_scanned && !is_trailing;
         let build = self.build.as_ref()?;
         let arrangements = (0..self.graph.layouts.len() as u32).map(|index| ArrangementId { relation: view, index });
+        let ahead = self.graph.flows.iter().filter(|flow| flow.stage > build.stage && flow.upstream().is_some());
+        let ahead = ahead.map(|flow| state.trace(flow.inputs[0]).net_rows());
         Some(BuildProgress {
             view,
             stage: build.stage,
             stages: self.graph.flows.iter().map(|flow| flow.stage + 1).max().unwrap_or(1),
             stage_done: build.was_done,
             is_trailing,
-            rows_scanned: self.upstream_backfills().map(|(_, backfill)| backfill.rows_scanned()).sum(),
-            rows_total: self.upstream_backfills().map(|(_, backfill)| backfill.rows_total()).sum(),
+            rows_scanned: self.upstream_backfills().map(Backfill::rows_scanned).sum(),
+            rows_total: self.upstream_backfills().map(Backfill::rows_total).chain(ahead).sum(),
             later_rows: self.later_rows(build, state),
             upkeep: build.upkeep.take_time(),
             stored_bytes: arrangements.map(|id| state.trace(id).bytes_in_bucket()).sum(),
@@ -142,7 +144,9 @@ impl View {
         let (scanned, total) =
             present.fold((1, 1), |sum, (_, it)| (sum.0 + it.rows_scanned(), sum.1 + it.rows_total()));
         let (mut done, mut all) = (0.0, 0.0);
-        for (index, flow) in self.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage > 0) {
+        for (index, flow) in
+            self.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage > 0 && flow.upstream().is_none())
+        {
             let rows = state.trace(flow.inputs[0]).stored_rows() as f64;
             match build.backfills.get(&index) {
                 Some(backfill) => {

@@ -68,9 +68,11 @@ impl Planner<'_> {
                 Plan::Aggregate { input, keys: self.columns(0..=2, 3), aggregates }
             }
             Shape::Join(kind) => {
+                let right = Box::new(self.plan(0));
                 let on = self.columns(1..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
                 let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
-                Plan::Join { left: input, right: Box::new(self.plan(0)), kind, on, condition }
+                let (left, right) = (self.sift(input), self.sift(right));
+                Plan::Join { left, right, kind, on, condition }
             }
             Shape::TopN => {
                 let columns = self.columns(0..=2, 3).into_iter();
@@ -95,6 +97,15 @@ impl Planner<'_> {
             (_, column) => Op::Integer.of(&[column]),
         };
         Plan::Project(Box::new(plan), vec![first, middle, Op::Integer.of(&[last])])
+    }
+
+    /// Sometimes adds a filter, with nothing on top to keep a join from reading through it.
+    fn sift(&mut self, rows: Box<Plan>) -> Box<Plan> {
+        if self.rng.random_bool(0.3) {
+            Box::new(Plan::Filter(rows, Op::Less.of(&self.columns(2..=2, 3))))
+        } else {
+            rows
+        }
     }
 
     fn aggregate(&mut self) -> Aggregate {

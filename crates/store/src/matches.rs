@@ -38,14 +38,14 @@ impl Trace {
 }
 
 impl Matches<'_> {
-    /// The next part, in the order of the keys.
-    pub async fn next(&mut self) -> Result<Option<Found>> {
+    /// The next part, in the order of the keys, as if there were no columns but those `wanted`.
+    pub async fn next(&mut self, wanted: Option<&[usize]>) -> Result<Option<Found>> {
         let first = self.next_key;
         if first == self.keys.len() {
             return Ok(None);
         } else if self.counts.is_empty() {
             self.next_key = self.keys.len();
-            return Ok(Some(self.located.all(None)));
+            return Ok(Some(self.located.all(wanted)));
         }
         let mut rows = 0;
         let fits = |count: &&usize| {
@@ -53,26 +53,30 @@ impl Matches<'_> {
             rows <= self.max_rows
         };
         self.next_key += self.counts[first..].iter().take_while(fits).count();
-        Ok(Some(if self.next_key > first { self.whole(first..self.next_key) } else { self.page().await? }))
+        Ok(Some(if self.next_key > first {
+            self.whole(first..self.next_key, wanted)
+        } else {
+            self.page(wanted).await?
+        }))
     }
 
-    fn whole(&self, keys: Range<usize>) -> Found {
+    fn whole(&self, keys: Range<usize>, wanted: Option<&[usize]>) -> Found {
         let narrow = |Pick { block, ranges }: &Pick<u32>| {
             let [start, end] = [keys.start, keys.end].map(|bound| ranges.partition_point(|it| (it.0 as usize) < bound));
             (start < end).then(|| Pick { block: block.clone(), ranges: ranges[start..end].to_vec() })
         };
         let picks = self.located.picks.iter().filter_map(narrow).collect();
-        Located { layout: self.located.layout.clone(), key_count: self.keys.len(), picks }.all(None)
+        Located { layout: self.located.layout.clone(), key_count: self.keys.len(), picks }.all(wanted)
     }
 
-    async fn page(&mut self) -> Result<Found> {
+    async fn page(&mut self, wanted: Option<&[usize]>) -> Result<Found> {
         let key = self.next_key;
         let range = self.rest.take().unwrap_or_else(|| {
             let start = self.keys.rows(&self.trace.layout.of_key()).key(key);
             start.clone()..start.successor()
         });
         let page = self.trace.page(self.store, &range, self.max_rows, Cut::Anywhere).await?;
-        let changes = page.sorted(None).changes().clone();
+        let changes = page.sorted(wanted).changes().clone();
         self.rest = Some(page.end..range.end).filter(|rest| !rest.is_empty());
         self.next_key += usize::from(self.rest.is_none());
         Ok(Found { keys: vec![key as u32; changes.len()], changes })

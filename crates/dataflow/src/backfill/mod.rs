@@ -48,6 +48,17 @@ pub(crate) struct Progress {
     pub rows_scanned: u64,
 }
 
+impl Progress {
+    /// That of a flow that has yet to attach, and so has no end.
+    pub fn unstarted(partition: Partition) -> Self {
+        Self {
+            uncovered: Key::start_of(partition)..Key::start_of(partition + 1),
+            epoch: Epoch::default(),
+            rows_scanned: 0,
+        }
+    }
+}
+
 /// Partitions that are at one epoch, with no other of this worker's between them.
 pub(crate) struct Stretch {
     pub epoch: Epoch,

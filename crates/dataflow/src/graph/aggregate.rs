@@ -7,7 +7,7 @@ use seamline_store::{ArrangementId, Layout};
 
 use super::lower::{Lowering, Stream};
 use super::rows_of;
-use crate::operator::{Operator, Reading, Reduce};
+use crate::operator::{Lens, Operator, Reading, Reduce};
 use crate::output::{Measure, Step};
 
 /// A way to arrange rows by group. Every group is in each, as NULLs are kept.
@@ -140,8 +140,9 @@ impl Lowering<'_> {
         }
 
         // The summed side keeps its join key, the group's keys that it can compute, and the columns that others need.
-        let on: Vec<_> =
-            on.iter().map(|&(left, right)| if side == 0 { (left, right) } else { (right, left) }).collect();
+        let on = on.iter().map(|&(left, right)| if side == 0 { (left, right) } else { (right, left) }).collect();
+        let other = self.lower(other);
+        let on = self.in_stored_order(on, &other, |pair| pair.1);
         let mut early: Vec<_> = on.iter().map(|(column, _)| Expr::Column(column + summed_columns.start)).collect();
         let (key_exprs, join_key) = (Vec::from_iter(keys.iter().map(|&key| &exprs[key])), Vec::from_iter(0..on.len()));
         let late = key_exprs.iter().copied().filter(|expr| !is_within(expr, side)).chain(condition);
@@ -164,8 +165,12 @@ impl Lowering<'_> {
         let place = |expr: &Expr| early.iter().position(|other| other == expr);
         let joined =
             |column: usize| place(&Expr::Column(column)).unwrap_or_else(|| column - other_columns.start + sums.end);
-        let (other, other_key) = (self.lower(other), Vec::from_iter(on.iter().map(|(_, column)| *column)));
-        let pairs = self.probe(totals, other, &other_key, *kind, condition.as_ref().map(|test| test.moved(joined)));
+        let other = self.side(&other, &Vec::from_iter(on.iter().map(|(_, column)| *column)), false);
+        let pairs = self.probe(
+            [(totals, Lens::clear(sums.end)), other],
+            *kind,
+            condition.as_ref().map(|test| test.moved(joined)),
+        );
         let groups = key_exprs.iter().map(|expr| place(expr).map_or_else(|| expr.moved(joined), Expr::Column));
         let groups = pairs.project(&groups.chain(sums.clone().map(Expr::Column)).collect::<Vec<_>>());
         let (key_types, sum_types) = groups.types.split_at(keys.len());

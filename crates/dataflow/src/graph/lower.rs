@@ -1,15 +1,16 @@
 //! From a plan to flows. Each stateful operator ends the flows below it in arrangements, and starts a new flow.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{JoinKind, Plan};
+use seamline_core::plan::Plan;
 use seamline_store::{ArrangementId, Layout};
 
 use super::{Flow, Graph, errors_of, rows_of};
-use crate::operator::{Join, Operator, TopN};
+use crate::operator::{Lens, Operator, TopN};
 use crate::output::{Sink, Step, Target};
 use crate::scalar::Scalar;
 
@@ -22,7 +23,16 @@ pub(super) fn lower(view: RelationId, plan: &Plan, upstream: &mut dyn FnMut(Rela
     let key = rows.key.clone().unwrap_or_else(|| (0..rows.types.len()).collect());
     lowering.layouts[0] = Arc::new(Layout::new(rows.types.clone(), &key, &[]));
     lowering.feed(&rows, rows_of(view));
-    Graph { layouts: lowering.layouts, flows: lowering.flows.into_iter().map(Arc::new).collect() }
+    Graph { layouts: lowering.layouts, flows: finish(lowering.flows) }
+}
+
+/// Leaves out the scans of relations that turned out to be read in place. Of the others, one counts for each relation.
+fn finish(mut flows: Vec<Flow>) -> Vec<Arc<Flow>> {
+    flows.retain(|flow| !flow.sinks.is_empty());
+    flows.sort_by_key(|flow| flow.stage);
+    let mut counted = BTreeSet::new();
+    let count = |flow: Flow| Arc::new(Flow { upstream: flow.upstream.filter(|&it| counted.insert(it)), ..flow });
+    flows.into_iter().map(count).collect()
 }
 
 /// Rows on their way to an arrangement.
@@ -32,7 +42,7 @@ pub(super) struct Stream {
     branches: Vec<(usize, Vec<Step>)>,
     pub types: Vec<DataType>,
     /// The columns by which users are likely to look a row up, if any are known.
-    key: Option<Vec<usize>>,
+    pub key: Option<Vec<usize>>,
 }
 
 impl Stream {
@@ -75,13 +85,8 @@ impl Lowering<'_> {
             }
             Plan::Aggregate { input, keys, aggregates } => self.aggregate(input, keys, aggregates),
             Plan::Join { left, right, kind, on, condition } => {
-                let (mut left, right) = (self.lower(left), self.lower(right));
-                let (left_key, right_key): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
-                if *kind == JoinKind::Inner {
-                    left = left.then(Step::NotNull(left_key.clone()));
-                }
-                let arranged = self.arrange(&left, Layout::new(left.types.clone(), &left_key, &[]));
-                Stream { key: left.key, ..self.probe(arranged, right, &right_key, *kind, condition.clone()) }
+                let (left, right) = (self.lower(left), self.lower(right));
+                self.join(left, right, *kind, on, condition.clone())
             }
             Plan::TopN { input, keys, order, ranking, limit } => {
                 let input = self.lower(input);
@@ -105,24 +110,34 @@ impl Lowering<'_> {
         self.flow(Operator::Pass(columns.to_vec()), vec![rows_of(relation)], types, key)
     }
 
-    /// Joins an arrangement with `right`, whose columns `key` match its key.
-    pub fn probe(
-        &mut self,
-        left: ArrangementId,
-        right: Stream,
-        key: &[usize],
-        kind: JoinKind,
-        condition: Option<Expr>,
-    ) -> Stream {
-        // NULL keys match nothing, which holds if they are kept out of one side.
-        let right = right.then(Step::NotNull(key.to_vec()));
-        let inputs = vec![left, self.arrange(&right, Layout::new(right.types.clone(), key, &[]))];
-        let types = [self.layout(left).types(), &right.types].concat();
-        self.flow(Operator::Join(Join { kind, condition: condition.as_ref().map(Scalar::from) }), inputs, types, None)
+    /// The relation of which `rows` are just some rows and columns, if they are, and if no filter among them can fail.
+    pub fn lens(&mut self, rows: &Stream) -> Option<(RelationId, Lens)> {
+        let [(flow, steps)] = &rows.branches[..] else { return None };
+        let Flow { operator: Operator::Pass(_), upstream: Some(relation), .. } = self.flows[*flow] else { return None };
+        let mut lens = Lens::clear(self.layout(rows_of(relation)).types().len());
+        for step in steps {
+            match step {
+                Step::Filter(test) if !test.expr().can_fail() => {
+                    lens.filters.push(Scalar::from(&test.expr().moved(|column| lens.columns[column])));
+                }
+                Step::Project(values) => {
+                    let column = |value: &Scalar| match value.expr() {
+                        Expr::Column(column) => Some(lens.columns[*column]),
+                        _ => None,
+                    };
+                    lens.columns = values.iter().map(column).collect::<Option<_>>()?;
+                }
+                _ => return None,
+            }
+        }
+        Some((relation, lens))
     }
 
-    pub fn layout(&self, id: ArrangementId) -> &Arc<Layout> {
-        &self.layouts[id.index as usize]
+    pub fn layout(&mut self, id: ArrangementId) -> Arc<Layout> {
+        match id.relation {
+            view if view == self.view => self.layouts[id.index as usize].clone(),
+            other => (self.upstream)(other).layout().clone(),
+        }
     }
 
     pub fn arrange(&mut self, stream: &Stream, layout: Layout) -> ArrangementId {
@@ -140,7 +155,7 @@ impl Lowering<'_> {
     }
 
     fn target(&self, id: ArrangementId) -> Target {
-        Target { id, layout: self.layout(id).clone() }
+        Target { id, layout: self.layouts[id.index as usize].clone() }
     }
 
     pub fn flow(
@@ -157,7 +172,9 @@ impl Lowering<'_> {
         let upstream: Vec<_> = upstream.collect();
         let feeders = self.flows.iter().chain(upstream.iter().flat_map(|graph| graph.flows.iter().map(Arc::as_ref)));
         let round = feeders.filter(feeds_input).map(|flow| flow.round + 1).max().unwrap_or(0);
+        let scanned = inputs[0].relation;
         self.flows.push(Flow {
+            upstream: (scanned != self.view && scanned != RelationId::UNIT).then_some(scanned),
             operator,
             inputs,
             sinks: Vec::new(),

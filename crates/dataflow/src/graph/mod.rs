@@ -12,6 +12,7 @@
 //! same one from the catalog, so a change to [`lower`] is a change of the stored format.
 
 mod aggregate;
+mod join;
 mod lower;
 
 use std::collections::BTreeMap;
@@ -53,6 +54,7 @@ pub(crate) struct Flow {
     pub operator: Operator,
     /// They have keys of the same types, and so lie in the same partitions.
     pub inputs: Vec<ArrangementId>,
+    upstream: Option<RelationId>,
     pub sinks: Vec<Sink>,
     pub errors: Target,
     /// The round of each epoch in which it runs: after all flows that feed its inputs, in any view.
@@ -75,8 +77,7 @@ impl Graph {
 impl Flow {
     /// The user's table or view that it scans, if it does. Such scans are the ones that are counted and rate-limited.
     pub fn upstream(&self) -> Option<RelationId> {
-        let relation = self.inputs[0].relation;
-        (matches!(self.operator, Operator::Pass(_)) && relation != RelationId::UNIT).then_some(relation)
+        self.upstream
     }
 }
 

@@ -9,28 +9,32 @@
 //! ```
 
 use arrow::array::{BooleanArray, UInt32Array, new_null_array};
+use arrow::datatypes::DataType;
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result};
 use seamline_store::{Found, Layout, Matches, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
-use super::Region;
+use super::{Lens, Region};
 use crate::Host;
-use crate::output::{Output, multiply};
+use crate::output::{Output, multiply, not_null};
 use crate::scalar::{Scalar, truth};
 
 /// The columns of its first input, then those of its second.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Join {
     pub kind: JoinKind,
+    /// What it sees of each input.
+    pub lenses: [Lens; 2],
     /// What a match needs beyond equal keys.
     pub condition: Option<Scalar>,
 }
 
 /// Left rows, found by their keys. Their sums, if they have any, are multiplied whenever their weights are.
-struct Left<'a> {
-    layout: &'a Layout,
+struct Left {
     rows: Found,
+    /// How many of the last columns are sums.
+    sums: usize,
 }
 
 impl Join {
@@ -38,18 +42,32 @@ impl Join {
     pub(super) async fn probe(
         &self,
         layout: &Layout,
-        left: &Sorted,
+        left: Sorted,
         right: &Trace,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        let (keys, rows) = Found::of(layout, left);
-        let left = Left { layout, rows };
+        let [left_lens, right_lens] = &self.lenses;
+        let mut left = left_lens.select(left, output);
+        // NULL keys match nothing, and are not even looked up: a shared arrangement may have very many.
+        if let Some(has_key) = not_null(left.changes(), &layout.key_columns()) {
+            if self.kind == JoinKind::Left {
+                let keyless = Left::new(layout, left_lens.narrow(Found::of(layout, &left).1));
+                keyless.emit_padded(
+                    has_key.values().iter().map(|has| i64::from(!has)),
+                    &self.right_types(right),
+                    output,
+                );
+            }
+            left = left.filter(&has_key);
+        }
+        let (keys, rows) = Found::of(layout, &left);
+        let left = Left::new(layout, left_lens.narrow(rows));
         let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(output.host, right, &keys).await?);
-        while let Some(part) = parts.next().await? {
-            self.emit_matches(&left, &part, &mut matched, output).await;
+        while let Some(part) = parts.next(right_lens.wanted(right.layout()).as_deref()).await? {
+            self.emit_matches(&left, &right_lens.show(part, output), &mut matched, output).await;
         }
         if self.kind == JoinKind::Left {
-            left.emit_padded(matched.iter().map(|&matched| i64::from(!matched)), right.layout(), output);
+            left.emit_padded(matched.iter().map(|&matched| i64::from(!matched)), &self.right_types(right), output);
         }
         Ok(())
     }
@@ -61,30 +79,41 @@ impl Join {
         region: &Region,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        let (layout, right_layout) = (before[0].layout(), before[1].layout());
-        let right_after = before[1].with(&changes[1]);
-        self.probe(layout, &region.select(layout, &changes[0]), &right_after, output).await?;
+        let ([left_lens, right_lens], layout, right_layout) = (&self.lenses, before[0].layout(), before[1].layout());
+        let mut right_changes = right_lens.select(changes[1].clone(), output);
+        if let Some(has_key) = not_null(right_changes.changes(), &right_layout.key_columns()) {
+            right_changes = right_changes.filter(&has_key);
+        }
+        let right_after = before[1].with(&right_changes);
+        self.probe(layout, region.select(layout, &changes[0]), &right_after, output).await?;
 
-        let (keys, right_changes) = Found::of(right_layout, &changes[1]);
+        let (keys, right_changes) = Found::of(right_layout, &right_changes);
+        let right_changes = right_lens.narrow(right_changes);
+        // A position can lie between two rows that differ only in columns that the lens hides.
+        let wanted = left_lens.wanted(layout).filter(|_| region.is_everything());
         let mut parts = matches(output.host, &before[0], &keys).await?;
-        while let Some(rows) = parts.next().await? {
+        while let Some(rows) = parts.next(wanted.as_deref()).await? {
             let partitions = rows.partitions(&keys);
             let in_region =
                 region.contains(&Rows::new(&partitions, &rows.changes.columns, layout.order()), partitions.len());
-            let left = Left { layout, rows: rows.filter(&in_region) };
+            let left = Left::new(layout, left_lens.show(rows.filter(&in_region), output));
             self.emit_matches(&left, &right_changes, &mut vec![false; left.rows.keys.len()], output).await;
             if self.kind == JoinKind::Left && !left.rows.keys.is_empty() {
                 let was_matched = self.has_match(&left, &keys, &before[1], output).await?;
                 let is_matched = self.has_match(&left, &keys, &right_after, output).await?;
                 let signs = was_matched.iter().zip(is_matched).map(|(&was, is)| i64::from(was) - i64::from(is));
-                left.emit_padded(signs, right_layout, output);
+                left.emit_padded(signs, &self.right_types(&before[1]), output);
             }
         }
         Ok(())
     }
 
+    fn right_types(&self, right: &Trace) -> Vec<DataType> {
+        self.lenses[1].columns.iter().map(|&column| right.layout().types()[column].clone()).collect()
+    }
+
     /// Emits the matching pairs, and marks the left rows that are in any.
-    async fn emit_matches(&self, left: &Left<'_>, right: &Found, matched: &mut [bool], output: &mut Output<'_>) {
+    async fn emit_matches(&self, left: &Left, right: &Found, matched: &mut [bool], output: &mut Output<'_>) {
         for (left_rows, mut pairs) in left.pairs(right, output).await {
             let holds = self.condition.as_ref().map(|condition| truth(&output.evaluate(condition, &pairs)));
             mark(matched, &left_rows, holds.as_ref());
@@ -98,14 +127,20 @@ impl Join {
     }
 
     /// Says which left rows have a match in `right`. A condition's errors were counted when its pairs were emitted.
-    async fn has_match(&self, left: &Left<'_>, keys: &Sorted, right: &Trace, output: &Output<'_>) -> Result<Vec<bool>> {
-        let host = output.host;
-        let Some(condition) = &self.condition else {
+    async fn has_match(&self, left: &Left, keys: &Sorted, right: &Trace, output: &mut Output<'_>) -> Result<Vec<bool>> {
+        let (host, lens) = (output.host, &self.lenses[1]);
+        if self.condition.is_none() && lens.filters.is_empty() {
             let weights = right.locate(&host.store, keys).await?.weights();
             return Ok(left.rows.keys.iter().map(|&key| weights[key as usize] > 0).collect());
-        };
+        }
         let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(host, right, keys).await?);
-        while let Some(right) = parts.next().await? {
+        while let Some(part) = parts.next(lens.wanted(right.layout()).as_deref()).await? {
+            let right = lens.show(part, output);
+            let Some(condition) = &self.condition else {
+                let is_there = |key| right.keys.binary_search(key).is_ok();
+                matched.iter_mut().zip(&left.rows.keys).for_each(|(matched, key)| *matched |= is_there(key));
+                continue;
+            };
             for (left_rows, pairs) in left.pairs(&right, output).await {
                 mark(
                     &mut matched,
@@ -119,7 +154,11 @@ impl Join {
     }
 }
 
-impl Left<'_> {
+impl Left {
+    fn new(layout: &Layout, rows: Found) -> Self {
+        Self { rows, sums: layout.types().len() - layout.first_sum() }
+    }
+
     /// All pairs with equal keys, a batch at a time, with the left row of each.
     async fn pairs<'a>(
         &'a self,
@@ -152,10 +191,10 @@ impl Left<'_> {
     }
 
     /// Emits each row beside NULLs, times its sign, which may be 0.
-    fn emit_padded(&self, signs: impl Iterator<Item = i64>, right: &Layout, output: &mut Output<'_>) {
+    fn emit_padded(&self, signs: impl Iterator<Item = i64>, right: &[DataType], output: &mut Output<'_>) {
         let (rows, signs): (Vec<u32>, Vec<i64>) = (0..).zip(signs).filter(|(_, sign)| *sign != 0).unzip();
         let mut padded = self.times(&rows.into(), &signs);
-        padded.columns.extend(right.types().iter().map(|data_type| new_null_array(data_type, signs.len())));
+        padded.columns.extend(right.iter().map(|data_type| new_null_array(data_type, signs.len())));
         output.emit(&padded);
     }
 
@@ -165,7 +204,7 @@ impl Left<'_> {
         if factors.iter().any(|&factor| factor != 1) {
             rows.weights =
                 rows.weights.iter().zip(factors).map(|(weight, factor)| weight.wrapping_mul(*factor)).collect();
-            rows.columns[self.layout.first_sum()..].iter_mut().for_each(|sums| *sums = multiply(sums, factors));
+            rows.columns.iter_mut().rev().take(self.sums).for_each(|sums| *sums = multiply(sums, factors));
         }
         rows
     }

@@ -7,6 +7,7 @@
 //! * [`Operator::update`] emits what some changes do to its output over a [`Region`].
 
 mod join;
+mod lens;
 mod reduce;
 mod region;
 mod top_n;
@@ -19,6 +20,7 @@ use seamline_store::{Cut, Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::join::Join;
+pub(crate) use self::lens::Lens;
 pub(crate) use self::reduce::{Reading, Reduce};
 pub(crate) use self::region::Region;
 pub(crate) use self::top_n::TopN;
@@ -73,7 +75,10 @@ impl Operator {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
             Self::Pass(columns) => output.emit(&page.changes(Some(columns))),
-            Self::Join(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,
+            Self::Join(join) => {
+                let left = page.sorted(join.lenses[0].wanted(layout).as_deref());
+                join.probe(layout, left, &inputs[1], output).await?
+            }
             Self::Reduce(_) | Self::TopN(_) => {
                 let (keys, first) = page.by_key();
                 output.emit(&self.of_groups(&keys, &[vec![first], locate(store, &inputs[1..], &keys).await?].concat()));

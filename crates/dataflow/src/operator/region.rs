@@ -22,6 +22,10 @@ impl Region {
         Self { inside: false, ..Self::inside(ranges) }
     }
 
+    pub fn is_everything(&self) -> bool {
+        !self.inside && self.ranges.is_empty()
+    }
+
     /// The rows that lie in it.
     pub fn select(&self, layout: &Layout, rows: &Sorted) -> Sorted {
         rows.filter(&self.contains(&rows.rows(layout), rows.len()))

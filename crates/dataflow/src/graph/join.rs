@@ -1,0 +1,71 @@
+//! Lowering a join. Each side is read where it already lies in the order of the join's key, if it does anywhere.
+
+use seamline_core::expr::Expr;
+use seamline_core::plan::JoinKind;
+use seamline_store::{ArrangementId, Layout};
+
+use super::lower::{Lowering, Stream};
+use super::rows_of;
+use crate::operator::{Join, Lens, Operator};
+use crate::output::Step;
+use crate::scalar::Scalar;
+
+/// An input of a join, and what the join sees of it.
+pub(super) type Side = (ArrangementId, Lens);
+
+impl Lowering<'_> {
+    pub(super) fn join(
+        &mut self,
+        left: Stream,
+        right: Stream,
+        kind: JoinKind,
+        on: &[(usize, usize)],
+        condition: Option<Expr>,
+    ) -> Stream {
+        let on = self.in_stored_order(on.to_vec(), &left, |pair| pair.0);
+        let (left_key, right_key): (Vec<_>, Vec<_>) =
+            self.in_stored_order(on, &right, |pair| pair.1).into_iter().unzip();
+        let sides = [self.side(&left, &left_key, kind == JoinKind::Left), self.side(&right, &right_key, false)];
+        let mut pairs = self.probe(sides, kind, condition);
+        pairs.key = left.key;
+        pairs
+    }
+
+    /// Puts a join's equalities in the order of the key by which one `side` is stored, if they are on that key.
+    pub(super) fn in_stored_order(
+        &mut self,
+        mut on: Vec<(usize, usize)>,
+        side: &Stream,
+        column: fn(&(usize, usize)) -> usize,
+    ) -> Vec<(usize, usize)> {
+        let Some((relation, lens)) = self.lens(side) else { return on };
+        let key = self.layout(rows_of(relation)).key_columns();
+        let place = |pair: &(usize, usize)| key.iter().position(|&stored| stored == lens.columns[column(pair)]);
+        if on.len() == key.len() && on.iter().all(|pair| place(pair).is_some()) {
+            on.sort_by_key(place);
+        }
+        on
+    }
+
+    /// Some rows, arranged by `key`. Those with a NULL in it match nothing, and are there for sure only if `is_padded`.
+    pub(super) fn side(&mut self, rows: &Stream, key: &[usize], is_padded: bool) -> Side {
+        if let Some((relation, lens)) = self.lens(rows)
+            && self.layout(rows_of(relation)).key_columns().into_iter().eq(key.iter().map(|&key| lens.columns[key]))
+        {
+            return (rows_of(relation), lens);
+        }
+        let rows = if is_padded { rows.clone() } else { rows.clone().then(Step::NotNull(key.to_vec())) };
+        (self.arrange(&rows, Layout::new(rows.types.clone(), key, &[])), Lens::clear(rows.types.len()))
+    }
+
+    pub(super) fn probe(&mut self, sides: [Side; 2], kind: JoinKind, condition: Option<Expr>) -> Stream {
+        let mut types = Vec::new();
+        for (input, lens) in &sides {
+            let layout = self.layout(*input);
+            types.extend(lens.columns.iter().map(|&column| layout.types()[column].clone()));
+        }
+        let [(left, left_lens), (right, right_lens)] = sides;
+        let join = Join { kind, lenses: [left_lens, right_lens], condition: condition.as_ref().map(Scalar::from) };
+        self.flow(Operator::Join(join), vec![left, right], types, None)
+    }
+}

@@ -1,0 +1,64 @@
+//! How a join sees an arrangement that was not made for it, such as a table's own rows.
+//!
+//! A private arrangement holds rows that have been filtered and cut down to the columns needed. A lens does the same
+//! to rows as they are read. It meets only the rows that are looked up, so none of its filters may be able to fail: the
+//! errors of all other rows would be missed.
+
+use arrow::array::BooleanArray;
+use arrow::buffer::BooleanBuffer;
+use seamline_core::Changes;
+use seamline_core::expr::Expr;
+use seamline_store::{Found, Layout, Sorted};
+use serde::{Deserialize, Serialize};
+
+use crate::output::Output;
+use crate::scalar::{Scalar, truth};
+
+/// Some rows and columns of an arrangement.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Lens {
+    /// Over all the arrangement's columns.
+    pub filters: Vec<Scalar>,
+    pub columns: Vec<usize>,
+}
+
+impl Lens {
+    /// All there is.
+    pub fn clear(width: usize) -> Self {
+        Self { filters: Vec::new(), columns: (0..width).collect() }
+    }
+
+    /// The columns that it shows or tests.
+    pub fn reads(&self) -> impl Iterator<Item = usize> {
+        self.filters.iter().map(Scalar::expr).flat_map(Expr::columns).chain(&self.columns).copied()
+    }
+
+    /// The columns to unpack, unless that is all of them.
+    pub(super) fn wanted(&self, layout: &Layout) -> Option<Vec<usize>> {
+        let wanted = Vec::from_iter(self.reads());
+        (0..layout.types().len()).any(|column| !wanted.contains(&column)).then_some(wanted)
+    }
+
+    /// The rows that pass, still with all their columns.
+    pub(super) fn select(&self, rows: Sorted, output: &mut Output) -> Sorted {
+        self.passes(rows.changes(), output).map_or(rows.clone(), |passes| rows.filter(&passes))
+    }
+
+    /// What it shows of rows that have been looked up.
+    pub(super) fn show(&self, mut rows: Found, output: &mut Output) -> Found {
+        if let Some(passes) = self.passes(&rows.changes, output) {
+            rows = rows.filter(&passes);
+        }
+        self.narrow(rows)
+    }
+
+    /// What it shows of rows that are known to pass.
+    pub(super) fn narrow(&self, rows: Found) -> Found {
+        Found { changes: rows.changes.project(&self.columns), keys: rows.keys }
+    }
+
+    fn passes(&self, rows: &Changes, output: &mut Output) -> Option<BooleanArray> {
+        let masks = self.filters.iter().map(|filter| truth(&output.evaluate(filter, rows)).into_parts().0);
+        masks.reduce(|all: BooleanBuffer, mask| &all & &mask).map(BooleanArray::from)
+    }
+}
