@@ -9,6 +9,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::PartitionScan;
+use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Member, ObjectName, RelationId, Result, SqlState};
 use seamline_model::{Row, recompute, rows_of};
 use seamline_store::{ArrangementId, Manifest};
@@ -187,9 +188,21 @@ fn compare_views(last: &Committed, next: &Committed) {
         Mark::ViewRaisedError.hit_if(next.rows[&id].is_err());
         if let Some(table) = next.id_of(Table::Static).filter(|&table| relation.upstream() == [table]) {
             let size = next.rows[&table].as_ref().map_or(0, Vec::len) as u64;
+            let size = if *rows_scanned == 0 && needs_no_scan(&view.plan) { 0 } else { size };
             assert_eq!(*rows_scanned, size, "the rows that {} scanned of a table that never changes", relation.name);
             Mark::StaticTableScannedOnce.hit();
         }
+    }
+}
+
+/// Whether its rows can all be found from constants, by looking up what they join.
+fn needs_no_scan(plan: &Plan) -> bool {
+    match plan {
+        Plan::Filter(input, _) | Plan::Project(input, _) => needs_no_scan(input),
+        Plan::Aggregate { input, .. } | Plan::TopN { input, .. } => needs_no_scan(input),
+        Plan::Union(inputs) => inputs.iter().all(needs_no_scan),
+        Plan::Join { left, right, kind, .. } => needs_no_scan(left) || *kind == JoinKind::Inner && needs_no_scan(right),
+        other => other.upstream().is_empty(),
     }
 }
 
