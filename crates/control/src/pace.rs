@@ -1,7 +1,11 @@
-//! When to send a barrier, and whether it commits.
+//! When to send a barrier, whether it commits, and whether it takes in what streams have sent.
 //!
 //! Timed barriers alone count towards the regular commit. Others can be had for the asking, so without early commits
 //! nothing that a client does changes when commits happen.
+//!
+//! Only commits can be read, so nothing is gained by running the views at every barrier, and each run costs something
+//! for every view. So the costlier an *intake* is, the fewer there are, down to two for each regular commit. The epochs
+//! between them are next to free, and so are the commits that a new view calls for.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +16,15 @@ use crate::Settings;
 
 /// One epoch runs while the next one's barrier is on its way.
 const MAX_IN_FLIGHT: usize = 2;
+/// Intakes are spaced so as to take one part in this many of the time, if they can.
+const INTAKE_SPACING: u32 = 20;
+
+/// A barrier that is due.
+pub(crate) struct Beat {
+    pub(crate) epoch: Epoch,
+    pub(crate) commit: bool,
+    pub(crate) intake: bool,
+}
 
 pub(crate) struct Pace {
     settings: Settings,
@@ -19,13 +32,17 @@ pub(crate) struct Pace {
     sent: Epoch,
     /// The last epoch that all workers have run.
     finished: Epoch,
-    /// When it did, and when each barrier after that was sent.
+    /// When it did, and when each barrier after that was sent and whether it was an intake.
     finished_at: Duration,
-    in_flight: VecDeque<Duration>,
+    in_flight: VecDeque<(Duration, bool)>,
+    /// When the last intake was sent, and how long the last one that has finished took.
+    intake_at: Duration,
+    intake_took: Duration,
+    is_intake_called_for: bool,
     next_timed: Duration,
     /// Whether the next barrier should go as soon as the workers are idle.
     hurried: bool,
-    /// The last barrier sent that commits, when that was, and the timed barriers since.
+    /// The last barrier sent that commits, when its last intake was, and the timed barriers since.
     last_commit: (Epoch, Duration),
     timed_since_commit: u32,
     /// The latest epoch whose commit somebody waits for.
@@ -45,6 +62,9 @@ impl Pace {
             finished: start,
             finished_at: now,
             in_flight: VecDeque::new(),
+            intake_at: now,
+            intake_took: Duration::ZERO,
+            is_intake_called_for: false,
             next_timed: now + settings.barrier_interval,
             hurried: false,
             last_commit: (start, now),
@@ -71,7 +91,12 @@ impl Pace {
         assert_eq!(epoch, self.finished.next(), "epochs finish in order");
         self.finished = epoch;
         let before = std::mem::replace(&mut self.finished_at, now);
-        (now - before, now - before.max(self.in_flight.pop_front().expect("its barrier")))
+        let (sent_at, was_intake) = self.in_flight.pop_front().expect("its barrier");
+        let took = now - before.max(sent_at);
+        if was_intake {
+            self.intake_took = took;
+        }
+        (now - before, took)
     }
 
     /// Does nothing if the barrier that follows `after` has already gone.
@@ -83,6 +108,10 @@ impl Pace {
         self.awaited = self.awaited.max(epoch);
     }
 
+    pub(crate) fn call_for_intake(&mut self) {
+        self.is_intake_called_for = true;
+    }
+
     pub(crate) fn force_commit(&mut self) {
         self.forced = true;
     }
@@ -92,9 +121,9 @@ impl Pace {
         (self.in_flight.len() < MAX_IN_FLIGHT).then_some(self.next_timed)
     }
 
-    /// The barrier to send now, if any, and whether it commits. It can't while another commit is in flight. The
-    /// regular commit comes sooner by `lead`, if early commits are allowed.
-    pub(crate) fn next(&mut self, now: Duration, committing: bool, lead: Duration) -> Option<(Epoch, bool)> {
+    /// The barrier to send now, if any. It can't commit while another commit is in flight. The regular commit comes
+    /// sooner by `lead`, if early commits are allowed.
+    pub(crate) fn next(&mut self, now: Duration, committing: bool, lead: Duration) -> Option<Beat> {
         let Settings { barrier_interval, commit_every, early_commit, .. } = self.settings;
         let timed = now >= self.deadline()?;
         let may_commit = !committing && self.open_transactions == 0 && (self.forced || !self.held);
@@ -109,14 +138,21 @@ impl Pace {
             self.next_timed = if on_time { self.next_timed } else { now } + barrier_interval;
         }
         (self.sent, self.hurried) = (self.sent.next(), false);
-        self.in_flight.push_back(now);
 
         let between = self.between_commits().saturating_sub(if early_commit { lead } else { Duration::ZERO });
         let due = self.timed_since_commit >= commit_every || now >= self.last_commit.1 + between;
         let commit = urgent || may_commit && due;
-        if commit {
-            (self.last_commit, self.timed_since_commit, self.forced) = ((self.sent, now), 0, false);
+        let spacing = (self.intake_took * INTAKE_SPACING).min(self.between_commits().mul_f64(0.48));
+        let intake = std::mem::take(&mut self.is_intake_called_for)
+            || commit && (due || self.forced)
+            || now >= self.intake_at + spacing;
+        if intake {
+            self.intake_at = now;
         }
-        Some((self.sent, commit))
+        if commit {
+            (self.last_commit, self.timed_since_commit, self.forced) = ((self.sent, self.intake_at), 0, false);
+        }
+        self.in_flight.push_back((now, intake));
+        Some(Beat { epoch: self.sent, commit, intake })
     }
 }

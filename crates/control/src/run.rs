@@ -18,7 +18,7 @@ use crate::admission::Lap;
 use crate::builds::{self, Builds};
 use crate::governor::Governor;
 use crate::message::{FromLeader, Start, Ticket};
-use crate::pace::Pace;
+use crate::pace::{Beat, Pace};
 use crate::roster::Roster;
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings, commands};
 
@@ -156,6 +156,10 @@ impl Run {
     }
 
     pub(crate) fn command(&mut self, asker: Asker, command: Command, out: &mut Vec<Action>) {
+        // What was sent before a `FLUSH`, or before the end of a source's transaction, belongs in the next commit.
+        if !matches!(command, Command::Create { .. }) {
+            self.pace.call_for_intake();
+        }
         if let Command::HoldCommits(held) | Command::HoldForSource(_, held) = command {
             match command {
                 Command::HoldForSource(generation, _) if generation != self.terms.generation => {
@@ -300,7 +304,7 @@ impl Run {
         if !self.goes_on() {
             return None;
         }
-        let (epoch, commit) =
+        let Beat { epoch, commit, intake } =
             self.pace.next(now.elapsed, self.committing.is_some(), self.governor.lead(self.pace.between_commits()))?;
         if commit {
             self.committing = Some(Committing {
@@ -323,7 +327,8 @@ impl Run {
             is_enforced: self.protection,
             scanners: roster.scanners(),
         };
-        let barrier = Barrier { epoch, at: now.wall, commit, definitions: take(&mut self.definitions), allowance };
+        let barrier =
+            Barrier { epoch, at: now.wall, commit, intake, definitions: take(&mut self.definitions), allowance };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }
 }

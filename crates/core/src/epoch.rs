@@ -44,6 +44,8 @@ pub struct Barrier {
     pub at: SystemTime,
     /// Whether this epoch is to be committed. There is one such epoch in flight at most.
     pub commit: bool,
+    /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
+    pub intake: bool,
     /// Changes to the catalog, which take effect as the epoch starts.
     pub definitions: Vec<Definition>,
     /// What the unfinished views may take, from this barrier to the next.

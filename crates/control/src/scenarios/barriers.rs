@@ -42,3 +42,22 @@ fn a_hold_is_answered_once_the_last_commit_is_in() {
     story.command(Command::Flush).wait(1250).expect("3; 4; 5; 6; 7");
     story.command(Command::HoldCommits(false)).expect("ok; 8!; committed 8; ok");
 }
+
+#[test]
+fn costly_intakes_are_spaced_out_but_a_flush_has_one() {
+    let mut story = Story::running(true);
+    story.wait(250).stall(RAN).wait(350).resume().expect("2; 3");
+    story.create("t", None).wait(400).expect("4! +t; committed 4; ok; 5; 6");
+    assert_eq!(story.intakes, [1, 2, 3, 6]);
+
+    let mut story = Story::running(true);
+    story.wait(250).stall(RAN).wait(350).resume().command(Command::Flush).expect("2; 3; 4!; committed 4; ok");
+    assert_eq!(story.intakes, [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_commit_without_an_intake_does_not_put_off_the_regular_one() {
+    let mut story = Story::running(true);
+    story.stall(RAN).wait(300).resume().wait(400).create("t", None).expect("2; 3; 4! +t; committed 4; ok");
+    story.wait(550).expect("5; 6; 7!; committed 7");
+}

@@ -46,6 +46,8 @@ struct Story {
     /// Those of the last barrier.
     share: f64,
     may_scan: bool,
+    /// The epochs that were intakes.
+    intakes: Vec<u64>,
     reassured_at: Duration,
 }
 
@@ -69,6 +71,7 @@ impl Story {
             status: None,
             share: 1.0,
             may_scan: true,
+            intakes: Vec::new(),
             reassured_at: Duration::ZERO,
         }
     }
@@ -267,6 +270,7 @@ impl Story {
             self.catalog.apply(definition);
         }
         self.trace.push(line);
+        self.intakes.extend(barrier.intake.then_some(barrier.epoch.0));
         (self.share, self.may_scan) = (barrier.allowance.share, barrier.allowance.may_scan);
 
         let mut news = Vec::new();

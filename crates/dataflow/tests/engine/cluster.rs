@@ -273,7 +273,7 @@ impl Cluster {
         self.epoch = self.epoch.next();
         let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
-        let barrier = Barrier { epoch: self.epoch, at, commit, definitions, allowance };
+        let barrier = Barrier { epoch: self.epoch, at, commit, intake: true, definitions, allowance };
         let mut writes = vec![Vec::new(); self.workers.len()];
         self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
         let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));

@@ -1,8 +1,10 @@
 //! The writes that wait for a worker's next epoch, and then for the barrier that commits them.
 //!
-//! Everything admitted goes into the very next epoch, so bounding the inbox bounds the epoch, and pushes back on
-//! clients. A write gets its receipt before this worker's upload for it begins. No commit can happen without that
-//! upload, so a write whose receipt never comes has certainly not happened, and can be tried again.
+//! All that is admitted goes into one epoch: the next intake, or the very next if a statement waits or room runs short.
+//! So bounding the inbox bounds the epoch, and pushes back on clients.
+//!
+//! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
+//! write whose receipt never comes has certainly not happened, and can be tried again.
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
@@ -129,13 +131,20 @@ impl Inbox {
         Pending(receipt)
     }
 
-    /// The writes of `epoch`. Those admitted from now on are the next one's.
-    pub(super) fn take(&self, epoch: Epoch) -> Vec<Write> {
+    /// The writes of the barrier's epoch. Those admitted from now on are a later one's.
+    pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
-        let Admitted { mut writes, writers, offsets, .. } = take(&mut state.next);
-        (state.taken, state.running) = (epoch, writers);
+        let is_due = barrier.intake || state.next.is_awaited || state.next.is_hurried || self.is_short_of_room();
+        let Admitted { mut writes, writers, offsets, .. } =
+            if is_due { take(&mut state.next) } else { Admitted::default() };
+        (state.taken, state.running) = (barrier.epoch, writers);
         writes.extend(offsets.iter().map(|((table, name), &offset)| Write::Put(offsets::put(*table, name, offset))));
         writes
+    }
+
+    /// A write that waits for room may be a statement's.
+    fn is_short_of_room(&self) -> bool {
+        self.pushed_back.load(Ordering::Relaxed)
     }
 
     /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that

@@ -141,7 +141,7 @@ impl Seat {
                 }
             };
             last = barrier.epoch;
-            let sealed = dataflow.run_epoch(&barrier, self.inbox.take(barrier.epoch)).await;
+            let sealed = dataflow.run_epoch(&barrier, self.inbox.take(&barrier)).await;
             if let Some(damage) = sealed.as_ref().err().filter(|error| error.is_damage()) {
                 self.leader.report(Progress::Damage(dataflow.failed_view(), damage.message.clone()));
             }
