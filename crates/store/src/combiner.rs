@@ -1,27 +1,30 @@
 //! Adding up equal rows by hashing, ahead of the sort. It pays where many rows fall into few groups.
 //!
-//! A row's identity is packed into one integer: its values side by side, with strings numbered. If they don't all fit,
-//! those so far are numbered in turn, so equal integers always mean equal rows.
+//! A row's identity is a few integers: its values, with strings numbered. Rows are looked up a batch and a step at a
+//! time, so that their cache misses overlap, and only those that aren't where they would first be go one by one.
 
+use std::borrow::Cow;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use foldhash::HashMap;
+use foldhash::fast::RandomState;
 use seamline_core::Changes;
 
 use crate::Layout;
-use crate::order::{Column, Dictionary};
+use crate::order::{Column, Dictionary, indices_of};
 
-const NUMBER_BITS: u32 = u32::BITS;
+/// So many rows' cache lines stay close at hand from one step to the next.
+const ROWS_IN_STEP: usize = 1024;
 
 /// The sum of some changes so far, in no order.
 pub struct Combiner {
     layout: Arc<Layout>,
     /// For each ordered column, the numbers of its strings.
     strings: Vec<HashMap<Vec<u8>, u32>>,
-    /// The numbers of identities that were too wide, and last of whole ones.
-    numbers: Vec<HashMap<[u64; 2], u32>>,
+    groups: Groups,
     /// The ordered columns of each distinct row, as it first came.
     distinct: Vec<Changes>,
     weights: Vec<i64>,
@@ -47,7 +50,7 @@ impl Combiner {
         is_of_groups.then(|| Self {
             layout: layout.clone(),
             strings,
-            numbers: Vec::new(),
+            groups: Groups::default(),
             distinct: Vec::new(),
             weights: Vec::new(),
             sums,
@@ -61,12 +64,8 @@ impl Combiner {
 
     /// Adds some changes.
     pub fn add(&mut self, changes: &Changes) {
-        let (groups, mut firsts) = (self.groups_of(changes), Vec::new());
-        for (row, &group) in (0..).zip(&groups) {
-            if group as usize == self.weights.len() + firsts.len() {
-                firsts.push(row);
-            }
-        }
+        let (identities, mut firsts) = (self.identities(changes), Vec::new());
+        let groups = self.groups.number(&identities, changes.len(), &mut firsts);
         let count = self.weights.len() + firsts.len();
         let (ordered, sums) = changes.columns.split_at(self.layout.first_sum());
         self.distinct
@@ -97,58 +96,114 @@ impl Combiner {
         Changes { columns, weights: self.weights.into() }
     }
 
-    /// Each row's number. New rows get the next ones, in the order that they come.
-    fn groups_of(&mut self, changes: &Changes) -> Vec<u32> {
-        let rows = 0..changes.len();
-        let mut identity = Identity { words: vec![0; rows.len()], bits: 0, numbers: &mut self.numbers, level: 0 };
+    /// Three parts for each ordered column: its low half, the rest of a wide decimal, and whether it is NULL.
+    fn identities<'a>(&mut self, changes: &'a Changes) -> Vec<Part<'a>> {
+        let mut parts = Vec::new();
         for (&by, strings) in self.layout.order().iter().zip(&mut self.strings) {
             let column = Column::new(&changes.columns, by);
-            match column.width {
-                None => identity.push(&column, NUMBER_BITS, number_strings(&column, rows.len(), strings)),
-                Some(16) => {
-                    identity.push(
-                        &column,
-                        64,
-                        rows.clone().map(|row| (column.values.integer(row) >> 64) as i64).collect(),
-                    );
-                    identity.push(&column, 64, column.low_halves(rows.clone()));
+            let low = match column.width {
+                None => number_strings(&column, changes.len(), strings).into(),
+                Some(_) => column.low_halves(changes.len()),
+            };
+            let high =
+                column.high_halves().map(|high| high.iter().zip(&*low).map(|(high, low)| high ^ low >> 63).collect());
+            let is_null =
+                column.nulls.map(|nulls| nulls.iter().map(|is_valid| i64::from(!is_valid)).collect::<Cow<_>>());
+            let mut halves = [Some(low), high];
+            if let Some(is_null) = &is_null {
+                for half in halves.iter_mut().flatten() {
+                    half.to_mut().iter_mut().zip(&**is_null).for_each(|(value, is_null)| *value &= is_null - 1);
                 }
-                Some(bytes) => identity.push(&column, bytes as u32 * 8, column.low_halves(rows.clone())),
+            }
+            parts.extend(halves.into_iter().chain([is_null]));
+        }
+        parts
+    }
+}
+
+/// One integer of each row's identity. None stands for zeros.
+type Part<'a> = Option<Cow<'a, [i64]>>;
+
+/// Distinct identities, numbered from 0 as they came.
+#[derive(Default)]
+struct Groups {
+    /// For each part, its value in each group; or none while all have been zeros.
+    parts: Vec<Option<Vec<i64>>>,
+    hashes: Vec<u32>,
+    /// Each group's number plus one, at or after the place of its hash. At most a quarter are taken.
+    slots: Vec<u32>,
+    seeds: RandomState,
+}
+
+impl Groups {
+    /// The group of each of `len` rows. Those that start a new one are added to `firsts`.
+    fn number(&mut self, identities: &[Part], len: usize, firsts: &mut Vec<u32>) -> Vec<u32> {
+        let hashes = self.hash(identities, len);
+        self.parts.resize(identities.len(), None);
+        let (mut known, mut given) = (Vec::new(), Vec::new());
+        for (ours, theirs) in self.parts.iter_mut().zip(identities).filter(|(a, b)| a.is_some() || b.is_some()) {
+            known.push(ours.get_or_insert_with(|| vec![0; self.hashes.len()]));
+            given.push(theirs.as_deref().map_or_else(|| vec![0; len].into(), Cow::Borrowed));
+        }
+
+        let mut groups = Vec::with_capacity(len);
+        for (start, hashes) in (0..).step_by(ROWS_IN_STEP).zip(hashes.chunks(ROWS_IN_STEP)) {
+            make_room(&mut self.slots, &self.hashes, hashes.len());
+            let (mask, slots) = (self.slots.len() - 1, &mut self.slots[..]);
+            groups.extend(hashes.iter().map(|&hash| slots[hash as usize & mask].wrapping_sub(1)));
+            let groups = &mut groups[start..];
+            let mut is_missed = Vec::from_iter(groups.iter().map(|&group| group == u32::MAX));
+            for (known, given) in known.iter().zip(&given).filter(|(known, _)| !known.is_empty()) {
+                for ((is_missed, &group), &value) in is_missed.iter_mut().zip(&*groups).zip(&given[start..]) {
+                    *is_missed |= known[(group as usize).min(known.len() - 1)] != value;
+                }
+            }
+            for missed in indices_of(&is_missed).into_iter().map(|missed| missed as usize) {
+                let (row, mut place) = (start + missed, hashes[missed] as usize & mask);
+                let is_same = |group: usize| known.iter().zip(&given).all(|(known, given)| known[group] == given[row]);
+                while slots[place] != 0 && !is_same(slots[place] as usize - 1) {
+                    place = (place + 1) & mask;
+                }
+                if slots[place] == 0 {
+                    known.iter_mut().zip(&given).for_each(|(known, given)| known.push(given[row]));
+                    self.hashes.push(hashes[missed]);
+                    slots[place] = self.hashes.len() as u32;
+                    firsts.push(row as u32);
+                }
+                groups[missed] = slots[place] - 1;
             }
         }
-        identity.number()
-    }
-}
-
-struct Identity<'a> {
-    words: Vec<u128>,
-    bits: u32,
-    numbers: &'a mut Vec<HashMap<[u64; 2], u32>>,
-    level: usize,
-}
-
-impl Identity<'_> {
-    /// Appends the low `bits` of each value, and one more that says whether it is NULL.
-    fn push(&mut self, column: &Column, bits: u32, values: Vec<i64>) {
-        if self.bits + bits + 1 > u128::BITS {
-            (self.words, self.bits) = (self.number().into_iter().map(u128::from).collect(), NUMBER_BITS);
-        }
-        let mask = u64::MAX >> (u64::BITS - bits);
-        for (row, (word, value)) in self.words.iter_mut().zip(values).enumerate() {
-            *word = *word << (bits + 1) | if column.is_null(row) { 1 } else { u128::from(value as u64 & mask) << 1 };
-        }
-        self.bits += bits + 1;
+        groups
     }
 
-    fn number(&mut self) -> Vec<u32> {
-        self.level += 1;
-        self.numbers.resize_with(self.numbers.len().max(self.level), HashMap::default);
-        let numbers = &mut self.numbers[self.level - 1];
-        let number = |&word: &u128| {
-            let (identity, next) = ([word as u64, (word >> 64) as u64], numbers.len() as u32);
-            numbers.get(&identity).copied().unwrap_or_else(|| *numbers.entry(identity).or_insert(next))
+    /// A zero adds nothing, so it doesn't matter whether a part is there.
+    fn hash(&self, identities: &[Part], len: usize) -> Vec<u32> {
+        let fold = |value: u64, by: u64| {
+            let product = u128::from(value) * u128::from(by);
+            product as u64 ^ (product >> 64) as u64
         };
-        self.words.iter().map(number).collect()
+        let mut sums = vec![0u64; len];
+        for (index, part) in identities.iter().enumerate() {
+            let seed = self.seeds.hash_one(index) | 1;
+            let values = part.as_deref().unwrap_or_default();
+            sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum = sum.wrapping_add(fold(value as u64, seed)));
+        }
+        sums.into_iter().map(|sum| fold(sum, 0x9e37_79b9_7f4a_7c15) as u32).collect()
+    }
+}
+
+/// Groups go back in the order that they came, so the common ones keep their first places.
+fn make_room(slots: &mut Vec<u32>, hashes: &[u32], more: usize) {
+    if (hashes.len() + more) * 4 > slots.len() {
+        *slots = vec![0; ((hashes.len() + more) * 4).next_power_of_two().max(slots.len() * 4)];
+        let mask = slots.len() - 1;
+        for (number, &hash) in (1..).zip(hashes) {
+            let mut place = hash as usize & mask;
+            while slots[place] != 0 {
+                place = (place + 1) & mask;
+            }
+            slots[place] = number;
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use arrow::array::{
     Array, ArrayRef, ArrowNativeTypeOp, AsArray, BinaryBuilder, BooleanArray, Decimal128Array, Int64Array, UInt32Array,
 };
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::take;
+use arrow::compute::{filter, take};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use seamline_core::{Changes, terms};
 
@@ -14,39 +14,52 @@ use crate::Layout;
 use crate::order::Sorting;
 
 /// One row for each set of equal rows, in order, with its weights and sums added; and the lead of each. Rows that
-/// come to nothing are still there.
-pub(crate) fn add_up<T: Copy>(layout: &Layout, lead: &[T], changes: &Changes, sorting: Sorting) -> (Vec<T>, Changes) {
-    let lead_of = |rows: &[u32]| rows.iter().map(|&row| lead[row as usize]).collect();
-    if sorting.groups().len() == sorting.rows.len() {
-        if sorting.rows.is_sorted() {
-            return (lead.to_vec(), changes.clone());
-        }
-        return (lead_of(&sorting.rows), changes.take(&sorting.rows.into()));
-    }
-    let firsts = UInt32Array::from(sorting.groups().map(|group| group[0]).collect::<Vec<_>>());
+/// come to nothing are left out, unless `keep_all`.
+pub(crate) fn add_up<T: Copy>(
+    layout: &Layout,
+    lead: &[T],
+    changes: &Changes,
+    sorting: Sorting,
+    keep_all: bool,
+) -> (Vec<T>, Changes) {
     let (ordered, sums) = changes.columns.split_at(layout.first_sum());
+    let mut totals = Changes { columns: sums.to_vec(), weights: changes.weights.clone() };
+    let mut firsts: UInt32Array = if sorting.groups().len() < changes.len() {
+        totals.columns.iter_mut().for_each(|sums| *sums = add_sums(sums, &sorting));
+        totals.weights = add_integers(&changes.weights, &sorting).into();
+        Vec::from_iter(sorting.bounds[..totals.len()].iter().map(|&start| sorting.rows[start as usize])).into()
+    } else if sorting.rows.is_sorted() && (keep_all || !changes.weights.contains(&0)) {
+        return (lead.to_vec(), changes.clone());
+    } else {
+        let rows = sorting.rows.into();
+        totals = totals.take(&rows);
+        rows
+    };
+    if !keep_all && totals.weights.contains(&0) {
+        let matters = matters(&totals.columns, &totals.weights);
+        firsts = filter(&firsts, &matters).expect("a mark for each").as_primitive().clone();
+        totals = totals.filter(&matters);
+    }
     let ordered = ordered.iter().map(|column| take(column, &firsts, None).expect("rows in range"));
-    let columns = ordered.chain(sums.iter().map(|column| add_sums(column, &sorting))).collect();
-    let weights = add_integers(&changes.weights, &sorting).into();
-    (lead_of(firsts.values()), Changes { columns, weights })
+    let lead = firsts.values().iter().map(|&row| lead[row as usize]).collect();
+    (lead, Changes { columns: ordered.chain(totals.columns).collect(), weights: totals.weights })
 }
 
 /// Which rows have a weight or a sum. An update can leave a group's weight as it was, and still change its sums.
-pub(crate) fn matters(layout: &Layout, changes: &Changes) -> BooleanArray {
-    let sums = &changes.columns[layout.first_sum()..];
-    let is_zero = |sum: &ArrayRef, row: usize| match sum.data_type() {
-        DataType::Int64 => sum.as_primitive::<Int64Type>().value(row) == 0,
-        DataType::Binary => sum.as_binary::<i32>().value(row).is_empty(),
-        _ => sum.as_primitive::<Decimal128Type>().value(row) == 0,
-    };
-    if !changes.weights.contains(&0) {
-        return BooleanBuffer::new_set(changes.len()).into();
+pub(crate) fn matters(sums: &[ArrayRef], weights: &[i64]) -> BooleanArray {
+    fn nonzero<T: ArrowNativeTypeOp>(values: &[T]) -> BooleanBuffer {
+        BooleanBuffer::collect_bool(values.len(), |row| !values[row].is_zero())
     }
-    let matters = |row: usize| changes.weights[row] != 0 || !sums.iter().all(|sum| is_zero(sum, row));
-    BooleanBuffer::collect_bool(changes.len(), matters).into()
+    let is_something = |sums: &ArrayRef| match sums.data_type() {
+        DataType::Int64 => nonzero(sums.as_primitive::<Int64Type>().values()),
+        DataType::Binary => sums.as_binary::<i32>().offsets().lengths().map(|len| len > 0).collect(),
+        _ => nonzero(sums.as_primitive::<Decimal128Type>().values()),
+    };
+    sums.iter().fold(nonzero(weights), |matters, sums| &matters | &is_something(sums)).into()
 }
 
-fn add_sums(column: &dyn Array, sorting: &Sorting) -> ArrayRef {
+/// The sum of each set of rows.
+pub(crate) fn add_sums(column: &dyn Array, sorting: &Sorting) -> ArrayRef {
     match column.data_type() {
         DataType::Int64 => {
             let values = column.as_primitive::<Int64Type>().values();

@@ -24,12 +24,14 @@ mod manifest;
 mod matches;
 mod order;
 mod page;
+mod probes;
 mod run;
 mod sorted;
 mod state;
 mod store;
 mod task;
 mod trace;
+mod wide;
 
 pub use block::Block;
 pub use bucket::Bucket;

@@ -1,17 +1,18 @@
-//! Finding the rows of many keys at once, by walking the sorted keys beside each run. Keys are first located, by
-//! searching blocks in place, and then as many of their rows are unpacked as their reader needs.
+//! Finding the rows of many keys at once. Keys are first located, by searching each run's blocks in place, and
+//! then as many of their rows are unpacked as their reader needs.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::BooleanArray;
+use arrow::array::{ArrayRef, BooleanArray, new_null_array};
+use arrow::datatypes::DataType;
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Partition, Result};
 
 use crate::block::{Pick, unpack};
-use crate::consolidate::{add_up, matters};
-use crate::order::{self, Columns, gallop};
+use crate::consolidate::{add_sums, add_up, matters};
+use crate::order::{self, Sorting};
+use crate::probes::Probes;
 use crate::run::{Entry, FETCHES_AT_ONCE, Place};
 use crate::{Block, Layout, Sorted, Store, Trace};
 
@@ -84,9 +85,12 @@ impl Trace {
             while let Some(entry) = entries.split_off_first() {
                 let mut within = wanted.clone();
                 if let Place::Stored(_) = entry.place {
+                    within = places.within(&entry.bounds);
                     // A key's rows lie between it and its successor, so a block can start in the midst of them.
-                    wanted.start = gallop(wanted.clone(), |key| places.key(key).successor() <= entry.bounds.start);
-                    within = wanted.start..gallop(wanted.clone(), |key| places.key(key) < entry.bounds.end);
+                    let before =
+                        within.start.checked_sub(1).filter(|&key| places.key(key).successor() > entry.bounds.start);
+                    within.start = before.unwrap_or(within.start);
+                    wanted.start = within.start;
                 }
                 if !within.is_empty() {
                     match entry.at_hand(store) {
@@ -121,17 +125,6 @@ impl Located {
         (sorted.keys_at(layout, &firsts.into()), located)
     }
 
-    /// The same rows, quicker to read twice. Keys that have one row each are added up now, and others are left.
-    pub fn gathered(self, keys: &Sorted) -> Self {
-        if !self.layout.rest().is_empty() || self.picks.len() < 2 {
-            return self;
-        }
-        let found = self.all(None);
-        let ranges = found.keys.iter().zip(0..).map(|(&key, row)| (key, row..row + 1)).collect();
-        let block = Block::pack(&Sorted::trusted(found.partitions(keys), found.changes));
-        Self { picks: vec![Pick { block, ranges }], ..self }
-    }
-
     /// Where the same `keys` lie after these changes.
     pub fn with(&self, keys: &Sorted, changes: &Sorted) -> Self {
         let mut located = self.clone();
@@ -150,11 +143,18 @@ impl Located {
         weights
     }
 
+    /// The sums of each key's rows, by their columns. The others have the type `Null`.
+    pub fn sums(&self) -> Vec<ArrayRef> {
+        let sums = Vec::from_iter(self.layout.first_sum()..self.layout.types().len());
+        let (keys, changes) = unpack(&self.layout, &self.picks, Some(&sums));
+        let sorting = Sorting::by_number(&keys, self.key_count);
+        let others = std::iter::repeat_n(new_null_array(&DataType::Null, self.key_count), self.layout.first_sum());
+        others.chain(sums.iter().map(|&sum| add_sums(&changes.columns[sum], &sorting))).collect()
+    }
+
     /// All rows of each key, added up as if they had no columns but those `wanted`.
     pub fn all(&self, wanted: Option<&[usize]>) -> Found {
-        let found = self.add_up(&self.picks, wanted);
-        let matters = matters(&self.layout, &found.changes);
-        found.filter(&matters)
+        self.add_up(&self.picks, wanted, false)
     }
 
     /// The first `count` rows of each key, at a cost that doesn't grow with the rows after them.
@@ -170,11 +170,11 @@ impl Located {
             };
             let heads =
                 |pick: &Pick<u32>| Pick { block: pick.block.clone(), ranges: pick.ranges.iter().map(head).collect() };
-            let found = self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None);
+            let found = self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None, true);
             if self.picks.len() == 1 && !may_cancel {
                 return found;
             }
-            let matters = matters(&self.layout, &found.changes);
+            let matters = matters(&found.changes.columns[self.layout.first_sum()..], &found.changes.weights);
             let (mut keep, mut is_settled) = (vec![false; found.keys.len()], true);
             for (rows, depth) in found.by_key(self.key_count).zip(&mut depths) {
                 let live = rows.clone().take(*depth as usize).filter(|&row| matters.value(row)).take(count);
@@ -188,83 +188,21 @@ impl Located {
         }
     }
 
-    /// The sum of `picks`, with the rows that come to nothing still in it.
-    fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>) -> Found {
+    /// The sum of `picks`. The rows that come to nothing are left out, unless `keep_all`.
+    fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>, keep_all: bool) -> Found {
         let (mut keys, mut changes) = unpack(&self.layout, picks, wanted);
         if picks.len() > 1 || wanted.is_some() {
             let sorting = order::sort(&keys, &changes.columns, &[], self.layout.rest());
-            (keys, changes) = add_up(&self.layout, &keys, &changes, sorting);
+            (keys, changes) = add_up(&self.layout, &keys, &changes, sorting, keep_all);
         }
         Found { changes, keys }
     }
 
-    fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, mut wanted: Range<usize>) {
-        let (partitions, mut ranges) = (probes.partitions, Vec::new());
-        let ours = block.columns(self.layout.key());
-        for (partition, rows) in block.partitions_from(partitions.get(wanted.start).copied().unwrap_or_default()) {
-            wanted.start = gallop(wanted.clone(), |key| partitions[key] < partition);
-            if wanted.is_empty() {
-                break;
-            }
-            if entry.is_some_and(|entry| entry.gone.contains(&partition)) {
-                continue;
-            }
-            let keys = wanted.start..gallop(wanted.clone(), |key| partitions[key] == partition);
-            wanted.start = keys.end;
-            if let (Some(ours), Some(theirs)) = (ours.as_integers(), &probes.integers) {
-                let equal = |rows, key: usize| ours.equal_range(rows, theirs[key]);
-                intersect(keys, rows, equal, |key, row| theirs[key] < ours.get(row), &mut ranges);
-            } else {
-                let equal = |rows, key| ours.equal_range(rows, &probes.columns, key);
-                intersect(keys, rows, equal, |key, row| probes.columns.compare(key, &ours, row).is_lt(), &mut ranges);
-            }
-        }
+    fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, wanted: Range<usize>) {
+        let is_gone = |partition| entry.is_some_and(|entry| entry.gone.contains(&partition));
+        let ranges = probes.search(&self.layout, &block, wanted, is_gone);
         if !ranges.is_empty() {
-            self.picks.push(Pick { block: block.clone(), ranges });
-        }
-    }
-}
-
-/// The keys that are looked for.
-struct Probes<'a> {
-    partitions: &'a [Partition],
-    columns: Columns<'a>,
-    /// If they are plain integers.
-    integers: Option<Vec<i64>>,
-}
-
-impl<'a> Probes<'a> {
-    fn new(keys: &'a Sorted) -> Self {
-        let arrays = &keys.changes().columns;
-        let columns = Columns::new(arrays, &Vec::from_iter((0..arrays.len()).map(SortKey::ascending)));
-        let integers = match &columns.0[..] {
-            [only] if only.nulls.is_none() && only.width.is_some_and(|width| width <= 8) => {
-                Some(only.low_halves(0..keys.len()))
-            }
-            _ => None,
-        };
-        Self { partitions: keys.partitions(), columns, integers }
-    }
-}
-
-/// Each side gallops to the other, so sparse keys cost a search each and dense ones a step.
-#[inline]
-fn intersect(
-    mut keys: Range<usize>,
-    mut rows: Range<usize>,
-    equal_range: impl Fn(Range<usize>, usize) -> Range<usize>,
-    key_is_below: impl Fn(usize, usize) -> bool,
-    found: &mut Vec<(u32, Range<u32>)>,
-) {
-    while !rows.is_empty()
-        && let Some(key) = keys.next()
-    {
-        let equal = equal_range(rows.clone(), key);
-        rows.start = equal.end;
-        if !equal.is_empty() {
-            found.push((key as u32, equal.start as u32..equal.end as u32));
-        } else if !rows.is_empty() {
-            keys.start = gallop(keys.clone(), |key| key_is_below(key, rows.start));
+            self.picks.push(Pick { block, ranges });
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Reading a trace in order, a page at a time. A page is first found, by searching blocks in place, and then unpacked
 //! as far as its reader needs.
 
+use std::cell::LazyCell;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -45,16 +47,20 @@ impl Trace {
     /// Finds the rows from the start of `range`, until its end or until about `max_rows`. It always gets somewhere.
     pub async fn page(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {
         let mut page = Page::new(&self.layout, range, cut);
-        let (total_rows, runs) = (self.stored_rows().max(1) as f64, self.runs.len() as f64);
-        for run in &self.runs {
-            // Mostly by size, and a little evenly, as a small run may be dense just here.
-            let share = 0.8 * run.size.rows as f64 / total_rows + 0.2 / runs;
-            let mut allowed = ((max_rows as f64 * share) as usize).max(1);
+        let mut runs: Vec<_> = self.runs.iter().collect();
+        runs.sort_by_key(|run| Reverse(run.size.rows));
+        // Most rows are shared out by size. The largest run sets the end, and the rest are kept for runs that are dense
+        // just here: without them, the page would be cut short by whichever of many runs is densest.
+        let (total_rows, mut allowed, mut spare) = (self.stored_rows().max(1) as f64, 0, max_rows / 5);
+        for run in runs {
+            let share = 0.8 * max_rows as f64 * run.size.rows as f64 / total_rows;
+            allowed = (share as usize).max(1).saturating_add(allowed);
             for entry in run.entries_within(range) {
                 if entry.bounds.start >= page.end || page.add(entry.load(store).await?, &entry.gone, &mut allowed) {
                     break;
                 }
             }
+            allowed = allowed.saturating_add(std::mem::take(&mut spare));
         }
         if page.end < range.end {
             page.end_at(page.end.clone());
@@ -128,7 +134,13 @@ impl Page {
 
     /// Picks a block's rows. If they are more than `allowed`, the page ends there, and this says so.
     fn add(&mut self, block: Block, gone: &BTreeSet<Partition>, allowed: &mut usize) -> bool {
-        let columns = block.columns(if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() });
+        let order = if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() };
+        let columns = LazyCell::new(|| block.columns(order));
+        let first_from = |partition, rows: Range<usize>, bound: &Key| match bound.partition().cmp(&partition) {
+            Ordering::Greater => rows.end,
+            Ordering::Equal if !bound.is_start() => columns.first_from(partition, rows, bound),
+            _ => rows.start,
+        };
         let (mut ranges, mut is_full) = (Vec::new(), false);
         for (partition, rows) in
             block.partitions_from(self.start.partition()).filter(|(partition, _)| !gone.contains(partition))
@@ -136,15 +148,15 @@ impl Page {
             if is_full || partition > self.end.partition() {
                 break;
             }
-            let first = columns.first_from(partition, rows.clone(), &self.start);
-            let mut end = columns.first_from(partition, first..rows.end, &self.end);
+            let first = first_from(partition, rows.clone(), &self.start);
+            let mut end = first_from(partition, first..rows.end, &self.end);
             if end - first > *allowed {
                 // Between partitions is the cheapest place for the other runs to find.
                 let is_later = partition > self.start.partition();
                 let bound = if is_later { Key::start_of(partition) } else { columns.key(partition, first + *allowed) };
                 is_full = bound > self.start;
                 self.end = if is_full { bound } else { bound.successor() };
-                end = columns.first_from(partition, first..end, &self.end);
+                end = first_from(partition, first..end, &self.end);
             }
             *allowed = allowed.saturating_sub(end - first);
             ranges.extend((first < end).then_some((partition, first as u32..end as u32)));
@@ -157,6 +169,9 @@ impl Page {
 
     fn end_at(&mut self, end: Key) {
         self.picks.retain_mut(|Pick { block, ranges }| {
+            if ranges.last().is_some_and(|(partition, _)| *partition < end.partition()) {
+                return true;
+            }
             let columns = block.columns(self.layout.order());
             ranges.retain_mut(|(partition, rows)| {
                 rows.end = columns.first_from(*partition, rows.start as usize..rows.end as usize, &end) as u32;

@@ -8,7 +8,7 @@ use arrow::buffer::ScalarBuffer;
 use seamline_core::{Changes, Partition};
 
 use crate::Layout;
-use crate::consolidate::{add_up, matters};
+use crate::consolidate::add_up;
 use crate::order::{self, Rows};
 
 /// Changes in the order of some [`Layout`], with each row there once at most, and none that comes to nothing.
@@ -27,9 +27,8 @@ impl Sorted {
     /// The same, for changes whose partitions are known.
     pub fn in_partitions(layout: &Layout, partitions: &[Partition], changes: &Changes) -> Self {
         let sorting = order::sort(partitions, &changes.columns, layout.key(), layout.rest());
-        let (partitions, changes) = add_up(layout, partitions, changes, sorting);
-        let matters = matters(layout, &changes);
-        Self { partitions: partitions.into(), changes }.filter(&matters)
+        let (partitions, changes) = add_up(layout, partitions, changes, sorting, false);
+        Self::trusted(partitions, changes)
     }
 
     /// The sum of any number of batches.

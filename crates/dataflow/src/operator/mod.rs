@@ -100,8 +100,7 @@ impl Operator {
                 let (changes, layout) = (added_up(), layout.of_key());
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
-                let before =
-                    Vec::from_iter(locate(store, before, &keys).await?.into_iter().map(|input| input.gathered(&keys)));
+                let before = locate(store, before, &keys).await?;
                 let after: Vec<_> =
                     before.iter().zip(&changes).map(|(input, changes)| input.with(&keys, changes)).collect();
                 output.emit(&self.of_groups(&keys, &before).negated());

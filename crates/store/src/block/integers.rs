@@ -1,11 +1,10 @@
 //! Integers as fixed-width offsets on a grid, so that any one is read in place with a single load.
 
-use std::ops::Range;
-
 use arrow::buffer::NullBuffer;
 use serde::{Deserialize, Serialize};
 
-use crate::order::{Grid, gallop};
+use crate::order::Grid;
+use crate::wide::wide;
 
 /// A load of eight bytes holds this many bits, wherever in a byte they start.
 const MAX_UNALIGNED_BITS: u32 = 56;
@@ -23,38 +22,16 @@ impl Plane {
     /// Appends `values`. Those that are NULL may come back as anything.
     pub fn pack(values: &[i64], nulls: Option<&NullBuffer>, out: &mut Vec<u8>) -> Self {
         let grid = match nulls {
-            None => Grid::of(values.iter().copied()),
-            Some(nulls) => Grid::of((0..values.len()).filter(|&row| nulls.is_valid(row)).map(|row| values[row])),
+            None => Grid::of(values),
+            Some(nulls) => Grid::of(&Vec::from_iter(nulls.valid_indices().map(|row| values[row]))),
         };
         let bits = if grid.bits > MAX_UNALIGNED_BITS { u64::BITS } else { grid.bits };
         let plane = Self { base: grid.base, step: grid.step, bits, start: out.len() };
-        let offsets = values.iter().map(|&value| grid.offset(value) & plane.mask());
-        match plane.bits {
-            0 => {}
-            u64::BITS => {
-                out.resize(plane.start + values.len() * 8, 0);
-                out[plane.start..]
-                    .as_chunks_mut()
-                    .0
-                    .iter_mut()
-                    .zip(offsets)
-                    .for_each(|(to, offset)| *to = offset.to_le_bytes());
-            }
-            bits => {
-                let end = plane.start + (values.len() * bits as usize).div_ceil(8);
-                out.resize(end + 8, 0);
-                // Each store writes a whole word, and the next one starts at the first byte that isn't yet full.
-                let (mut at, mut word, mut filled) = (plane.start, 0, 0);
-                for offset in offsets {
-                    word |= offset << filled;
-                    filled += bits;
-                    out[at..at + 8].copy_from_slice(&word.to_le_bytes());
-                    at += filled as usize / 8;
-                    word >>= filled & !7;
-                    filled %= 8;
-                }
-                out.truncate(end);
-            }
+        if bits > 0 {
+            let end = plane.start + (values.len() * bits as usize).div_ceil(8);
+            out.resize(end + 8, 0);
+            pack_offsets(values, grid, plane, &mut out[plane.start..]);
+            out.truncate(end);
         }
         plane
     }
@@ -72,6 +49,55 @@ impl Plane {
 
     fn mask(self) -> u64 {
         u64::MAX.checked_shr(u64::BITS - self.bits).unwrap_or(0)
+    }
+}
+
+wide! {
+    /// `out` has eight bytes to spare.
+    fn pack_offsets(values: &[i64], grid: Grid, plane: Plane, out: &mut [u8]) {
+        let (bits, mask) = (plane.bits, plane.mask());
+        let (mut at, mut word, mut filled) = (0, 0, 0);
+        let mut offsets = [0; 256];
+        for values in values.chunks(offsets.len()) {
+            for (offset, &value) in offsets.iter_mut().zip(values) {
+                *offset = grid.offset(value) & mask;
+            }
+            // Neighbours are joined by vectors while they fit in one store, as the stores go one by one.
+            let (mut len, mut bits) = (values.len(), bits);
+            while bits * 2 <= MAX_UNALIGNED_BITS && len.is_multiple_of(2) {
+                let mut pairs = [0; 128];
+                for (pair, [low, high]) in pairs.iter_mut().zip(offsets[..len].as_chunks().0) {
+                    *pair = low | high << bits;
+                }
+                (len, bits) = (len / 2, bits * 2);
+                offsets[..len].copy_from_slice(&pairs[..len]);
+            }
+            // Each store writes a whole word, and the next one starts at the first byte that isn't yet full.
+            for &offset in &offsets[..len] {
+                word |= offset << filled;
+                filled += bits;
+                out[at..at + 8].copy_from_slice(&word.to_le_bytes());
+                at += filled as usize / 8;
+                word = word.unbounded_shr(filled & !7);
+                filled %= 8;
+            }
+        }
+    }
+}
+
+wide! {
+    /// Eight values take a whole number of bytes, so every eight are found at the same places within theirs.
+    fn unpack_eights<T>(of: Integers, first: usize, out: &mut [[T; 8]], convert: impl Fn(i64) -> T) {
+        let places: [_; 8] = std::array::from_fn(|value| (value * of.bits / 8).min(56));
+        let shifts: [_; 8] = std::array::from_fn(|value| (value * of.bits % 8) as u64);
+        for (eight, values) in (first..).zip(out) {
+            let bytes: &[u8; 64] = of.bytes[eight * of.bits..].first_chunk().expect("bytes to spare");
+            for value in 0..8 {
+                let word = u64::from_le_bytes(*bytes[places[value]..].first_chunk().expect("eight bytes"));
+                let offset = word >> shifts[value] & of.mask;
+                values[value] = convert(of.base.wrapping_add(offset.wrapping_mul(of.step) as i64));
+            }
+        }
     }
 }
 
@@ -98,45 +124,24 @@ impl Integers<'_> {
         (self.bits == 0).then_some(self.base)
     }
 
+    /// Fills `out` with the rows from `first` on.
     #[inline]
-    pub fn unpack<T: Clone>(self, rows: Range<usize>, convert: impl Fn(i64) -> T, out: &mut Vec<T>) {
-        match self.constant() {
-            Some(value) => out.resize(out.len() + rows.len(), convert(value)),
-            None => out.extend(rows.map(|row| convert(self.get(row)))),
+    pub fn unpack<T: Clone>(self, first: usize, out: &mut [T], convert: impl Fn(i64) -> T) {
+        const FEW: usize = 24;
+        if let Some(value) = self.constant() {
+            return out.fill(convert(value));
         }
-    }
-
-    /// Those of `rows`, whose values rise, that equal `target`; or else the empty range where they would be.
-    #[inline]
-    pub fn equal_range(self, rows: Range<usize>, target: i64) -> Range<usize> {
-        let start = self.lower_bound(rows.clone(), target);
-        start..gallop(start..rows.end, |row| self.get(row) == target)
-    }
-
-    /// Hashing spreads a partition's keys evenly over their range, so guessing by value takes a few cache misses where
-    /// halving takes a dozen. The guesses are limited, so other values cost only a logarithm.
-    #[inline]
-    fn lower_bound(self, mut rows: Range<usize>, target: i64) -> usize {
-        const NEAR: usize = 16;
-        let is_below = |row| self.get(row) < target;
-        if rows.len() > NEAR && is_below(rows.start) && is_below(rows.start + NEAR) {
-            let (mut low, mut high) = (self.get(rows.start), self.get(rows.end - 1));
-            if high < target {
-                return rows.end;
-            }
-            for _ in 0..3 {
-                let fraction = target.abs_diff(low) as f64 / high.abs_diff(low) as f64;
-                let guess = (rows.start + (fraction * rows.len() as f64) as usize).min(rows.end - 1);
-                match self.get(guess) {
-                    value if value < target => (low, rows.start) = (value, guess),
-                    value => (high, rows.end) = (value, guess + 1),
-                }
-            }
-            if target.abs_diff(low) > high.abs_diff(target) {
-                return rows.end - gallop(0..rows.len(), |back| !is_below(rows.end - 1 - back));
-            }
+        let singly =
+            |first: usize, out: &mut [T]| (first..).zip(out).for_each(|(row, to)| *to = convert(self.get(row)));
+        if out.len() < FEW {
+            return singly(first, out);
         }
-        gallop(rows, is_below)
+        let (head, out) = out.split_at_mut(first.next_multiple_of(8) - first);
+        let (eight, readable) = (first.div_ceil(8), self.bytes.len().saturating_sub(64) / self.bits);
+        let (body, tail) = out.split_at_mut((out.len() / 8).min(readable.saturating_sub(eight)) * 8);
+        singly(first, head);
+        singly(eight * 8 + body.len(), tail);
+        unpack_eights(self, eight, body.as_chunks_mut().0, &convert);
     }
 }
 
@@ -147,7 +152,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_width_comes_back_and_is_found_however_its_values_are_spread() {
+    fn every_width_comes_back_however_its_values_are_spread() {
         let rng = &mut StdRng::seed_from_u64(0);
         for (bits, is_even) in (0..=64).flat_map(|bits| [(bits, true), (bits, false)]) {
             let step = *[1, 1, 100, 86_400_000_000].choose(rng).unwrap();
@@ -156,17 +161,15 @@ mod tests {
                 let step = if rng.random_bool(0.999) { step } else { 1 };
                 i64::MIN.wrapping_add(rng.random::<u64>().unbounded_shr(shift).wrapping_mul(step) as i64)
             };
-            let mut values: Vec<_> = (0..300).map(|_| draw()).collect();
-            values.sort();
+            let values: Vec<_> = (0..300).map(|_| draw()).collect();
             let mut bytes = vec![7];
             let plane = Plane::pack(&values, None, &mut bytes);
             bytes.extend([0xff; 8]);
             let integers = plane.of(&bytes);
             assert_eq!(Vec::from_iter((0..values.len()).map(|row| integers.get(row))), values);
-            for target in values.iter().copied().chain((0..100).map(|_| draw())) {
-                let expected = values.partition_point(|&v| v < target)..values.partition_point(|&v| v <= target);
-                assert_eq!(integers.equal_range(0..values.len(), target), expected);
-            }
+            let (first, mut unpacked) = (rng.random_range(0..50), vec![0; rng.random_range(0..=250)]);
+            integers.unpack(first, &mut unpacked, |value| value);
+            assert_eq!(unpacked, values[first..][..unpacked.len()]);
         }
     }
 }

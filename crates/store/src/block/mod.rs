@@ -87,7 +87,7 @@ pub(crate) struct Size {
 impl Block {
     /// Packs the rows.
     pub fn pack(sorted: &Sorted) -> Self {
-        let (changes, mut bytes) = (sorted.changes(), Vec::new());
+        let (changes, mut bytes) = (sorted.changes(), Vec::with_capacity(sorted.len() * 4 + 256));
         let pack_column = |column| PackedColumn::pack(&changes.columns, column, &mut bytes);
         let footer = Footer {
             size: Size {
@@ -221,8 +221,8 @@ impl PackedColumn {
         let encoding = if column.width.is_none() {
             Encoding::Strings(StringPlanes::pack(&column, rows, out))
         } else {
-            let low = Plane::pack(&column.low_halves(rows.clone()), column.nulls, out);
-            match column.high_halves(rows) {
+            let low = Plane::pack(&column.low_halves(rows.len()), column.nulls, out);
+            match column.high_halves() {
                 Some(high) => Encoding::Halves { high: Plane::pack(&high, column.nulls, out), low },
                 None => Encoding::Integers(low),
             }

@@ -17,6 +17,7 @@ const SMALL_DICTIONARY: usize = 256;
 pub(super) struct StringPlanes {
     /// Where each string starts in the block, and then where the last one ends.
     offsets: Plane,
+    entries: usize,
     codes: Option<Plane>,
 }
 
@@ -26,14 +27,21 @@ impl StringPlanes {
         for row in rows.clone() {
             codes.push(dictionary.code(column.bytes_or_empty(row)).into());
             if dictionary.entries.len() > SMALL_DICTIONARY && dictionary.entries.len() * 2 > codes.len() {
-                return Self { offsets: append(rows.map(|row| column.bytes_or_empty(row)), out), codes: None };
+                let entries = rows.len();
+                return Self { offsets: append(rows.map(|row| column.bytes_or_empty(row)), out), entries, codes: None };
             }
         }
-        Self { offsets: append(dictionary.entries.into_iter(), out), codes: Some(Plane::pack(&codes, None, out)) }
+        let (entries, offsets) = (dictionary.entries.len(), append(dictionary.entries.into_iter(), out));
+        Self { offsets, entries, codes: Some(Plane::pack(&codes, None, out)) }
     }
 
     pub fn of(self, block: &[u8]) -> Strings<'_> {
-        Strings { offsets: self.offsets.of(block), codes: self.codes.map(|codes| codes.of(block)), block }
+        Strings {
+            offsets: self.offsets.of(block),
+            entries: self.entries,
+            codes: self.codes.map(|codes| codes.of(block)),
+            block,
+        }
     }
 }
 
@@ -50,6 +58,7 @@ fn append<'a>(strings: impl Iterator<Item = &'a [u8]>, out: &mut Vec<u8>) -> Pla
 #[derive(Clone, Copy)]
 pub(crate) struct Strings<'a> {
     offsets: Integers<'a>,
+    entries: usize,
     codes: Option<Integers<'a>>,
     block: &'a [u8],
 }
@@ -60,30 +69,55 @@ impl<'a> Strings<'a> {
         &self.block[self.place(row)]
     }
 
-    /// Appends the strings to `bytes`, and tells `ended` the length of `bytes` after each.
+    /// Appends the strings of all `ranges` to `bytes`, and tells `ended` the length of `bytes` after each.
     #[inline]
-    pub(super) fn unpack(self, rows: Range<usize>, bytes: &mut Vec<u8>, mut ended: impl FnMut(usize)) {
-        if self.codes.is_none() {
-            let [start, end] = [rows.start, rows.end].map(|row| self.offsets.get(row) as usize);
-            rows.for_each(|row| ended(bytes.len() + self.offsets.get(row + 1) as usize - start));
-            return bytes.extend_from_slice(&self.block[start..end]);
-        }
-        let mut end = bytes.len();
-        for (place, rows_left) in rows.clone().map(|row| (self.place(row), rows.end - row)) {
-            if bytes.len() < end + place.len() + SHORT {
-                bytes.resize(end + place.len() + SHORT * rows_left.min(64), 0);
+    pub(super) fn unpack(
+        self,
+        ranges: impl Iterator<Item = Range<usize>> + Clone,
+        bytes: &mut Vec<u8>,
+        mut ended: impl FnMut(usize),
+    ) {
+        let Some(codes) = self.codes else {
+            for rows in ranges {
+                let [start, end] = [rows.start, rows.end].map(|row| self.offsets.get(row) as usize);
+                rows.for_each(|row| ended(bytes.len() + self.offsets.get(row + 1) as usize - start));
+                bytes.extend_from_slice(&self.block[start..end]);
             }
-            // A copy of a fixed size is one instruction, and one of the string's own size is a call.
-            match self.block[place.start..].first_chunk() {
-                Some(&chunk) if place.len() <= SHORT => {
-                    *bytes[end..].first_chunk_mut::<SHORT>().expect("room") = chunk;
+            return;
+        };
+        let rows: usize = ranges.clone().map(|rows| rows.len()).sum();
+        let Some(short) = (rows >= self.entries).then(|| self.short_entries()).flatten() else {
+            for row in ranges.flatten() {
+                bytes.extend_from_slice(self.get(row));
+                ended(bytes.len());
+            }
+            return;
+        };
+        let (mut end, mut some_codes) = (bytes.len(), [0; 256]);
+        bytes.resize(end + rows * short.iter().map(|(_, len)| *len).max().unwrap_or(0) + SHORT, 0);
+        for rows in ranges {
+            for first in rows.clone().step_by(some_codes.len()) {
+                let some_codes = &mut some_codes[..(rows.end - first).min(256)];
+                codes.unpack(first, some_codes, |code| code as u32);
+                // A copy of a fixed size is one instruction, and one of the string's own size is a call.
+                for (padded, len) in some_codes.iter().map(|&code| &short[code as usize]) {
+                    bytes[end..end + SHORT].copy_from_slice(padded);
+                    end += len;
+                    ended(end);
                 }
-                _ => copy_long(&self.block[place.clone()], &mut bytes[end..]),
             }
-            end += place.len();
-            ended(end);
         }
         bytes.truncate(end);
+    }
+
+    /// Each entry of the dictionary, padded, with its length; if all are short.
+    fn short_entries(self) -> Option<Vec<([u8; SHORT], usize)>> {
+        let pad = |entry| {
+            let (string, mut padded) = (Self { codes: None, ..self }.get(entry), [0; SHORT]);
+            padded.get_mut(..string.len())?.copy_from_slice(string);
+            Some((padded, string.len()))
+        };
+        (0..self.entries).map(pad).collect()
     }
 
     #[inline]
@@ -91,10 +125,4 @@ impl<'a> Strings<'a> {
         let entry = self.codes.map_or(row, |codes| codes.get(row) as usize);
         self.offsets.get(entry) as usize..self.offsets.get(entry + 1) as usize
     }
-}
-
-/// Apart, so that the compiler doesn't fold the copy of a fixed size into it.
-#[inline(never)]
-fn copy_long(string: &[u8], to: &mut [u8]) {
-    to[..string.len()].copy_from_slice(string);
 }

@@ -20,7 +20,7 @@ pub(crate) struct Pick<L> {
 }
 
 impl<L> Pick<L> {
-    pub fn rows(&self) -> impl Iterator<Item = Range<usize>> {
+    pub fn rows(&self) -> impl Iterator<Item = Range<usize>> + Clone {
         self.ranges.iter().map(|(_, rows)| rows.start as usize..rows.end as usize)
     }
 }
@@ -89,7 +89,7 @@ impl<L> Picked<'_, L> {
         builder.finish()
     }
 
-    fn narrow<T: Clone>(&self, column: usize, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
+    fn narrow<T: Clone + Default>(&self, column: usize, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
         self.integers(
             |block| match block.values(column) {
                 Values::Packed(integers) => integers,
@@ -99,22 +99,26 @@ impl<L> Picked<'_, L> {
         )
     }
 
-    fn integers<T: Clone>(&self, of: impl Fn(&Block) -> Integers, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
-        let mut values = Vec::with_capacity(self.len);
+    fn integers<T: Clone + Default>(&self, of: impl Fn(&Block) -> Integers, convert: impl Fn(i64) -> T) -> Vec<T> {
+        let mut values = vec![T::default(); self.len];
+        let mut rest = &mut values[..];
         for pick in self.picks {
             let integers = of(&pick.block);
-            pick.rows().for_each(|rows| integers.unpack(rows, convert, &mut values));
+            for rows in pick.rows() {
+                integers.unpack(rows.start, rest.split_off_mut(..rows.len()).expect("room"), &convert);
+            }
         }
         values
     }
 
     fn decimals(&self, column: usize) -> Vec<i128> {
+        if self.picks.iter().all(|pick| matches!(pick.block.values(column), Values::Packed(_))) {
+            return self.narrow(column, i128::from);
+        }
         let mut values = Vec::with_capacity(self.len);
         for pick in self.picks {
-            match pick.block.values(column) {
-                Values::Packed(integers) => pick.rows().for_each(|rows| integers.unpack(rows, i128::from, &mut values)),
-                halves => values.extend(pick.rows().flatten().map(|row| halves.integer(row))),
-            }
+            let halves = pick.block.values(column);
+            values.extend(pick.rows().flatten().map(|row| halves.integer(row)));
         }
         values
     }
@@ -124,7 +128,7 @@ impl<L> Picked<'_, L> {
         offsets.push(T::Offset::usize_as(0));
         for pick in self.picks {
             let Values::PackedStrings(strings) = pick.block.values(column) else { panic!("a block of another layout") };
-            pick.rows().for_each(|rows| strings.unpack(rows, &mut bytes, |end| offsets.push(T::Offset::usize_as(end))));
+            strings.unpack(pick.rows(), &mut bytes, |end| offsets.push(T::Offset::usize_as(end)));
         }
         Arc::new(GenericByteArray::<T>::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))
     }

@@ -1,5 +1,6 @@
 //! Every column type, packed or not, seen as one of two: integers or byte strings.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, LargeBinaryArray, StringArray};
@@ -120,22 +121,32 @@ impl<'a> Column<'a> {
         if self.is_null(row) { &[] } else { self.values.bytes(row) }
     }
 
-    /// The low 64 bits of these rows' integers.
-    pub fn low_halves(&self, rows: impl Iterator<Item = usize>) -> Vec<i64> {
+    /// The low 64 bits of its integers, of which there are `len`.
+    pub fn low_halves(&self, len: usize) -> Cow<'a, [i64]> {
         // The common types get loops of their own.
+        Cow::Owned(match self.values {
+            Values::I64(values) => return Cow::Borrowed(values),
+            Values::I32(values) => values.iter().map(|&value| value.into()).collect(),
+            Values::I128(values) => values.iter().map(|&value| value as i64).collect(),
+            values => (0..len).map(|row| values.integer(row) as i64).collect(),
+        })
+    }
+
+    /// Those of some rows.
+    pub fn low_halves_at(&self, rows: &[u32]) -> Vec<i64> {
+        let rows = rows.iter().map(|&row| row as usize);
         match self.values {
             Values::I32(values) => rows.map(|row| values[row].into()).collect(),
             Values::I64(values) => rows.map(|row| values[row]).collect(),
-            Values::I128(values) => rows.map(|row| values[row] as i64).collect(),
             values => rows.map(|row| values.integer(row) as i64).collect(),
         }
     }
 
     /// Their high 64 bits, unless all fit in the low ones.
-    pub fn high_halves(&self, rows: impl Iterator<Item = usize> + Clone) -> Option<Vec<i64>> {
+    pub fn high_halves(&self) -> Option<Vec<i64>> {
         let Values::I128(values) = self.values else { return None };
-        let is_wide = rows.clone().any(|row| i64::try_from(values[row]).is_err());
-        is_wide.then(|| rows.map(|row| (values[row] >> 64) as i64).collect())
+        let excess = values.iter().fold(0, |excess, &value| excess | ((value >> 64) as i64 ^ (value as i64 >> 63)));
+        (excess != 0).then(|| values.iter().map(|&value| (value >> 64) as i64).collect())
     }
 
     #[inline]

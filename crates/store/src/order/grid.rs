@@ -1,5 +1,7 @@
 //! Integers as few bits as they need. Sorting and packing both start from this.
 
+use crate::wide::wide;
+
 /// Some integers all lie at `base + step * offset`, with offsets below `2^bits`.
 ///
 /// Days as microseconds, or whole prices as cents, take far fewer bits with a step than without.
@@ -14,21 +16,19 @@ pub(crate) struct Grid {
 }
 
 impl Grid {
-    pub fn of(values: impl Iterator<Item = i64> + Clone) -> Self {
+    pub fn of(values: &[i64]) -> Self {
         const FEW_BITS: u32 = 12;
-        let (base, max) =
-            values.clone().fold((i64::MAX, i64::MIN), |(min, max), value| (min.min(value), max.max(value)));
+        let (base, max) = extremes(values);
         let span = if base < max { max.abs_diff(base) } else { 0 };
         let plain = Self::new(base, 1, span);
         if plain.bits <= FEW_BITS {
             return plain;
         }
         // A few values guess the step, and all must then agree.
-        let step = values.clone().take(8).fold(span, |step, value| gcd(step, value.abs_diff(base)));
+        let few = values.iter().step_by(values.len().div_ceil(8));
+        let step = few.fold(span, |step, value| gcd(step, value.abs_diff(base)));
         let grid = Self::new(base, step, span);
-        let (most, low_bits) = (span / step, (1 << grid.twos) - 1);
-        let is_on = |value: i64| (value.abs_diff(base) & low_bits == 0) & (grid.offset(value) <= most);
-        if step > 1 && values.fold(true, |all, value| all & is_on(value)) { grid } else { plain }
+        if step > 1 && all_lie_on(grid, span / step, values) { grid } else { plain }
     }
 
     /// The offset of one of the values.
@@ -42,6 +42,27 @@ impl Grid {
         // Each round of Newton's method doubles the bits that are right, from three.
         let inverse = (0..5).fold(odd, |inverse, _| inverse.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(inverse))));
         Self { base, step, bits: u64::BITS - (span / step).leading_zeros(), twos, inverse }
+    }
+}
+
+wide! {
+    fn extremes(values: &[i64]) -> (i64, i64) {
+        let (mut min, mut max) = (i64::MAX, i64::MIN);
+        for &value in values {
+            (min, max) = (min.min(value), max.max(value));
+        }
+        (min, max)
+    }
+}
+
+wide! {
+    fn all_lie_on(grid: Grid, last_offset: u64, values: &[i64]) -> bool {
+        let (mut distances, mut highest) = (0, 0);
+        for &value in values {
+            distances |= value.wrapping_sub(grid.base);
+            highest = grid.offset(value).max(highest);
+        }
+        distances.trailing_zeros() >= grid.twos && highest <= last_offset
     }
 }
 

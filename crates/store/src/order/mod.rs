@@ -10,6 +10,7 @@ mod grid;
 mod key;
 mod rows;
 mod sort;
+mod words;
 
 pub use key::Key;
 pub use rows::Rows;

@@ -46,23 +46,6 @@ impl<'a> Columns<'a> {
         }
     }
 
-    /// Those of `rows`, which are sorted by key, that equal a row of `keys`; or else the empty range where they would be.
-    #[inline]
-    pub fn equal_range(&self, mut rows: Range<usize>, keys: &Self, key: usize) -> Range<usize> {
-        if let ([Column { values: Values::Packed(first), nulls: None, .. }, rest @ ..], [wanted, ..]) =
-            (&self.0[..], &keys.0[..])
-            && !wanted.is_null(key)
-            && let Ok(target) = i64::try_from(wanted.values.integer(key))
-        {
-            rows = first.equal_range(rows, target);
-            if rest.is_empty() {
-                return rows;
-            }
-        }
-        let start = gallop(rows.clone(), |row| self.compare(row, keys, key).is_lt());
-        start..gallop(start..rows.end, |row| self.compare(row, keys, key).is_eq())
-    }
-
     /// Its values, if it is one packed column of integers without NULLs. Such keys get loops of their own.
     pub fn as_integers(&self) -> Option<Integers<'a>> {
         match self.0[..] {
@@ -126,6 +109,11 @@ impl<'a> Rows<'a> {
 
 /// The indices of the marks that are set. No branch depends on them, as they can't be predicted.
 pub(crate) fn indices_of(marks: &[bool]) -> Vec<u32> {
+    match marks.iter().map(|&mark| u32::from(mark)).sum::<u32>() {
+        0 => return Vec::new(),
+        all if all as usize == marks.len() => return (0..all).collect(),
+        _ => {}
+    }
     let (mut indices, mut count) = (vec![0; marks.len()], 0);
     for (index, &mark) in (0..).zip(marks) {
         indices[count] = index;

@@ -1,17 +1,19 @@
 //! Sorting columns without comparing rows.
 //!
 //! Each column is reduced to *digits*: small unsigned integers that sort as its values do. Digits are packed into one
-//! word for each row, and the words are sorted by radix. Only rows that are still tied go on to further columns, so the
-//! columns after a unique key are never read. Merging is the same thing.
+//! word for each row, and the words are sorted. Only rows that are still tied go on to further columns, so the columns
+//! after a unique key are never read. Merging is the same thing.
 //!
 //! Groups of equal rows are mostly small and of random sizes, so no loop here branches on where one ends.
 
-use std::ops::Range;
+use std::borrow::Cow;
 
 use arrow::array::ArrayRef;
 use seamline_core::plan::SortKey;
 
+use super::words::sort_words;
 use super::{Column, Dictionary, Grid, indices_of};
+use crate::wide::wide;
 
 /// The outcome of a sort.
 pub struct Sorting {
@@ -22,6 +24,20 @@ pub struct Sorting {
 }
 
 impl Sorting {
+    /// Sorts rows by their `numbers`, which are below `count`. There is a set for each number, even if it is empty.
+    pub(crate) fn by_number(numbers: &[u32], count: usize) -> Self {
+        let (mut rows, mut bounds) = (vec![0; numbers.len()], vec![0; count + 2]);
+        numbers.iter().for_each(|&number| bounds[number as usize + 2] += 1);
+        (2..bounds.len()).for_each(|number| bounds[number] += bounds[number - 1]);
+        for (row, &number) in (0..).zip(numbers) {
+            let place = &mut bounds[number as usize + 1];
+            rows[*place as usize] = row;
+            *place += 1;
+        }
+        bounds.pop();
+        Self { rows, bounds }
+    }
+
     /// The indices of each set of equal rows, in order.
     pub fn groups(&self) -> impl ExactSizeIterator<Item = &[u32]> {
         self.bounds.windows(2).map(|bounds| &self.rows[bounds[0] as usize..bounds[1] as usize])
@@ -31,10 +47,15 @@ impl Sorting {
 /// Sorts rows by `lead`, then by `key`, then by `rest`, which is read only for rows with equal keys.
 pub fn sort(lead: &[impl Copy + Into<i64>], columns: &[ArrayRef], key: &[SortKey], rest: &[SortKey]) -> Sorting {
     let mut sorter = Sorter::new(lead.len());
-    sorter.add(|_| Digits::new(lead.iter().map(|&lead| lead.into()).collect(), false));
+    sorter.add(|_| Digits::new(Vec::from_iter(lead.iter().map(|&lead| lead.into())), false));
     key.iter().for_each(|&by| sorter.add_column(&Column::new(columns, by)));
     for &by in rest {
-        sorter.refine();
+        if !sorter.will_leave_many_ties() {
+            sorter.refine();
+        }
+        if sorter.tied_rows().is_empty() {
+            break;
+        }
         sorter.add_column(&Column::new(columns, by));
     }
     sorter.refine();
@@ -65,54 +86,66 @@ impl Sorter {
     /// The rows that further columns are needed for.
     fn tied_rows(&mut self) -> &[u32] {
         if std::mem::take(&mut self.was_refined) && self.tied.as_ref().is_none_or(|(places, _)| !places.is_empty()) {
-            let places = indices_of(&self.starts.windows(2).map(|pair| !(pair[0] & pair[1])).collect::<Vec<_>>());
+            let is_tied = self.starts.iter().zip(&self.starts[1..]).map(|(start, end)| !(start & end));
+            let places = indices_of(&Vec::from_iter(is_tied));
             let rows = places.iter().map(|&place| self.rows[place as usize]).collect();
             self.tied = Some((places, rows));
         }
         self.tied.as_ref().map_or(&self.rows, |(_, rows)| rows)
     }
 
+    /// If so, one sort with more digits costs less than two. It is judged by all rows with a sample of the words.
+    fn will_leave_many_ties(&self) -> bool {
+        const SAMPLE: usize = 128;
+        let one_in = (self.words.len() / SAMPLE).next_power_of_two() as u64;
+        let is_sampled = |word: &u64| word.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15) <= u64::MAX / one_in;
+        let mut sample: Vec<_> = self.words.iter().copied().filter(is_sampled).take(4 * SAMPLE).collect();
+        sample.sort_unstable();
+        let repeats = sample.windows(2).filter(|pair| pair[0] == pair[1]).count();
+        // A sample may miss all of a few words that many rows share.
+        repeats * 6 > sample.len() || sample.len() * 8 < SAMPLE.min(self.words.len())
+    }
+
     fn add_column(&mut self, column: &Column) {
         if column.nulls.is_some() {
             let is_null = |&row: &u32| i64::from(column.is_null(row as usize));
-            self.add(|rows| Digits::new(rows.iter().map(is_null).collect(), column.nulls_first));
+            self.add(|rows| Digits::new(Vec::from_iter(rows.iter().map(is_null)), column.nulls_first));
         }
         let len = self.rows.len();
         if column.width.is_none() {
             self.add(|rows| Digits::of_strings(column, rows));
-        } else if column.high_halves(self.tied_rows().iter().map(|&row| row as usize)).is_some() {
-            for half in [|value: i128| (value >> 64) as i64, |value: i128| value as i64 ^ i64::MIN] {
-                let halves = |rows: &[u32]| rows.iter().map(|&row| half(column.values.integer(row as usize))).collect();
-                self.add(|rows| Digits::of_integers(column, rows, halves(rows)));
-            }
+        } else if let Some(high) = column.high_halves() {
+            self.add(|rows| Digits::of_integers(column, rows, rows.iter().map(|&row| high[row as usize]).collect()));
+            let unsigned = |rows: &[u32]| column.low_halves_at(rows).into_iter().map(|low| low ^ i64::MIN).collect();
+            self.add(|rows| Digits::of_integers(column, rows, unsigned(rows)));
         } else {
             self.add(|rows| {
                 let is_in_order = rows.len() == len && rows.is_sorted();
-                let values = match is_in_order {
-                    true => column.low_halves(0..len),
-                    false => column.low_halves(rows.iter().map(|&row| row as usize)),
-                };
+                let values = if is_in_order { column.low_halves(len) } else { column.low_halves_at(rows).into() };
                 Digits::of_integers(column, rows, values)
             });
         }
     }
 
-    fn add(&mut self, digits_of: impl Fn(&[u32]) -> Digits) {
+    fn add<'a>(&mut self, digits_of: impl Fn(&[u32]) -> Digits<'a>) {
         let rows = self.tied_rows();
         if rows.is_empty() {
             return;
         }
-        let Digits { values, grid } = digits_of(rows);
-        let (bits, digit) = (grid.bits, move |value| grid.offset(value));
-        if self.bits == 0 {
-            self.words = values.into_iter().map(digit).collect();
-        } else if self.bits + bits <= u64::BITS {
-            self.words.iter_mut().zip(values).for_each(|(word, value)| *word = *word << bits | digit(value));
-        } else {
-            self.refine();
-            return self.add(digits_of);
+        let digits = digits_of(rows);
+        // Words are quickest to sort with their rows' indices in them, and with the numbers of their ties.
+        let tie_bits = self.tied.as_ref().map_or(0, |(places, _)| width(places.len() / 2));
+        let room = (u64::BITS - tie_bits).saturating_sub(width(self.rows.len() - 1) + self.bits);
+        let bits = if self.bits == 0 { digits.grid.bits } else { digits.grid.bits.min(room) };
+        if bits > 0 {
+            self.words.resize(digits.values.len(), 0);
+            shift_in(&mut self.words, &digits, bits);
+            self.bits += bits;
         }
-        self.bits += bits;
+        if bits < digits.grid.bits {
+            self.refine();
+            self.add(digits_of);
+        }
     }
 
     /// Sorts each tie by its words, leaving smaller ties or none.
@@ -122,15 +155,12 @@ impl Sorter {
             return;
         }
         self.was_refined = true;
-        let width = |count: usize| usize::BITS - count.leading_zeros();
         let row_bits = width(self.rows.len() - 1);
         let row_of = |word: u64| (word & ((1 << row_bits) - 1)) as u32;
         if self.tied.is_none() && bits + row_bits <= u64::BITS {
             words.iter_mut().zip(0..).for_each(|(word, row)| *word = *word << row_bits | row);
             sort_words(&mut words, row_bits..row_bits + bits);
-            self.rows.iter_mut().zip(&words).for_each(|(row, &word)| *row = row_of(word));
-            let differs = words.windows(2).map(|pair| (pair[0] ^ pair[1]) >> row_bits != 0);
-            return self.starts[1..].iter_mut().zip(differs).for_each(|(start, differs)| *start = differs);
+            return split(&words, row_bits, &mut self.rows, &mut self.starts);
         }
 
         let (places, rows) = self.tied.get_or_insert_with(|| (self.rows.clone(), self.rows.clone()));
@@ -165,6 +195,11 @@ impl Sorter {
     }
 }
 
+/// The bits that it takes to count up to `count`.
+fn width(count: usize) -> u32 {
+    usize::BITS - count.leading_zeros()
+}
+
 /// Puts sorted rows in their `places`, and marks where their words change.
 fn place_rows(rows: &mut [u32], starts: &mut [bool], places: &[u32], sorted: impl Iterator<Item = (u64, u32)>) {
     let mut before = 0;
@@ -174,68 +209,26 @@ fn place_rows(rows: &mut [u32], starts: &mut [bool], places: &[u32], sorted: imp
     }
 }
 
-/// Sorts words that are already in order but for `bits`.
-fn sort_words(words: &mut [u64], bits: Range<u32>) {
-    const FEW_WORDS: usize = 512;
-    const FEW_STRETCHES: usize = 2;
-    if words.len() < FEW_WORDS {
-        words.sort_unstable();
-    } else if words.windows(2).filter(|pair| pair[0] > pair[1]).nth(FEW_STRETCHES - 1).is_none() {
-        words.sort();
-    } else {
-        radix_sort(words, bits);
-    }
-}
-
-fn radix_sort(words: &mut [u64], bits: Range<u32>) {
-    const MAX_RADIX_BITS: u32 = 12;
-    const BUCKETS: usize = 1 << MAX_RADIX_BITS;
-    let passes = (bits.len() as u32).div_ceil(MAX_RADIX_BITS.min(words.len().ilog2() - 1));
-    let radix_bits = (bits.len() as u32).div_ceil(passes);
-    let bucket = |word: u64, shift: u32| (word.unbounded_shr(shift) & ((1 << radix_bits) - 1)) as usize % BUCKETS;
-    let (mut spare, mut places, mut counts) = (vec![0; words.len()], [0u32; BUCKETS], [0u32; BUCKETS]);
-    words.iter().for_each(|&word| counts[bucket(word, bits.start)] += 1);
-    let (mut from, mut to) = (&mut *words, &mut spare[..]);
-    for shift in (bits.start..).step_by(radix_bits as usize).take(passes as usize) {
-        let mut before = 0;
-        for (place, count) in places.iter_mut().zip(&mut counts).take(1 << radix_bits) {
-            *place = before;
-            before += std::mem::take(count);
-        }
-        // The next pass's buckets are counted on the way.
-        for &word in &*from {
-            let place = &mut places[bucket(word, shift)];
-            to[*place as usize] = word;
-            *place += 1;
-            counts[bucket(word, shift + radix_bits)] += 1;
-        }
-        std::mem::swap(&mut from, &mut to);
-    }
-    if passes % 2 == 1 {
-        to.copy_from_slice(from);
-    }
-}
-
 /// For each of some rows, its value's offset on the grid.
-struct Digits {
-    values: Vec<i64>,
+struct Digits<'a> {
+    values: Cow<'a, [i64]>,
     grid: Grid,
+    descending: bool,
 }
 
-impl Digits {
-    fn new(mut values: Vec<i64>, descending: bool) -> Self {
-        if descending {
-            values.iter_mut().for_each(|value| *value = !*value);
-        }
-        Self { grid: Grid::of(values.iter().copied()), values }
+impl<'a> Digits<'a> {
+    fn new(values: impl Into<Cow<'a, [i64]>>, descending: bool) -> Self {
+        let values = values.into();
+        Self { grid: Grid::of(&values), values, descending }
     }
 
-    fn of_integers(column: &Column, rows: &[u32], mut values: Vec<i64>) -> Self {
+    fn of_integers(column: &Column, rows: &[u32], mut values: Cow<'a, [i64]>) -> Self {
         if column.nulls.is_some() {
             // NULLs all borrow one real value, which keeps them tied and the range narrow.
             let is_null = |row: &u32| column.is_null(*row as usize);
             let borrowed = rows.iter().position(|row| !is_null(row)).map_or(0, |index| values[index]);
-            values.iter_mut().zip(rows).filter(|(_, row)| is_null(row)).for_each(|(value, _)| *value = borrowed);
+            let values = values.to_mut().iter_mut().zip(rows);
+            values.for_each(|(value, row)| *value = if is_null(row) { borrowed } else { *value });
         }
         Self::new(values, column.descending)
     }
@@ -251,5 +244,28 @@ impl Digits {
         (0..).zip(distinct).for_each(|(rank, (_, code))| ranks[code] = rank);
         values.iter_mut().for_each(|value| *value = ranks[*value as usize]);
         Self::new(values, column.descending)
+    }
+}
+
+wide! {
+    /// Shifts the highest `bits` of each row's digit into its word.
+    fn shift_in(words: &mut [u64], digits: &Digits, bits: u32) {
+        let (grid, dropped) = (digits.grid, digits.grid.bits - bits);
+        let flip = if digits.descending { u64::MAX >> (u64::BITS - bits) } else { 0 };
+        for (word, &value) in words.iter_mut().zip(&*digits.values) {
+            *word = word.wrapping_shl(bits) | (grid.offset(value) >> dropped ^ flip);
+        }
+    }
+}
+
+wide! {
+    /// Takes sorted words apart, into their rows and whether each differs from the one before in more than that.
+    fn split(words: &[u64], row_bits: u32, rows: &mut [u32], starts: &mut [bool]) {
+        for (row, &word) in rows.iter_mut().zip(words) {
+            *row = (word & ((1 << row_bits) - 1)) as u32;
+        }
+        for ((start, &before), &word) in starts[1..].iter_mut().zip(words).zip(&words[1..]) {
+            *start = (before ^ word) >> row_bits != 0;
+        }
     }
 }

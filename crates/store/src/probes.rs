@@ -1,0 +1,168 @@
+//! Searching a block for many sorted keys.
+//!
+//! Where they are dense among its rows, the two are walked side by side. Sparse keys would cost a chain of cache misses
+//! and wrong guesses each, so they are halved in on in step, many at a time and without a branch.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use seamline_core::Partition;
+use seamline_core::plan::SortKey;
+
+use crate::order::{Columns, Values, gallop};
+use crate::{Block, Layout, Sorted};
+
+/// The index of a key, and the rows that it has or may yet have.
+type Candidates = (u32, Range<u32>);
+
+/// About as many loads as a processor can wait for at once.
+const IN_STEP: usize = 16;
+
+/// The keys that are looked for.
+pub(crate) struct Probes<'a> {
+    by_partition: Vec<(Partition, Range<usize>)>,
+    columns: Columns<'a>,
+    /// The values of each column that is of plain integers.
+    integers: Vec<Option<Cow<'a, [i64]>>>,
+}
+
+impl<'a> Probes<'a> {
+    pub fn new(keys: &'a Sorted) -> Self {
+        let arrays = &keys.changes().columns;
+        let columns = Columns::new(arrays, &Vec::from_iter((0..arrays.len()).map(SortKey::ascending)));
+        let integers = columns.0.iter().map(|column| {
+            let is_plain = column.nulls.is_none() && column.width.is_some_and(|width| width <= 8);
+            is_plain.then(|| column.low_halves(keys.len()))
+        });
+        Self { by_partition: keys.by_partition().collect(), integers: integers.collect(), columns }
+    }
+
+    /// The rows of each of the `wanted` keys that has any, in order.
+    pub fn search(
+        &self,
+        layout: &Layout,
+        block: &Block,
+        wanted: Range<usize>,
+        is_gone: impl Fn(Partition) -> bool,
+    ) -> Vec<Candidates> {
+        let ours = block.columns(layout.key());
+        let (mut found, mut sparse) = (Vec::new(), Vec::new());
+        let stretches = &self.by_partition[self.by_partition.partition_point(|(_, keys)| keys.end <= wanted.start)..];
+        let mut partitions = block.partitions_from(stretches.first().map_or(0, |(first, _)| *first)).peekable();
+        for (partition, keys) in stretches.iter().take_while(|(_, keys)| keys.start < wanted.end) {
+            while partitions.next_if(|(other, _)| other < partition).is_some() {}
+            let Some((_, rows)) = partitions.next_if(|(other, _)| other == partition && !is_gone(*other)) else {
+                continue;
+            };
+            let keys = keys.start.max(wanted.start)..keys.end.min(wanted.end);
+            if keys.len() >= 4 * IN_STEP && rows.len() <= keys.len() * 16 {
+                self.walk(&ours, keys, rows, &mut found);
+            } else {
+                sparse.extend(keys.map(|key| (key as u32, rows.start as u32..rows.end as u32)));
+            }
+        }
+        for (index, (ours, theirs)) in ours.0.iter().zip(&self.columns.0).enumerate() {
+            let is_unique = index + 1 == layout.order().len();
+            match (ours.values, ours.nulls, &self.integers[index]) {
+                (Values::Packed(ours), None, Some(theirs)) => {
+                    narrow(&mut sparse, is_unique, |key| theirs[key], |row, key| ours.get(row).cmp(&key))
+                }
+                _ => narrow(&mut sparse, is_unique, |key| key, |row, key| ours.compare(row, theirs, key)),
+            }
+        }
+        if found.is_empty() {
+            return sparse;
+        }
+        found.append(&mut sparse);
+        found.sort_by_key(|(key, _)| *key);
+        found
+    }
+
+    fn walk(&self, ours: &Columns, keys: Range<usize>, rows: Range<usize>, found: &mut Vec<Candidates>) {
+        if let (Some(ours), [Some(theirs)]) = (ours.as_integers(), &self.integers[..]) {
+            intersect(keys, rows, |row, key| ours.get(row).cmp(&theirs[key]), found);
+        } else {
+            intersect(keys, rows, |row, key| ours.compare(row, &self.columns, key), found);
+        }
+    }
+}
+
+/// Each side gallops to the other.
+#[inline]
+fn intersect(
+    mut keys: Range<usize>,
+    mut rows: Range<usize>,
+    compare: impl Fn(usize, usize) -> Ordering,
+    found: &mut Vec<Candidates>,
+) {
+    while !rows.is_empty()
+        && let Some(key) = keys.next()
+    {
+        let start = gallop(rows.clone(), |row| compare(row, key).is_lt());
+        rows.start = gallop(start..rows.end, |row| compare(row, key).is_eq());
+        if start < rows.start {
+            found.push((key as u32, start as u32..rows.start as u32));
+        } else if !rows.is_empty() {
+            keys.start = gallop(keys.clone(), |key| compare(start, key).is_gt());
+        }
+    }
+}
+
+/// Keeps those of each key's rows that equal it in one more column, and the keys that have any.
+#[inline]
+fn narrow<T: Copy + Default>(
+    candidates: &mut Vec<Candidates>,
+    is_unique: bool,
+    value_of: impl Fn(usize) -> T,
+    compare: impl Fn(usize, T) -> Ordering,
+) {
+    let mut kept = 0;
+    for first in (0..candidates.len()).step_by(IN_STEP) {
+        let some = first..(first + IN_STEP).min(candidates.len());
+        let lasts = last_rows(&candidates[some.clone()], &value_of, |row, value| compare(row, value).is_le());
+        for (last, index) in lasts.into_iter().zip(some) {
+            let (key, rows) = candidates[index].clone();
+            let value = value_of(key as usize);
+            // Most keys have few rows, and the search for the first of them can then start close by.
+            let near = last.saturating_sub(7).max(rows.start);
+            let start = if is_unique {
+                last
+            } else {
+                select_unpredictable(compare(near as usize, value).is_lt(), near, rows.start)
+            };
+            candidates[kept] = (key, start..last + 1);
+            kept += usize::from(compare(last as usize, value).is_eq());
+        }
+    }
+    candidates.truncate(kept);
+    for some in candidates.chunks_mut(IN_STEP).filter(|_| !is_unique) {
+        let lasts = last_rows(some, &value_of, |row, value| compare(row, value).is_lt());
+        for (below, (key, rows)) in lasts.into_iter().zip(some) {
+            rows.start = below + u32::from(compare(below as usize, value_of(*key as usize)).is_lt());
+        }
+    }
+}
+
+/// For each of a few keys, the last of its rows for which `holds`, or else the first.
+#[inline(always)]
+fn last_rows<T: Copy + Default>(
+    some: &[Candidates],
+    value_of: impl Fn(usize) -> T,
+    holds: impl Fn(usize, T) -> bool,
+) -> [u32; IN_STEP] {
+    let (mut searches, mut longest) = ([(T::default(), 0, 0); IN_STEP], 1);
+    for (search, (key, rows)) in searches.iter_mut().zip(some) {
+        *search = (value_of(*key as usize), rows.start, rows.end - rows.start);
+        longest = longest.max(search.2);
+    }
+    for _ in 0..u32::BITS - (longest - 1).leading_zeros() {
+        for (value, start, len) in &mut searches[..some.len()] {
+            let middle = *start + *len / 2;
+            *start = select_unpredictable(holds(middle as usize, *value), middle, *start);
+            *len -= *len / 2;
+        }
+    }
+    searches.map(|(_, row, _)| row)
+}
