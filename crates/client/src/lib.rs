@@ -89,6 +89,7 @@ impl Target {
     pub async fn sql_with_connection(&self) -> Result<(Client, Connection), tokio_postgres::Error> {
         let mut config = Config::new();
         config.host(&self.sql.0).port(self.sql.1).user(&self.user).password(&self.password).dbname("seamline");
+        config.connect_timeout(CONNECT_TIMEOUT);
         let (client, task) = match &self.tls {
             Some(tls) => {
                 let connecting = config.ssl_mode(SslMode::Require).connect(MakeRustlsConnect::new(tls.clone()));

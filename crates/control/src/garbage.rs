@@ -11,25 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use seamline_core::{Commit, Epoch, Generation, ObjectName, Upload};
 use serde::{Deserialize, Serialize};
 
-/// The objects that the workers of a commit still want.
+/// The objects that the workers of a commit still want, as each has said. Only the collector looks into them.
 #[derive(Debug)]
-pub struct Holdings {
-    held: BTreeSet<ObjectName>,
-    /// For each worker, its first object that is too new to be in `held`.
-    next_sequences: Vec<u64>,
-}
-
-impl Holdings {
-    pub(crate) fn of(uploads: &[Upload]) -> Self {
-        Self {
-            held: uploads
-                .iter()
-                .flat_map(|upload| upload.held.iter().copied().chain([upload.manifest.object]))
-                .collect(),
-            next_sequences: uploads.iter().map(|upload| upload.next_sequence).collect(),
-        }
-    }
-}
+pub struct Holdings(pub(crate) Vec<Upload>);
 
 /// The newest objects that a commit can name. It follows from the commit's record, so any leader can judge by it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +64,9 @@ pub struct Garbage(BTreeMap<ObjectName, Epoch>);
 impl Garbage {
     /// Condemns those of `objects` that are of no use from `commit` on.
     pub fn condemn(&mut self, commit: &Commit, holdings: &Holdings, objects: Vec<ObjectName>) {
+        let named =
+            holdings.0.iter().map(|upload| &upload.manifest).chain(&commit.catalog).map(|extent| &extent.object);
+        let wanted: BTreeSet<_> = holdings.0.iter().flat_map(|upload| &upload.held).chain(named).collect();
         for object in objects {
             let accounted_for = match object.generation.cmp(&commit.generation) {
                 Ordering::Less => true,
@@ -87,10 +74,10 @@ impl Garbage {
                 // A catalog's sequence number is its epoch.
                 Ordering::Equal if object.writer == ObjectName::COORDINATOR => object.sequence < commit.epoch.0,
                 Ordering::Equal => {
-                    holdings.next_sequences.get(object.writer as usize).is_some_and(|&next| object.sequence < next)
+                    holdings.0.get(object.writer as usize).is_some_and(|upload| object.sequence < upload.next_sequence)
                 }
             };
-            if accounted_for && object != commit.catalog.object && !holdings.held.contains(&object) {
+            if accounted_for && !wanted.contains(&object) {
                 self.0.entry(object).or_insert(commit.epoch);
             }
         }
@@ -142,17 +129,17 @@ mod tests {
         let commit = Commit {
             generation: Generation(2),
             epoch: Epoch(30),
-            catalog: extent("2-c-20"),
+            catalog: vec![extent("2-c-15"), extent("2-c-20")],
             ownership: Ownership::default(),
             members: Vec::new(),
             barrier_at: SystemTime::UNIX_EPOCH,
             scanned: BTreeMap::new(),
         };
-        let (wanted, too_new) = (names("1-1-0 2-0-1 2-0-4 2-c-20"), names("2-0-5 2-c-31 3-0-0"));
+        let (wanted, too_new) = (names("1-1-0 2-0-1 2-0-4 2-c-15 2-c-20"), names("2-0-5 2-c-31 3-0-0"));
         let useless = names("1-1-99 1-c-40 2-0-0 2-c-10");
 
         let mut garbage = Garbage::default();
-        garbage.condemn(&commit, &Holdings::of(&[upload]), [wanted, too_new, useless.clone()].concat());
+        garbage.condemn(&commit, &Holdings(vec![upload]), [wanted, too_new, useless.clone()].concat());
         assert_eq!(garbage.take(&from(29)), []);
         assert_eq!(garbage.take(&from(30)), useless);
         assert_eq!(garbage.take(&from(99)), []);

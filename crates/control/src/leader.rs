@@ -110,6 +110,8 @@ impl Leader {
     /// What to do about an event, in order.
     pub fn step(&mut self, now: Now, event: Event) -> Vec<Action> {
         let mut out = Vec::new();
+        // Counting who has gathered looks at every worker, so it isn't done for each thing that each of them says.
+        let can_wait = matches!((&self.phase, &event), (Phase::Gathering { .. }, Event::Heard(..)));
         match event {
             Event::Tick if now.elapsed < self.next_tick => {}
             Event::Tick => self.tick(now.elapsed, &mut out),
@@ -119,7 +121,9 @@ impl Leader {
             Event::Raised => self.raised(now.elapsed, &mut out),
             Event::Published(commit) => self.published(now, commit, &mut out),
         }
-        self.advance(now, &mut out);
+        if !can_wait {
+            self.advance(now, &mut out);
+        }
         out
     }
 

@@ -120,7 +120,7 @@ pub struct Proposal {
 
 impl Proposal {
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
-    pub fn complete(self, catalog: Extent) -> (Commit, Holdings) {
+    pub fn complete(self, catalog: Vec<Extent>) -> (Commit, Holdings) {
         let Self { generation, epoch, ownership, members, barrier_at, scanned, holdings, .. } = self;
         (Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned }, holdings)
     }

@@ -258,17 +258,21 @@ impl Run {
         let objects_named = uploads.iter().map(|upload| upload.next_sequence).sum();
         committing.contents.object_count = objects_named - replace(&mut self.objects_named, objects_named);
         committing.contents.manifest_bytes = uploads.iter().map(|upload| upload.manifest.len).sum();
-        let holdings = Holdings::of(&uploads);
-        let member = |((name, address), Upload { manifest, failing, .. })| Member { name, address, manifest, failing };
+        let member = |((name, address), upload): (_, &Upload)| Member {
+            name,
+            address,
+            manifest: upload.manifest,
+            failing: upload.failing.clone(),
+        };
         Some(Action::Publish(Proposal {
             new_catalog: committing.contents.catalog_changed.then(|| committing.catalog.clone()),
             generation: self.terms.generation,
             epoch: committing.epoch,
             ownership: self.terms.ownership.clone(),
-            members: self.terms.workers.iter().cloned().zip(uploads).map(member).collect(),
+            members: self.terms.workers.iter().cloned().zip(&uploads).map(member).collect(),
             barrier_at: committing.barrier_at.wall,
             scanned: take(&mut committing.scanned),
-            holdings,
+            holdings: Holdings(uploads),
         }))
     }
 

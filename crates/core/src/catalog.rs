@@ -177,6 +177,21 @@ pub struct Catalog {
     users: Arc<BTreeMap<String, User>>,
 }
 
+/// What it takes to make one catalog from an earlier one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Revision {
+    /// The later catalog, without the relations that are the same in both.
+    changed: Catalog,
+    dropped: Vec<RelationId>,
+}
+
+impl Revision {
+    /// How many relations it adds, changes or drops.
+    pub fn size(&self) -> usize {
+        self.changed.relations.len() + self.dropped.len()
+    }
+}
+
 impl Default for Catalog {
     fn default() -> Self {
         Self {
@@ -249,6 +264,21 @@ impl Catalog {
             }
             Definition::SetUser(name, None) => drop(Arc::make_mut(&mut self.users).remove(name)),
         }
+    }
+
+    /// What has changed since `earlier`.
+    pub fn since(&self, earlier: &Self) -> Revision {
+        let mut changed = self.clone();
+        changed.relations.retain(|id, now| earlier.get(*id).is_none_or(|then| !Arc::ptr_eq(then, now) && then != now));
+        Revision { changed, dropped: earlier.relations.keys().copied().filter(|id| self.get(*id).is_none()).collect() }
+    }
+
+    /// The catalog that has come of this one.
+    pub fn revised(&self, Revision { mut changed, dropped }: Revision) -> Self {
+        for (id, relation) in self.iter().filter(|(id, _)| !dropped.contains(id)) {
+            changed.relations.entry(id).or_insert_with(|| relation.clone());
+        }
+        changed
     }
 
     fn view_mut(&mut self, id: RelationId) -> &mut View {

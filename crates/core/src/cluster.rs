@@ -172,7 +172,7 @@ pub struct Outcome {
 /// The state of the cluster, for people to read.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
-    /// All views. One is `Ready` only once that is committed.
+    /// All views, by their ids. One is `Ready` only once that is committed.
     pub views: Vec<ViewStatus>,
     /// All nodes that it knows.
     pub nodes: Vec<NodeStatus>,

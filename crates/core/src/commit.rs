@@ -110,8 +110,8 @@ pub struct Commit {
     pub generation: Generation,
     /// The epoch. It rises from each commit to the next, across generations too.
     pub epoch: Epoch,
-    /// The catalog as of that epoch.
-    pub catalog: Extent,
+    /// The catalog as of that epoch, in layers that each revise those before.
+    pub catalog: Vec<Extent>,
     /// Which of the `members` holds each partition.
     pub ownership: Ownership,
     /// The workers of that generation.

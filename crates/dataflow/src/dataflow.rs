@@ -16,7 +16,7 @@ use seamline_core::{
     Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
     Scanner, SqlState, Upload, WorkerIndex,
 };
-use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
+use seamline_store::{ArrangementId, Block, Catalogs, Sorted, State, persevere};
 
 use crate::backfill::{Backfill, Pace, Progress};
 use crate::exchange::Exchange;
@@ -316,7 +316,8 @@ impl Dataflow {
     /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
     async fn resume(&mut self, commit: &Commit) -> Result<()> {
         let store = self.host.store.clone();
-        self.catalog = persevere(|| store.bucket().get_document(commit.catalog)).await?;
+        let catalog = persevere(|| async { Catalogs::default().read(store.bucket(), &commit.catalog).await });
+        self.catalog = Arc::unwrap_or_clone(catalog.await?);
         for id in self.catalog.iter().map(|(id, _)| id).collect::<Vec<_>>() {
             self.follow_catalog(id);
         }

@@ -9,22 +9,81 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use seamline_core::write::Edit;
 use seamline_core::{Changes, Ownership, RelationId, Result, SqlState, WorkerIndex};
-use seamline_store::{ArrangementId, Block, Sorted};
+use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
+
+/// With fewer rows than this for each owner, blocks would cost more than their rows.
+const FEW_ROWS: usize = 48;
 
 /// Rows for one worker's partitions of one arrangement.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub owner: WorkerIndex,
     pub id: ArrangementId,
-    pub block: Block,
+    rows: Form,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Form {
+    Block(Block),
+    Loose(Loose),
 }
 
 impl Piece {
-    /// A piece for each owner of any of the rows.
-    pub fn deal(id: ArrangementId, rows: &Sorted, ownership: &Ownership) -> impl Iterator<Item = Self> + use<> {
-        let shares = rows.deal(|partition| ownership.owner(partition)).into_iter();
-        shares.map(move |(owner, share)| Self { owner, id, block: Block::pack(&share) })
+    /// Pieces for the owners of the rows.
+    pub fn deal(id: ArrangementId, rows: &Sorted, ownership: &Ownership) -> Vec<Self> {
+        let stretches = rows.stretches(|partition| ownership.owner(partition));
+        if rows.len() < FEW_ROWS * stretches.len() {
+            let parts = Loose::split(rows, stretches.iter().map(|(_, rows)| rows.clone()));
+            let piece = |((owner, _), part)| Self { owner, id, rows: Form::Loose(part) };
+            return stretches.into_iter().zip(parts).map(piece).collect();
+        }
+        let piece = |(owner, share)| Self { owner, id, rows: Form::Block(Block::pack(&share)) };
+        rows.deal(stretches).into_iter().map(piece).collect()
+    }
+
+    /// Its rows.
+    pub fn unpack(self, layout: &Layout) -> Sorted {
+        match self.rows {
+            Form::Block(block) => Block::merge(layout, &[block]),
+            Form::Loose(loose) => Loose::merge(layout, &[loose]),
+        }
+    }
+
+    /// Its size, as it is sent.
+    pub fn bytes(&self) -> u64 {
+        match &self.rows {
+            Form::Block(block) => block.bytes().len() as u64,
+            Form::Loose(loose) => loose.bytes() as u64,
+        }
+    }
+}
+
+/// The pieces of one arrangement that have come to their owner.
+#[derive(Default)]
+pub(crate) struct Arrived {
+    pub blocks: Vec<Block>,
+    loose: Vec<Loose>,
+}
+
+impl Arrived {
+    pub fn add(&mut self, piece: Piece) {
+        match piece.rows {
+            Form::Block(block) => self.blocks.push(block),
+            Form::Loose(loose) => self.loose.push(loose),
+        }
+    }
+
+    /// Their sum, both to be read and to be kept.
+    pub fn merge(self, layout: &Layout) -> (Sorted, Block) {
+        let sum = match (&self.blocks[..], &self.loose[..]) {
+            ([only], []) => return (Block::merge(layout, &self.blocks), only.clone()),
+            (blocks, []) => Block::merge(layout, blocks),
+            ([], loose) => Loose::merge(layout, loose),
+            (blocks, loose) => Sorted::merge(layout, &[Block::merge(layout, blocks), Loose::merge(layout, loose)]),
+        };
+        let block = Block::pack(&sum);
+        (sum, block)
     }
 }
 

@@ -14,7 +14,7 @@ use seamline_core::{Ownership, RelationId, Result};
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
 use crate::Host;
-use crate::exchange::{Exchange, Piece};
+use crate::exchange::{Arrived, Exchange, Piece};
 use crate::graph::Flow;
 use crate::host::run_on;
 use crate::meter::Meter;
@@ -56,17 +56,17 @@ impl Rounds<'_> {
             for (flow, update) in Vec::from_iter(due.filter_map(|flow| Some((flow, self.update(flow, &delta)?)))) {
                 emitted.extend(update.await.inspect_err(|_| *failed = Some(flow.errors.id.relation))?);
             }
-            let mut arrived = BTreeMap::<_, Vec<_>>::new();
-            for Piece { id, block, .. } in self.exchange.route(emitted).await? {
-                arrived.entry(id).or_default().push(block);
+            let mut arrived = BTreeMap::<_, Arrived>::new();
+            for piece in self.exchange.route(emitted).await? {
+                arrived.entry(piece.id).or_default().add(piece);
             }
             // A backfill's bulk goes in as it came: no flow is waiting to read it, so its merge is left to the flush.
-            let is_bulk =
-                |blocks: &[Block]| blocks.iter().map(Block::rows).sum::<usize>() > self.host.tuning.batch_rows;
-            for (id, blocks) in arrived.extract_if(.., |id, blocks| !read.contains(id) && is_bulk(blocks)) {
-                appends.extend(blocks.into_iter().map(|block| (id, block)));
+            for (&id, Arrived { blocks, .. }) in arrived.iter_mut().filter(|(id, _)| !read.contains(id)) {
+                if blocks.iter().map(Block::rows).sum::<usize>() > self.host.tuning.batch_rows {
+                    appends.extend(blocks.drain(..).map(|block| (id, block)));
+                }
             }
-            let merging = arrived.into_iter().map(|(id, blocks)| self.merge(id, blocks));
+            let merging = arrived.into_iter().map(|(id, pieces)| self.merge(id, pieces));
             for (id, changes, block) in try_join_all(merging).await? {
                 delta.entry(id).or_default().push(changes);
                 appends.push((id, block));
@@ -93,11 +93,10 @@ impl Rounds<'_> {
     }
 
     /// The sum of an arrangement's pieces, both for flows to read and to be kept.
-    async fn merge(&self, id: ArrangementId, blocks: Vec<Block>) -> Result<(ArrangementId, Sorted, Block)> {
+    async fn merge(&self, id: ArrangementId, pieces: Arrived) -> Result<(ArrangementId, Sorted, Block)> {
         let layout = self.views[&id.relation].graph.layouts[id.index as usize].clone();
         let merge = async move {
-            let changes = Block::merge(&layout, &blocks);
-            let block = if let [only] = &blocks[..] { only.clone() } else { Block::pack(&changes) };
+            let (changes, block) = pieces.merge(&layout);
             Ok((id, changes, block))
         };
         run_on(&self.host.foreground, merge).await

@@ -13,6 +13,8 @@ use crate::scalar::{Scalar, truth};
 
 /// With more keys than this, a scan is no worse.
 const MAX_PINNED_KEYS: usize = 100_000;
+/// A read of so few keys is over in microseconds, and doesn't queue behind all the tasks of an epoch.
+const FEW_KEYS: usize = 16;
 /// Scans of more rows than this give way to epochs.
 const LARGE_READ_ROWS: u64 = 1 << 20;
 
@@ -93,10 +95,17 @@ impl PageRead {
         let Some(trace) = host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).cloned() else {
             return Ok(Selected { rows: None, next: None });
         };
-        let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
+        let pool = match &self.selector.keys {
+            Some(keys) if keys.rows() <= FEW_KEYS => None,
+            None if trace.stored_rows() > LARGE_READ_ROWS => Some(&host.background),
+            _ => Some(&host.foreground),
+        };
         let lent = host.clone();
         let page = async move { self.selector.page(&lent, &trace, self.from, self.bytes, Some(&self.columns)).await };
-        run_on(if is_large { &host.background } else { &host.foreground }, page).await
+        match pool {
+            Some(pool) => run_on(pool, page).await,
+            None => page.await,
+        }
     }
 }
 

@@ -53,7 +53,10 @@ impl Witness {
                     }
                 }
             }
-            due.extend(output.finish().into_iter().map(|piece| (piece.id, piece.block)));
+            for piece in output.finish() {
+                let layout = self.held[&piece.id].layout();
+                due.push((piece.id, Block::pack(&piece.unpack(layout))));
+            }
         }
         Ok(due)
     }

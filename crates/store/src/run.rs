@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use seamline_core::{Extent, ObjectName, Partition, Result};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,16 @@ pub(crate) struct Run {
     pub objects: Vec<(ObjectName, u64)>,
     #[serde(skip)]
     pub holds: Vec<Hold>,
+    /// Where all this is written down, once a manifest has found it too long to repeat.
+    #[serde(skip)]
+    pub listed: OnceLock<(Listed, Hold)>,
+}
+
+/// A run's place in a *listing*, which is an object that holds a list of runs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Listed {
+    pub listing: Extent,
+    pub index: usize,
 }
 
 /// What is known of a block without reading it.
@@ -117,6 +127,6 @@ impl Run {
             net_rows: (self.size.net_rows as f64 * share).round() as i64,
             retractions: scaled(self.size.retractions),
         };
-        (!entries.is_empty()).then(|| Self { entries, size, highest: self.highest.clone(), objects, holds: Vec::new() })
+        (!entries.is_empty()).then(|| Self { entries, size, highest: self.highest.clone(), objects, ..Self::default() })
     }
 }

@@ -111,16 +111,22 @@ impl Sorted {
         Self { partitions, changes: self.changes.filter(keep) }
     }
 
-    /// The rows dealt into batches by their partitions, each with what `owner` says of those.
-    pub fn deal<T: Ord>(&self, owner: impl Fn(Partition) -> T) -> Vec<(T, Self)> {
-        let mut shares = BTreeMap::<T, Vec<Range<usize>>>::new();
-        for (partition, rows) in self.by_partition() {
-            let stretches = shares.entry(owner(partition)).or_default();
-            match stretches.last_mut().filter(|last| last.end == rows.start) {
-                Some(last) => last.end = rows.end,
-                None => stretches.push(rows),
+    /// The rows in the longest stretches over whose partitions `owner` says the same, each with what it says.
+    pub fn stretches<T: PartialEq>(&self, owner: impl Fn(Partition) -> T) -> Vec<(T, Range<usize>)> {
+        let mut stretches = Vec::<(T, Range<usize>)>::new();
+        for (owner, rows) in self.by_partition().map(|(partition, rows)| (owner(partition), rows)) {
+            match stretches.last_mut().filter(|(last, _)| *last == owner) {
+                Some((_, last)) => last.end = rows.end,
+                None => stretches.push((owner, rows)),
             }
         }
+        stretches
+    }
+
+    /// Those stretches, as one batch for each owner.
+    pub fn deal<T: Ord>(&self, stretches: Vec<(T, Range<usize>)>) -> Vec<(T, Self)> {
+        let mut shares = BTreeMap::<T, Vec<Range<usize>>>::new();
+        stretches.into_iter().for_each(|(owner, rows)| shares.entry(owner).or_default().push(rows));
         let batch =
             |stretches: Vec<_>| Self::concat(&Vec::from_iter(stretches.into_iter().map(|rows| self.slice(rows))));
         shares.into_iter().map(|(owner, stretches)| (owner, batch(stretches))).collect()

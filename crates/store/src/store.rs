@@ -2,16 +2,20 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use seamline_core::{Extent, Result, SqlState};
+use tokio::sync::OnceCell;
 
 use crate::cache::Cache;
+use crate::run::Run;
 use crate::{Block, Bucket, Manifest};
 
-/// Enough for the reads of the last few commits.
-const MANIFESTS_KEPT: usize = 8;
+/// Enough for the commit in flight, the latest, and reads that began just before that.
+const OWN_MANIFESTS_KEPT: usize = 3;
+/// Those of older commits that are being read, and of workers that are gone.
+const FETCHED_MANIFESTS_KEPT: usize = 8;
 
 /// A worker's way to stored data. It outlives generations, and clones share one cache.
 #[derive(Clone)]
@@ -21,7 +25,13 @@ pub struct Store {
     manifests: Arc<Mutex<RecentManifests>>,
 }
 
-type RecentManifests = VecDeque<(Extent, Arc<Manifest>)>;
+/// The newest first.
+#[derive(Default)]
+struct RecentManifests {
+    own: VecDeque<(Extent, Arc<Manifest>)>,
+    /// All who want one at the same time share one fetch.
+    fetched: VecDeque<(Extent, Arc<OnceCell<Arc<Manifest>>>)>,
+}
 
 impl Store {
     /// `cache` is the folder for local copies and the most bytes that it may hold. Without, they are kept in memory.
@@ -39,14 +49,29 @@ impl Store {
 
     /// The manifest stored at `extent`.
     pub async fn manifest(&self, extent: Extent) -> Result<Arc<Manifest>> {
-        if let Some((_, manifest)) = self.manifests.lock().iter().find(|(kept, _)| *kept == extent) {
-            return Ok(manifest.clone());
+        let cell = {
+            let RecentManifests { own, fetched } = &mut *self.manifests.lock();
+            if let Some((_, manifest)) = own.iter().find(|(kept, _)| *kept == extent) {
+                return Ok(manifest.clone());
+            }
+            let known = fetched.iter().position(|(kept, _)| *kept == extent).and_then(|at| fetched.remove(at));
+            fetched.truncate(FETCHED_MANIFESTS_KEPT - 1);
+            fetched.push_front(known.unwrap_or((extent, Arc::default())));
+            fetched[0].1.clone()
+        };
+        cell.get_or_try_init(|| async { Manifest::read(&self.bucket, extent).await.map(Arc::new) }).await.cloned()
+    }
+
+    /// Keeps a manifest that this worker has just written, as reads of its partitions will come here.
+    pub(crate) fn keep_own(&self, extent: Extent, mut manifest: Manifest) {
+        // It must no more keep objects from the collector than one that was fetched.
+        let backlogs = manifest.backlogs.values_mut().flatten().map(|(_, trace)| trace);
+        for run in manifest.traces.values_mut().chain(backlogs).flat_map(|trace| &mut trace.runs) {
+            *run = Arc::new(Run { holds: Vec::new(), listed: OnceLock::new(), ..Run::clone(run) });
         }
-        let manifest: Arc<Manifest> = self.bucket.get_document(extent).await?;
-        let mut kept = self.manifests.lock();
-        kept.truncate(MANIFESTS_KEPT - 1);
-        kept.push_front((extent, manifest.clone()));
-        Ok(manifest)
+        let own = &mut self.manifests.lock().own;
+        own.truncate(OWN_MANIFESTS_KEPT - 1);
+        own.push_front((extent, Arc::new(manifest)));
     }
 
     pub(crate) async fn block(&self, extent: Extent) -> Result<Block> {

@@ -42,9 +42,10 @@ impl Trace {
         self.runs.is_empty()
     }
 
-    /// The objects that its stored rows lie in.
+    /// The objects that its stored rows lie in, or are listed in.
     pub fn objects(&self) -> impl Iterator<Item = ObjectName> {
-        self.runs.iter().flat_map(|run| &run.entries).filter_map(|entry| Some(entry.extent()?.object))
+        let blocks = self.runs.iter().flat_map(|run| &run.entries).filter_map(Entry::extent);
+        blocks.chain(self.runs.iter().filter_map(|run| Some(run.listed.get()?.0.listing))).map(|extent| extent.object)
     }
 
     /// About how many rows its runs hold, whatever their weights.

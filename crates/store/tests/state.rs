@@ -184,3 +184,21 @@ async fn a_cache_smaller_than_the_data_stays_small_and_right() {
     assert_eq!(committed(&reopen(folder.path(), 2_500), &upload).await.unwrap(), model);
     assert!(cached_files() <= 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_does_not_repeat_the_blocks_of_long_runs() {
+    let bucket = Bucket::new(Arc::new(InMemory::new()));
+    let mut state = state_in(&Store::new(bucket.clone(), None).unwrap());
+    let rows: Vec<_> = (0..20_000).map(|key| ((key, key), 1)).collect();
+    state.append(ID, Epoch(1), Block::pack(&sorted(&rows)));
+    let (first, second) = (checkpoint(&mut state).await, checkpoint(&mut state).await);
+    assert!(second.manifest.len < 100, "{} bytes", second.manifest.len);
+    assert_eq!(second.next_sequence, first.next_sequence + 1);
+
+    for object in bucket.list().await.unwrap() {
+        if !second.held.contains(&object) {
+            bucket.delete(object).await.unwrap();
+        }
+    }
+    assert_eq!(committed(&Store::new(bucket, None).unwrap(), &second).await.unwrap(), Model::from_iter(rows));
+}

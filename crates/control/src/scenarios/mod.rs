@@ -227,7 +227,7 @@ impl Story {
                 Action::Raise(_) => events.push(Event::Raised),
                 Action::Publish(proposal) => {
                     self.committed = proposal.new_catalog.as_ref().unwrap_or(&self.committed).clone();
-                    events.push(Event::Published(proposal.complete(NOWHERE).0));
+                    events.push(Event::Published(proposal.complete(vec![NOWHERE]).0));
                 }
             }
         }

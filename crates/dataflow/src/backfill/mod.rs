@@ -146,7 +146,7 @@ impl Backfill {
     }
 
     pub fn output_bytes(&self) -> u64 {
-        self.output.iter().map(|piece| piece.block.bytes().len() as u64).sum()
+        self.output.iter().map(Piece::bytes).sum()
     }
 
     pub fn progress(&self) -> &BTreeMap<Partition, Progress> {

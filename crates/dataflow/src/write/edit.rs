@@ -8,7 +8,7 @@ use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
 use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Changes, Result, SqlState};
-use seamline_store::{ArrangementId, Block, Key, Sorted, Trace, persevere};
+use seamline_store::{ArrangementId, Key, Sorted, Trace, persevere};
 
 use super::put::one_for_each_key;
 use super::too_many_rows;
@@ -59,7 +59,7 @@ impl Editor<'_> {
         drop(proposal.new);
         let (mut verdict, new) = self.exchange.vote(vote, new).await?;
 
-        let new = new.into_iter().map(|piece| Block::merge(layout, &[piece.block]));
+        let new = new.into_iter().map(|piece| piece.unpack(layout));
         let changes = Sorted::merge(layout, &old.into_iter().chain(new).collect::<Vec<_>>());
         if verdict.is_ok() && self.may_change_keys(action) {
             let vote = persevere(|| self.check_unique(&changes)).await.map(|()| proposal.row_count);

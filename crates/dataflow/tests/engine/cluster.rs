@@ -20,7 +20,7 @@ use seamline_core::write::{Put, Write};
 use seamline_core::*;
 use seamline_dataflow::{Assignment, Caller, Dataflow, Frame, Host, Peers, Request, Response, Tuning};
 use seamline_model::{self as model, Ops, Row};
-use seamline_store::{Bucket, Sizes, Store};
+use seamline_store::{Bucket, Catalogs, Sizes, Store};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
@@ -195,7 +195,7 @@ impl Cluster {
         let commit = Commit {
             generation: self.generation,
             epoch,
-            catalog: Bucket::new(self.objects.clone()).put_document(name, &catalog).await.unwrap(),
+            catalog: Catalogs::default().write(&Bucket::new(self.objects.clone()), name, &catalog).await.unwrap(),
             ownership: self.ownership.clone(),
             members: uploads.await.unwrap().into_iter().enumerate().map(member).collect(),
             barrier_at: SystemTime::UNIX_EPOCH,

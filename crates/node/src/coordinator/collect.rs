@@ -16,7 +16,7 @@ use super::Coordinator;
 pub(super) type Published = (Commit, Holdings);
 
 const PAUSE: Duration = Duration::from_secs(1);
-const DELETES_AT_ONCE: usize = 8;
+const DELETES_AT_ONCE: usize = 64;
 
 impl Coordinator {
     pub(super) async fn collect(

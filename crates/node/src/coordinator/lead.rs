@@ -8,6 +8,7 @@ use std::time::Duration;
 use seamline_control::message::{FromLeader, Progress, ToLeader};
 use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
 use seamline_core::{Catalog, Extent, Generation, ObjectName};
+use seamline_store::Catalogs;
 use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -30,7 +31,8 @@ enum Record {
 
 impl Coordinator {
     /// Leads from `entry`, which it has just written, until another coordinator has written to the log.
-    pub(super) async fn lead(&self, entry: Entry, catalog: Catalog) {
+    pub(super) async fn lead(&self, entry: Entry, catalogs: Catalogs) {
+        let catalog = Catalog::clone(&catalogs.last());
         let settings = Settings { partitions: entry.partition_count, ..self.settings.clone() };
         let leader = Leader::new(self.introduction(), settings, entry.generation, entry.commit.clone(), catalog);
         let (events, inputs) = mpsc::channel(self.environment.probes.slots(QUEUED_EVENTS));
@@ -38,7 +40,7 @@ impl Coordinator {
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
         tokio::select! {
             biased;
-            () = self.record(entry, records, &events, &published) => {}
+            () = self.record(entry, catalogs, records, &events, &published) => {}
             () = self.environment.succession(&self.me) => {}
             never = self.decide(leader, inputs, to_record, &reads) => match never {},
             never = self.welcome(&events) => match never {},
@@ -90,6 +92,7 @@ impl Coordinator {
     async fn record(
         &self,
         mut entry: Entry,
+        mut catalogs: Catalogs,
         mut records: mpsc::Receiver<Record>,
         events: &mpsc::Sender<Input>,
         published: &watch::Sender<Option<Arc<Published>>>,
@@ -100,7 +103,7 @@ impl Coordinator {
             match record {
                 Record::Generation(generation) => entry.generation = generation,
                 Record::Commit(proposal) => {
-                    let catalog = self.store_catalog(&proposal, &entry).await;
+                    let catalog = self.store_catalog(&mut catalogs, &proposal, &entry).await;
                     entry.commit = Some(commit.insert(proposal.complete(catalog)).0.clone());
                 }
             }
@@ -115,15 +118,15 @@ impl Coordinator {
         }
     }
 
-    async fn store_catalog(&self, proposal: &Proposal, last: &Entry) -> Extent {
+    async fn store_catalog(&self, catalogs: &mut Catalogs, proposal: &Proposal, last: &Entry) -> Vec<Extent> {
         let Some(catalog) = &proposal.new_catalog else {
-            return last.commit.as_ref().expect("the first commit has a new catalog").catalog;
+            return last.commit.as_ref().expect("the first commit has a new catalog").catalog.clone();
         };
         let Proposal { generation, epoch, .. } = *proposal;
         let name = ObjectName { generation, writer: ObjectName::COORDINATOR, sequence: epoch.0 };
         loop {
-            match self.bucket.put_document(name, catalog).await {
-                Ok(extent) => return extent,
+            match catalogs.write(&self.bucket, name, catalog).await {
+                Ok(layers) => return layers,
                 Err(error) => tracing::warn!("epoch {epoch} can't commit yet: {error}"),
             }
             sleep(Duration::from_millis(500)).await;

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use seamline_control::Settings;
 use seamline_control::message::{FromLeader, Introduction, Role};
-use seamline_core::{Addresses, Catalog, Error, Generation, Result, SqlState};
-use seamline_store::Bucket;
+use seamline_core::{Addresses, Error, Generation, Result, SqlState};
 use seamline_store::log::{Entry, Incumbent};
+use seamline_store::{Bucket, Catalogs};
 use tokio::time::sleep;
 
 use crate::Environment;
@@ -57,11 +57,11 @@ impl Coordinator {
                 self.claim(vacancy).await
             };
             match claim.await {
-                Ok(Some((entry, catalog))) => {
+                Ok(Some((entry, catalogs))) => {
                     tracing::info!("leading, from generation {}", entry.generation);
                     has_led = true;
                     self.leading.store(true, Ordering::Relaxed);
-                    self.lead(entry, catalog).await;
+                    self.lead(entry, catalogs).await;
                     self.leading.store(false, Ordering::Relaxed);
                     tracing::warn!("another coordinator has taken over");
                 }
@@ -131,7 +131,7 @@ impl Coordinator {
     }
 
     /// Tries to write the entry after `last`. Returns it, and its commit's catalog.
-    async fn claim(&self, last: Option<Entry>) -> Result<Option<(Entry, Catalog)>> {
+    async fn claim(&self, last: Option<Entry>) -> Result<Option<(Entry, Catalogs)>> {
         let (log, leader) = (&self.environment.log, self.me.clone());
         let entry = match last {
             Some(last) => {
@@ -147,14 +147,14 @@ impl Coordinator {
                 Entry { number: 1, generation: Generation(1), leader, partition_count, commit: None }
             }
         };
-        let catalog = match &entry.commit {
-            Some(commit) => match self.bucket.get_document(commit.catalog).await {
-                // The leader is alive after all, and has collected it.
-                Err(_) if log.latest().await?.is_some_and(|latest| latest.number >= entry.number) => return Ok(None),
-                catalog => catalog?,
-            },
-            None => Catalog::default(),
-        };
-        Ok(log.append(&entry).await.then_some((entry, catalog)))
+        let mut catalogs = Catalogs::default();
+        if let Some(commit) = &entry.commit
+            && let Err(error) = catalogs.read(&self.bucket, &commit.catalog).await
+        {
+            // The leader may be alive after all, and have collected it.
+            let has_moved_on = log.latest().await?.is_some_and(|latest| latest.number >= entry.number);
+            return if has_moved_on { Ok(None) } else { Err(error) };
+        }
+        Ok(log.append(&entry).await.then_some((entry, catalogs)))
     }
 }

@@ -14,13 +14,15 @@ use seamline_control::message::{FromLeader, Ticket, ToLeader};
 use seamline_core::Result;
 use seamline_store::log::Incumbent;
 use tokio::sync::oneshot;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::{Seat, Shared, recovering};
 use crate::network::{Link, Purpose, Sender, unavailable};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 const UPKEEP_EVERY: Duration = Duration::from_millis(500);
+/// With the wait before the first look at the log, this is as long as a standby waits.
+const QUIET: Duration = Duration::from_millis(2500);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -52,7 +54,7 @@ impl Shared {
                 Ok(Some(entry)) => tokio::select! {
                     biased;
                     Err(trouble) = self.obey(&entry.leader) => trouble,
-                    () = self.environment.succession(&entry.leader) => unavailable("another coordinator has taken over"),
+                    () = self.succession(&entry.leader) => unavailable("another coordinator has taken over"),
                 },
                 Ok(None) => unavailable("no coordinator has started yet"),
                 Err(trouble) => trouble,
@@ -67,6 +69,18 @@ impl Shared {
             }
             last_trouble = Some(trouble);
             sleep(RECONNECT_AFTER).await;
+        }
+    }
+
+    /// Nobody replaces a leader that commits, so the log is left alone for as long as this one says that it does. Each
+    /// worker would otherwise be reading a record that lists all workers, twice a second.
+    async fn succession(&self, leader: &Incumbent) {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.announced.notified() => while timeout(QUIET, self.announced.notified()).await.is_ok() {},
+                () = self.environment.succession(leader) => return,
+            }
         }
     }
 
@@ -119,6 +133,7 @@ impl Shared {
                 }
             }
             FromLeader::Committed(generation, epoch) => {
+                self.announced.notify_waiters();
                 self.snapshots.hear_of(epoch);
                 if let Some(seat) = seat_in(generation) {
                     seat.hear_of(epoch);

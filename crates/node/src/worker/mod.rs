@@ -26,7 +26,7 @@ use seamline_core::write::Write;
 use seamline_core::{Addresses, Epoch, Error, Generation, RelationId, Result, SqlState};
 use seamline_dataflow::Host;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -56,6 +56,8 @@ struct Shared {
     serving: Handle,
     leader: watch::Sender<Option<Arc<Line>>>,
     seat: watch::Sender<Option<Arc<Seat>>>,
+    /// Told of each commit that the leader announces.
+    announced: Notify,
     snapshots: Arc<Snapshots>,
     calls: Arc<Calls>,
     draining: CancellationToken,
@@ -88,6 +90,7 @@ impl Worker {
             serving: Handle::current(),
             leader: watch::Sender::new(None),
             seat: watch::Sender::new(None),
+            announced: Notify::new(),
             calls,
             draining: CancellationToken::new(),
             released: CancellationToken::new(),

@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use seamline_control::{Horizon, Reads};
 use seamline_core::cluster::{Read, Snapshot, Stored};
 use seamline_core::write::Put;
-use seamline_core::{Catalog, Commit, Epoch, Error, Extent, Generation, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState};
 use seamline_dataflow::{Caller, Host};
+use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -110,29 +111,23 @@ impl Snapshots {
     }
 
     async fn answer(self: Arc<Self>, mut asking: mpsc::Receiver<Asker>) {
-        let (mut askers, mut catalog) = (Vec::new(), None);
+        let (mut askers, mut catalogs) = (Vec::new(), Catalogs::default());
         while asking.recv_many(&mut askers, QUEUED_ASKERS).await > 0 {
-            let learnt = timeout(PATIENCE / 2, self.learn(&mut catalog)).await;
+            let learnt = timeout(PATIENCE / 2, self.learn(&mut catalogs)).await;
             let learnt = learnt.unwrap_or_else(|_| Err(unavailable("the commit log or the store doesn't answer")));
             askers.drain(..).for_each(|asker| drop(asker.send(learnt.clone())));
         }
     }
 
-    async fn learn(self: &Arc<Self>, cached: &mut Option<(Extent, Arc<Catalog>)>) -> Result<Arc<Pinned>> {
+    async fn learn(self: &Arc<Self>, catalogs: &mut Catalogs) -> Result<Arc<Pinned>> {
         // Keeps the floor from passing whatever the log is about to say.
         let _meanwhile = self.pin(None);
         let Some(Entry { commit: Some(commit), generation, .. }) = self.log.latest().await? else {
             return Err(unavailable("the cluster is still starting"));
         };
         self.hear_of(commit.epoch);
-        let catalog = match cached {
-            Some((extent, catalog)) if *extent == commit.catalog => catalog.clone(),
-            _ => {
-                let reading = self.host.store.bucket().get_document(commit.catalog);
-                Arc::new(reading.or_else(|error| self.judge(commit.epoch, error)).await?)
-            }
-        };
-        *cached = Some((commit.catalog, catalog.clone()));
+        let reading = catalogs.read(self.host.store.bucket(), &commit.catalog);
+        let catalog = reading.or_else(|error| self.judge(commit.epoch, error)).await?;
         Ok(Arc::new(Pinned { pin: Arc::new(self.pin(Some(&commit))), commit, catalog, generation }))
     }
 }

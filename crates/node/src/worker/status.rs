@@ -56,7 +56,8 @@ fn committed_view(latest: &Pinned, id: RelationId, present: &[ViewStatus]) -> Op
     let (rows_scanned, rows_total) = (scanned.so_far, scanned.total.max(scanned.so_far));
     let view = ViewStatus { id, name, state, rows_scanned, rows_total, eta_seconds: None, throttled_by: None };
 
-    let Some(news) = present.iter().find(|news| news.id == id && news.name == view.name) else { return Some(view) };
+    let news = present.binary_search_by_key(&id, |news| news.id).ok().map(|at| &present[at]);
+    let Some(news) = news.filter(|news| news.name == view.name) else { return Some(view) };
     Some(match (&view.state, &news.state) {
         (ViewState::Ready { .. } | ViewState::Failed(_), _) | (_, ViewState::Failed(_)) => view,
         // The leader says this only of a commit, which has come since the log was read.

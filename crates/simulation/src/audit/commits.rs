@@ -12,7 +12,7 @@ use seamline_core::cluster::PartitionScan;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Member, ObjectName, RelationId, Result, SqlState};
 use seamline_model::{Row, recompute, rows_of};
-use seamline_store::{ArrangementId, Manifest};
+use seamline_store::{ArrangementId, Catalogs, Manifest};
 
 use super::ledger::Table;
 use super::{Audit, at_once, contents};
@@ -66,14 +66,15 @@ impl fmt::Display for Committed {
 impl Audit {
     pub(super) fn check_commit(&mut self, commit: Commit) {
         let (store, epoch) = (&self.host.store, commit.epoch);
-        let catalog: Catalog = at_once(store.bucket().get_document(commit.catalog)).expect("a commit's catalog");
+        let catalog = at_once(Catalogs::default().read(store.bucket(), &commit.catalog));
+        let catalog = Arc::unwrap_or_clone(catalog.expect("a commit's catalog"));
         let manifest = |member: &Member| at_once(store.manifest(member.manifest)).expect("a manifest");
         let manifests: Vec<_> = commit.members.iter().map(manifest).collect();
         let backlogs = || manifests.iter().flat_map(|manifest| manifest.backlogs.values());
         Mark::LongBacklogCommitted.hit_if(backlogs().any(|epochs| epochs.len() > 12));
         let traces = manifests.iter().flat_map(|manifest| manifest.traces.values());
         let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
-        let documents = commit.members.iter().map(|member| member.manifest.object).chain([commit.catalog.object]);
+        let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
         let objects = traces.flat_map(|trace| trace.objects()).chain(documents).collect();
         self.objects.named_by_commit(&objects);
 

@@ -8,7 +8,7 @@ use seamline_core::Changes;
 use seamline_core::plan::SortKey;
 
 use super::*;
-use crate::{Block, Layout, Sorted};
+use crate::{Block, Layout, Loose, Sorted};
 
 fn random_column(rng: &mut StdRng, len: usize) -> ArrayRef {
     fn draw<T: Copy>(rng: &mut StdRng, len: usize, values: &[T]) -> Vec<Option<T>> {
@@ -61,6 +61,9 @@ fn comparing_sorting_packing_and_keys_all_agree_with_arrow_for_every_type_direct
         ));
         let layout = Layout::new(columns.iter().map(|column| column.data_type().clone()).collect(), &[], &order);
         assert_eq!(Block::merge(&layout, std::slice::from_ref(&block)).changes().columns, columns, "seed {seed}");
+        let whole = Sorted::new(&layout, &Changes { columns: columns.clone(), weights: vec![-3; len].into() }, 7);
+        let parts = Loose::split(&whole, [whole.len() / 2..whole.len(), 0..whole.len() / 2].into_iter());
+        assert_eq!(Loose::merge(&layout, &parts), whole, "seed {seed}");
         let packed = block.columns(&order);
         for (a, b) in (0..len.min(60)).flat_map(|a| (0..len.min(60)).map(move |b| (a, b))) {
             assert_eq!(packed.key(partitions[a], a), keys[a], "seed {seed}");

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::backlog::{Backlog, Slot};
 use super::{Arrangement, Shared};
 use crate::run::Run;
-use crate::{ArrangementId, Manifest, persevere};
+use crate::{ArrangementId, Manifest};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
@@ -71,10 +71,12 @@ async fn write_manifest(shared: &Shared, checkpoint: Checkpoint) -> Result<()> {
     let traces = traces.filter(|(_, trace)| !trace.is_blank()).collect();
     let manifest = Manifest { traces, backlogs: backlogs.iter().map(|(id, it)| (*id, it.traces())).collect(), scans };
 
-    let (store, name) = (&shared.objects.store, shared.objects.next_name());
-    let extent = persevere(|| store.bucket().put_document(*name, &manifest)).await?;
+    let store = &shared.objects.store;
+    let extent = manifest.write(store.bucket(), || shared.objects.next_name()).await?;
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
-    let (held, next_sequence) = shared.objects.held();
+    let (mut held, next_sequence) = shared.objects.held();
+    held.insert(extent.object);
+    store.keep_own(extent, manifest);
     let _ = done.send(Upload { manifest: extent, failing, held: held.iter().copied().collect(), next_sequence });
     store.cache.sweep(&held);
     Ok(())
