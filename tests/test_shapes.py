@@ -306,7 +306,7 @@ def test_any_other_query_is_refused_by_name_or_else_is_right(cluster, oracle):
 def test_a_view_that_depends_on_more_than_its_tables_is_refused(cluster):
     cluster.sql(ORDERS.definition())
     for query, construct in {
-        "SELECT id FROM orders WHERE placed > now() - interval '1 day'": "now",
+        "SELECT id, now() - placed AS age FROM orders": "now",
         "SELECT id, current_date AS today FROM orders": "current_date",
         "SELECT id, random() FROM orders": "random",
         "SELECT id, current_epoch() FROM orders": "current_epoch",

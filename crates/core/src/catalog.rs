@@ -23,6 +23,8 @@ impl RelationId {
     /// The built-in table `(table_id bigint, producer text, last_offset bigint)`, keyed by the first two. As it is
     /// written in the same epoch as each batch, offsets commit with their rows.
     pub const OFFSETS: Self = Self(1);
+    /// The built-in table behind [`Plan::Now`]. It is written only while some view reads it.
+    pub const CLOCK: Self = Self(u32::MAX);
     const FIRST_OF_USERS: Self = Self(2);
 }
 

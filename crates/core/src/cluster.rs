@@ -51,6 +51,9 @@ pub trait Snapshot: Send + Sync {
     /// The epoch.
     fn epoch(&self) -> Epoch;
 
+    /// When its barrier was sent.
+    fn time(&self) -> SystemTime;
+
     /// The catalog as of then.
     fn catalog(&self) -> &Arc<Catalog>;
 

@@ -40,7 +40,7 @@ impl fmt::Display for Generation {
 pub struct Barrier {
     /// The epoch that it ends.
     pub epoch: Epoch,
-    /// The coordinator's clock. It paces rate limits, and no promise rests on it.
+    /// The coordinator's clock. It paces rate limits, and is the epoch's `now()`. It may go back when the leader changes.
     pub at: SystemTime,
     /// Whether this epoch is to be committed. There is one such epoch in flight at most.
     pub commit: bool,

@@ -16,6 +16,8 @@ use crate::expr::Expr;
 pub enum Plan {
     /// One row with no columns.
     Unit,
+    /// One row with one column: the time of the epoch's barrier, as a timestamp in microseconds.
+    Now,
     /// Some columns of a table or a view.
     Scan {
         /// The table or view.
@@ -46,7 +48,8 @@ pub enum Plan {
         right: Box<Plan>,
         /// What becomes of a left row without a match.
         kind: JoinKind,
-        /// Pairs of a left and a right column, of one type, that must be equal and not NULL.
+        /// Pairs of a left and a right column, of one type, that must be equal and not NULL. With none, all rows
+        /// meet on one worker.
         on: Vec<(usize, usize)>,
         /// What else a match needs, over the columns of both.
         condition: Option<Expr>,
@@ -64,6 +67,28 @@ pub enum Plan {
         /// The worst rank kept.
         limit: u64,
     },
+    /// Each row, with a column for each function of its group.
+    Window {
+        /// The rows.
+        input: Box<Plan>,
+        /// The columns to group by.
+        keys: Vec<usize>,
+        /// The order within a group. Rows that tie in it are *peers*, and are ordered by their other columns.
+        order: Vec<SortKey>,
+        /// They are called on whole groups, in order, and a row's result depends on its group alone. After the input's
+        /// columns they see two `Int64`s: one that changes with each group, and one that rises by 1 after each set of peers.
+        functions: Vec<Expr>,
+    },
+    /// Each row, with a last `Int64` column: -1, 0 or 1 as its value is below, at or above a bound, or NULL if either
+    /// is. Unlike a join to the bound, this costs only the rows that the bound passes when it moves.
+    Compare {
+        /// The rows.
+        input: Box<Plan>,
+        /// The column of their values.
+        column: usize,
+        /// One row with one column, of the same type.
+        bound: Box<Plan>,
+    },
 }
 
 impl Plan {
@@ -71,24 +96,27 @@ impl Plan {
     pub fn width(&self) -> usize {
         match self {
             Self::Unit => 0,
+            Self::Now => 1,
             Self::Scan { columns, .. } => columns.len(),
             Self::Filter(input, _) => input.width(),
             Self::Project(_, exprs) => exprs.len(),
             Self::Union(inputs) => inputs[0].width(),
             Self::Aggregate { keys, aggregates, .. } => keys.len() + aggregates.len(),
+            Self::Join { left, kind: JoinKind::Mark, .. } => left.width() + 1,
             Self::Join { left, right, .. } => left.width() + right.width(),
-            Self::TopN { input, .. } => input.width() + 1,
+            Self::TopN { input, .. } | Self::Compare { input, .. } => input.width() + 1,
+            Self::Window { input, functions, .. } => input.width() + functions.len(),
         }
     }
 
     /// The tables and views that it reads, each once.
     pub fn upstream(&self) -> Vec<RelationId> {
         let inputs: Vec<&Plan> = match self {
-            Self::Unit => return Vec::new(),
+            Self::Unit | Self::Now => return Vec::new(),
             Self::Scan { relation, .. } => return vec![*relation],
             Self::Filter(input, _) | Self::Project(input, _) => vec![input],
-            Self::Aggregate { input, .. } | Self::TopN { input, .. } => vec![input],
-            Self::Join { left, right, .. } => vec![left, right],
+            Self::Aggregate { input, .. } | Self::TopN { input, .. } | Self::Window { input, .. } => vec![input],
+            Self::Join { left, right, .. } | Self::Compare { input: left, bound: right, .. } => vec![left, right],
             Self::Union(inputs) => inputs.iter().collect(),
         };
         let mut upstream: Vec<_> = inputs.into_iter().flat_map(Self::upstream).collect();
@@ -130,10 +158,12 @@ pub enum JoinKind {
     Inner,
     /// It is padded with NULLs.
     Left,
+    /// Each left row is kept once, match or not. In place of the right columns, a `Boolean` says whether it has one.
+    Mark,
 }
 
 /// How ties are ranked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ranking {
     /// 1, 2, 3, with ties broken by the other columns.
     RowNumber,

@@ -7,14 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use arrow::array::TimestampMicrosecondArray;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Definition, Placement, ViewState};
-use seamline_core::write::Write;
+use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
-    Scanner, SqlState, Upload, WorkerIndex,
+    Scanner, SqlState, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{ArrangementId, Block, Catalogs, Sorted, State, persevere};
 
@@ -109,6 +110,7 @@ impl Dataflow {
         };
         dataflow.create_arrangements(RelationId::UNIT);
         dataflow.create_arrangements(RelationId::OFFSETS);
+        dataflow.create_arrangements(RelationId::CLOCK);
         match commit {
             Some(commit) => dataflow.resume(&commit).await?,
             None => dataflow.seed_unit(),
@@ -117,17 +119,20 @@ impl Dataflow {
     }
 
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
-    pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
+    pub async fn run_epoch(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<Sealed> {
         barrier.definitions.iter().for_each(|definition| self.define(definition));
+        let write_count = writes.len();
+        writes.extend(self.tick(barrier));
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
         let writer = Writer { host, exchange, catalog: &self.catalog, state, barrier };
-        let Written { changes, outcomes, restarted } = writer.apply(writes, &mut self.searches).await?;
+        let Written { changes, mut outcomes, restarted } = writer.apply(writes, &mut self.searches).await?;
+        outcomes.truncate(write_count);
         for table in restarted {
             self.remove(table);
             self.create_arrangements(table);
         }
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
-        let user_changes = changes.iter().filter(|(table, _)| **table != RelationId::OFFSETS);
+        let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
         let row_count = user_changes.flat_map(|(_, changes)| changes).map(|changes| changes.len() as u64).sum();
 
         if let Poll::Ready(outcome) = self.scheduler.poll(&mut self.views, &mut Context::from_waker(Waker::noop())) {
@@ -224,6 +229,16 @@ impl Dataflow {
     /// What it takes to check the backfills' invariant at this moment.
     pub fn witness(&self) -> Witness {
         Witness::of(self.views.values(), &self.state, &self.exchange)
+    }
+
+    /// The write that sets the clock, if it is this worker's to make and any view reads it.
+    fn tick(&self, barrier: &Barrier) -> Option<Write> {
+        let mut flows = self.views.values().flat_map(|view| &view.graph.flows);
+        (self.exchange.me == 0 && flows.any(|flow| flow.inputs.contains(&rows_of(RelationId::CLOCK)))).then(|| {
+            let micros = barrier.at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
+            let rows = ipc::batch_of(vec![Arc::new(TimestampMicrosecondArray::from(vec![micros]))], 1);
+            Write::Put(Put { table: RelationId::CLOCK, rows, deletes: Vec::new() })
+        })
     }
 
     fn define(&mut self, definition: &Definition) {

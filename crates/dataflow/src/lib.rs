@@ -26,6 +26,7 @@ mod round;
 mod scalar;
 mod scheduler;
 mod selection;
+mod spread;
 mod view;
 mod witness;
 mod write;

@@ -13,10 +13,10 @@ use seamline_core::{Changes, Error, Ownership, terms};
 use seamline_store::{ArrangementId, Combiner, Layout, Sorted};
 use serde::{Deserialize, Serialize};
 
-use crate::Host;
 use crate::exchange::Piece;
 use crate::meter::Meter;
 use crate::scalar::{Scalar, truth};
+use crate::{Host, spread};
 
 /// One use of a flow's output.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +39,10 @@ pub(crate) enum Step {
     Project(Vec<Scalar>),
     /// Keeps these columns, and adds a sum for each measure.
     Measure(Vec<usize>, Vec<Measure>),
+    /// Adds a key that the row's values pick: see [`spread`].
+    Spread,
+    /// Gives the row once with each of those keys.
+    Copy,
 }
 
 /// What a row adds to a sum, times its weight.
@@ -105,7 +109,12 @@ impl<'a> Output<'a> {
 
     /// The value of `scalar` for each row. A row that fails gets NULL, which nobody sees while its error stands.
     pub fn evaluate(&mut self, scalar: &Scalar, rows: &Changes) -> ArrayRef {
-        scalar.evaluate_each(&*self.host.compiler, rows, &mut |error: Error, weight| {
+        self.evaluate_groups(scalar, rows, &[])
+    }
+
+    /// The same for a function of whole groups, given each row's group.
+    pub fn evaluate_groups(&mut self, scalar: &Scalar, rows: &Changes, groups: &[i64]) -> ArrayRef {
+        scalar.evaluate_each(&*self.host.compiler, rows, groups, &mut |error: Error, weight| {
             *self.errors.entry((error.state.as_str().to_owned(), error.message)).or_default() += weight;
         })
     }
@@ -131,6 +140,8 @@ impl<'a> Output<'a> {
                     None => changes,
                 };
             }
+            Step::Spread => return spread::one_key(changes),
+            Step::Copy => return spread::every_key(&changes),
             Step::Project(scalars) => scalars.iter().map(|scalar| self.evaluate(scalar, &changes)).collect(),
             Step::Measure(kept, measures) => {
                 let kept = kept.iter().map(|&column| changes.columns[column].clone());

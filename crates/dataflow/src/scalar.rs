@@ -51,25 +51,31 @@ impl Scalar {
         }
     }
 
-    /// Its value for each row, with NULL for the rows that fail. `failed` is told their errors and weights.
+    /// Its value for each row, with NULL for the rows that fail. `failed` is told their errors and weights. If rows have
+    /// `groups`, which rise, then each group is evaluated whole and fails as one.
     pub fn evaluate_each(
         &self,
         compiler: &dyn Compiler,
         rows: &Changes,
+        groups: &[i64],
         failed: &mut impl FnMut(Error, i64),
     ) -> ArrayRef {
-        match (self.evaluate(compiler, rows), &self.expr) {
-            (Ok(values), _) => values,
-            (Err(error), Expr::Call { returns, .. }) if rows.len() == 1 => {
-                failed(error, rows.weights[0]);
-                new_null_array(returns, 1)
-            }
-            (Err(_), _) => {
-                let halves = [0..rows.len() / 2, rows.len() / 2..rows.len()];
-                let [front, back] = halves.map(|half| self.evaluate_each(compiler, &rows.slice(half), failed));
-                concat(&[&front, &back]).expect("halves of one type")
-            }
+        let error = match self.evaluate(compiler, rows) {
+            Ok(values) => return values,
+            Err(error) => error,
+        };
+        let middle = match groups {
+            [first, .., last] => groups.partition_point(|group| 2 * group < first + last),
+            _ => rows.len() / 2,
+        };
+        if middle == 0 {
+            failed(error, rows.net_rows());
+            return new_null_array(&self.data_type(&[]), rows.len());
         }
+        let [front, back] = [0..middle, middle..rows.len()].map(|half| {
+            self.evaluate_each(compiler, &rows.slice(half.clone()), groups.get(half).unwrap_or_default(), failed)
+        });
+        concat(&[&front, &back]).expect("halves of one type")
     }
 }
 

@@ -6,7 +6,7 @@ mod planner;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
@@ -38,6 +38,10 @@ pub enum Op {
     Less,
     /// Its argument, after this many milliseconds of work.
     Slow(u32),
+    /// A small number that goes round as its argument, a time, goes on.
+    Phase,
+    /// For a window, of a group, a peer and a value: see [`running_sums`].
+    RunningSum,
 }
 
 thread_local! {
@@ -53,7 +57,7 @@ impl Op {
             code: postcard::to_stdvec(&self).unwrap().into(),
             arguments: arguments.to_vec(),
             returns,
-            can_fail: matches!(self, Self::Divide),
+            can_fail: matches!(self, Self::Divide | Self::RunningSum),
         }
     }
 
@@ -62,6 +66,8 @@ impl Op {
         Ok(Some(match self {
             Self::Constant(value) => value,
             Self::Integer | Self::Slow(_) => arguments[0],
+            Self::Phase => arguments[0] / 700_000 % 8 - 2,
+            Self::RunningSum => unreachable!("a function of groups"),
             Self::Add => arguments[0] + arguments[1],
             Self::Divide => {
                 arguments[0].checked_div(arguments[1]).ok_or(SqlState::new("22012").error("division by zero"))?
@@ -77,12 +83,36 @@ impl Function for Op {
             let time = Duration::from_millis(milliseconds.into()) * arguments.num_rows() as u32;
             PROCESSOR_TIME.set(PROCESSOR_TIME.get() + time);
         }
-        let values = rows_of(arguments).iter().map(|row| self.apply(row)).collect::<Result<Vec<_>>>()?;
+        let values = match self {
+            Self::RunningSum => running_sums(&rows_of(arguments))?,
+            _ => rows_of(arguments).iter().map(|row| self.apply(row)).collect::<Result<Vec<_>>>()?,
+        };
         Ok(match self {
             Self::Less => Arc::new(values.iter().map(|value| value.map(|value| value == 1)).collect::<BooleanArray>()),
             _ => Arc::new(Int64Array::from(values)),
         })
     }
+}
+
+/// For each row, the sum of its group's values so far, times its dense rank. A group fails if its values add up to 13.
+fn running_sums(rows: &[Row]) -> Result<Vec<Value>> {
+    let mut values = Vec::new();
+    for group in rows.chunk_by(|a, b| a[0] == b[0]) {
+        let mut sum = 0;
+        for row in group {
+            sum += row[2].unwrap_or(0);
+            values.push(Some(sum * (1 + row[1].unwrap() - group[0][1].unwrap())));
+        }
+        if sum == 13 {
+            return Err(SqlState::new("22012").error("division by zero"));
+        }
+    }
+    Ok(values)
+}
+
+/// The rows of [`RelationId::CLOCK`] at this time.
+pub fn clock_at(time: SystemTime) -> Vec<Row> {
+    vec![vec![Some(time.duration_since(UNIX_EPOCH).unwrap().as_micros() as i64)]]
 }
 
 /// Compiles an [`Op`].
@@ -113,6 +143,7 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
     let mut rows = Vec::new();
     match plan {
         Plan::Unit => rows.push(Vec::new()),
+        Plan::Now => rows = rows_in(RelationId::CLOCK)?,
         Plan::Scan { relation, columns } => rows.extend(rows_in(*relation)?.iter().map(|row| pick(row, columns))),
         Plan::Filter(plan, predicate) => {
             for row in input(plan)? {
@@ -144,7 +175,10 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
                     let holds = condition.as_ref().map_or(Ok(Some(1)), |condition| evaluate(condition, &pair))?;
                     rows.extend((holds == Some(1)).then_some(pair));
                 }
-                if *kind == JoinKind::Left && rows.len() == before {
+                let is_matched = rows.len() > before;
+                if *kind == JoinKind::Mark {
+                    rows.splice(before.., [[left, vec![Some(is_matched.into())]].concat()]);
+                } else if *kind == JoinKind::Left && !is_matched {
                     rows.push([left, vec![None; right.width()]].concat());
                 }
             }
@@ -152,6 +186,25 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
         Plan::TopN { input: plan, keys, order, ranking, limit } => {
             for group in group(input(plan)?, keys).into_values() {
                 rows.extend(rank(group, order, *ranking).filter(|row| row[row.len() - 1] <= Some(*limit as i64)));
+            }
+        }
+        Plan::Window { input: of, keys, order, functions } => {
+            for group in group(input(of)?, keys).into_values() {
+                let ranked = rank(group, order, Ranking::DenseRank);
+                let mut group =
+                    Vec::from_iter(ranked.map(|row| [&row[..of.width()], &[None], &row[of.width()..]].concat()));
+                for function in functions {
+                    let values = running_sums(&Vec::from_iter(group.iter().map(|row| pick(row, function.columns()))))?;
+                    group.iter_mut().zip(values).for_each(|(row, value)| row.push(value));
+                }
+                rows.extend(group.iter().map(|row| [&row[..of.width()], &row[of.width() + 2..]].concat()));
+            }
+        }
+        Plan::Compare { input: plan, column, bound } => {
+            let bound = input(bound)?[0][0];
+            for mut row in input(plan)? {
+                row.push(row[*column].zip(bound).map(|(value, bound)| value.cmp(&bound) as i64));
+                rows.push(row);
             }
         }
     }

@@ -18,21 +18,28 @@ pub enum Shape {
     Union,
     /// Of any kind, by up to two keys.
     Aggregate,
-    /// On one or two keys, with a condition or without.
+    /// On up to two keys, with a condition or without.
     Join(JoinKind),
     /// In any order, by any ranking.
     TopN,
+    /// A running sum, which may fail.
+    Window,
+    /// With the time, or with the greatest value of a relation.
+    Compare,
 }
 
 /// All of them, the stateless three first.
-pub const SHAPES: [Shape; 7] = [
+pub const SHAPES: [Shape; 10] = [
     Shape::Filter,
     Shape::Project,
     Shape::Union,
     Shape::Aggregate,
     Shape::Join(JoinKind::Inner),
     Shape::Join(JoinKind::Left),
+    Shape::Join(JoinKind::Mark),
     Shape::TopN,
+    Shape::Window,
+    Shape::Compare,
 ];
 
 /// Draws plans.
@@ -68,22 +75,29 @@ impl Planner<'_> {
                 Plan::Aggregate { input, keys: self.columns(0..=2, 3), aggregates }
             }
             Shape::Join(kind) => {
-                let right = Box::new(self.plan(0));
-                let on = self.columns(1..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
+                let (right, fewest_keys) = (Box::new(self.plan(0)), self.rng.random_bool(0.8).into());
+                let on = self.columns(fewest_keys..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
                 let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
                 let (left, right) = (self.sift(input), self.sift(right));
                 Plan::Join { left, right, kind, on, condition }
             }
             Shape::TopN => {
-                let columns = self.columns(0..=2, 3).into_iter();
-                let order = columns.map(|column| SortKey {
-                    column,
-                    descending: self.rng.random(),
-                    nulls_first: self.rng.random(),
-                });
-                let order = order.collect();
+                let order = self.order();
                 let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(self.rng).unwrap();
                 Plan::TopN { input, keys: self.columns(0..=1, 3), order, ranking, limit: self.rng.random_range(0..4) }
+            }
+            Shape::Window => {
+                let functions = vec![Op::RunningSum.of(&[3, 4, self.rng.random_range(0..3)])];
+                Plan::Window { input, keys: self.columns(0..=1, 3), order: self.order(), functions }
+            }
+            Shape::Compare => {
+                let extreme =
+                    |of| Plan::Aggregate { input: Box::new(of), keys: Vec::new(), aggregates: vec![Aggregate::Max(2)] };
+                let bound = match self.rng.random() {
+                    true => Plan::Project(Box::new(Plan::Now), vec![Op::Phase.of(&[0])]),
+                    false => extreme(self.plan(0)),
+                };
+                Plan::Compare { input, column: self.rng.random_range(0..3), bound: Box::new(bound) }
             }
         };
         // The last column is the one that the operator made. Sums are decimals, so it is cast.
@@ -93,7 +107,7 @@ impl Planner<'_> {
             _ => Expr::Column(0),
         };
         let middle = match (&plan, self.columns(1..=1, last + 1)[0]) {
-            (Plan::Join { .. }, 0) => Op::Add.of(&[1, last]),
+            (Plan::Join { kind: JoinKind::Inner | JoinKind::Left, .. }, 0) => Op::Add.of(&[1, last]),
             (_, column) => Op::Integer.of(&[column]),
         };
         Plan::Project(Box::new(plan), vec![first, middle, Op::Integer.of(&[last])])
@@ -106,6 +120,13 @@ impl Planner<'_> {
         } else {
             rows
         }
+    }
+
+    fn order(&mut self) -> Vec<SortKey> {
+        let columns = self.columns(0..=2, 3).into_iter();
+        columns
+            .map(|column| SortKey { column, descending: self.rng.random(), nulls_first: self.rng.random() })
+            .collect()
     }
 
     fn aggregate(&mut self) -> Aggregate {

@@ -33,7 +33,9 @@ pub struct Context<'a> {
     pub catalog: &'a Catalog,
     /// `current_epoch()`.
     pub epoch: Epoch,
-    /// `now()`: when the transaction began.
+    /// `now()` in a query, so that it agrees with the views that it reads.
+    pub epoch_time: SystemTime,
+    /// `now()` in a write: when the transaction began.
     pub now: SystemTime,
     /// The value of the setting with this name, which is in lower case.
     pub setting: &'a (dyn Fn(&str) -> Option<String> + Sync),

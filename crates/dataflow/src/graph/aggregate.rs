@@ -124,7 +124,9 @@ impl Lowering<'_> {
             Plan::Project(join, exprs) => (&**join, exprs.clone()),
             join => (join, (0..join.width()).map(Expr::Column).collect()),
         };
-        let Plan::Join { left, right, kind, on, condition } = join else { return None };
+        let Plan::Join { left, right, kind: kind @ (JoinKind::Inner | JoinKind::Left), on, condition } = join else {
+            return None;
+        };
         let (left_width, right_width) = (left.width(), right.width());
         let sides = [(left, 0..left_width), (right, left_width..left_width + right_width)];
         // Evaluated early, an expression also meets rows that have no match, whose errors would be nobody's business.

@@ -1,5 +1,6 @@
 //! Lowering a join. Each side is read where it already lies in the order of the join's key, if it does anywhere.
 
+use arrow::datatypes::DataType;
 use seamline_core::expr::Expr;
 use seamline_core::plan::JoinKind;
 use seamline_store::{ArrangementId, Layout};
@@ -25,7 +26,7 @@ impl Lowering<'_> {
         let on = self.in_stored_order(on.to_vec(), &left, |pair| pair.0);
         let (left_key, right_key): (Vec<_>, Vec<_>) =
             self.in_stored_order(on, &right, |pair| pair.1).into_iter().unzip();
-        let sides = [self.side(&left, &left_key, kind == JoinKind::Left), self.side(&right, &right_key, false)];
+        let sides = [self.side(&left, &left_key, kind != JoinKind::Inner), self.side(&right, &right_key, false)];
         let mut pairs = self.probe(sides, kind, condition);
         pairs.key = left.key;
         pairs
@@ -63,6 +64,9 @@ impl Lowering<'_> {
         for (input, lens) in &sides {
             let layout = self.layout(*input);
             types.extend(lens.columns.iter().map(|&column| layout.types()[column].clone()));
+        }
+        if kind == JoinKind::Mark {
+            types.splice(sides[0].1.columns.len().., [DataType::Boolean]);
         }
         let [(left, left_lens), (right, right_lens)] = sides;
         let join = Join { kind, lenses: [left_lens, right_lens], condition: condition.as_ref().map(Scalar::from) };

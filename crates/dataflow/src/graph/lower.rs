@@ -6,18 +6,18 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::Plan;
+use seamline_core::plan::{Plan, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
 use super::{Flow, Graph, errors_of, rows_of};
-use crate::operator::{Lens, Operator, TopN};
+use crate::operator::{Compare, Lens, Operator, TopN, Window};
 use crate::output::{Sink, Step, Target};
 use crate::scalar::Scalar;
 
 pub(super) fn lower(view: RelationId, plan: &Plan, upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>) -> Graph {
     let errors = Arc::new(Layout::new(vec![DataType::Utf8; 2], &[0, 1], &[]));
     // The view's rows come first, and their layout is known last.
-    let mut lowering = Lowering { view, upstream, layouts: vec![errors; 2], flows: Vec::new() };
+    let mut lowering = Lowering { view, upstream, layouts: vec![errors; 2], flows: Vec::new(), lowered: Vec::new() };
 
     let rows = lowering.lower(plan);
     let key = rows.key.clone().unwrap_or_else(|| (0..rows.types.len()).collect());
@@ -69,12 +69,27 @@ pub(super) struct Lowering<'a> {
     upstream: &'a mut dyn FnMut(RelationId) -> Arc<Graph>,
     layouts: Vec<Arc<Layout>>,
     flows: Vec<Flow>,
+    /// The stateful plans so far.
+    lowered: Vec<(Plan, Stream)>,
 }
 
 impl Lowering<'_> {
+    /// A part that a plan has several times is computed once.
     pub fn lower(&mut self, plan: &Plan) -> Stream {
+        if let Some((_, stream)) = self.lowered.iter().find(|(known, _)| known == plan) {
+            return stream.clone();
+        }
+        let stream = self.lower_anew(plan);
+        if !matches!(plan, Plan::Scan { .. } | Plan::Filter(..) | Plan::Project(..) | Plan::Union(_)) {
+            self.lowered.push((plan.clone(), stream.clone()));
+        }
+        stream
+    }
+
+    fn lower_anew(&mut self, plan: &Plan) -> Stream {
         match plan {
             Plan::Unit => self.scan(RelationId::UNIT, &[]),
+            Plan::Now => self.scan(RelationId::CLOCK, &[0]),
             Plan::Scan { relation, columns } => self.scan(*relation, columns).select(columns),
             Plan::Filter(input, predicate) => self.lower(input).then(Step::Filter(predicate.into())),
             Plan::Project(input, exprs) => self.lower(input).project(exprs),
@@ -93,6 +108,24 @@ impl Lowering<'_> {
                 let rows = self.arrange(&input, Layout::new(input.types.clone(), keys, order));
                 let operator = Operator::TopN(TopN { order: order.clone(), ranking: *ranking, limit: *limit });
                 self.flow(operator, vec![rows], [input.types, vec![DataType::Int64]].concat(), Some(keys.clone()))
+            }
+            Plan::Window { input, keys, order, functions } => {
+                let input = self.lower(input);
+                let rows = self.arrange(&input, Layout::new(input.types.clone(), keys, order));
+                let functions: Vec<Scalar> = functions.iter().map(Scalar::from).collect();
+                let added = functions.iter().map(|function| function.data_type(&input.types));
+                let types = input.types.iter().cloned().chain(added).collect();
+                self.flow(Operator::Window(Window { order: order.clone(), functions }), vec![rows], types, input.key)
+            }
+            Plan::Compare { input, column, bound } => {
+                let (input, bound) = (self.lower(input), self.lower(bound));
+                let sides =
+                    [(input.clone(), Step::Spread, *column), (bound, Step::Copy, 0)].map(|(rows, step, value)| {
+                        let (types, key) = ([&rows.types[..], &[DataType::Int32]].concat(), rows.types.len());
+                        self.arrange(&rows.then(step), Layout::new(types, &[key], &[SortKey::ascending(value)]))
+                    });
+                let types = [input.types, vec![DataType::Int64]].concat();
+                self.flow(Operator::Compare(Compare), sides.into(), types, input.key)
             }
         }
     }
@@ -174,7 +207,7 @@ impl Lowering<'_> {
         let round = feeders.filter(feeds_input).map(|flow| flow.round + 1).max().unwrap_or(0);
         let scanned = inputs[0].relation;
         self.flows.push(Flow {
-            upstream: (scanned != self.view && scanned != RelationId::UNIT).then_some(scanned),
+            upstream: (![self.view, RelationId::UNIT, RelationId::CLOCK].contains(&scanned)).then_some(scanned),
             operator,
             inputs,
             sinks: Vec::new(),

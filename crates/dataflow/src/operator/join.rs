@@ -1,15 +1,16 @@
-//! Inner and left joins of two arrangements with the same key.
+//! Joins of two arrangements with the same key.
 //!
-//! The output is a sum over the left rows: each gives its matches, or in a left join one padded row if it has none. So
-//! the left input can be cut anywhere, even inside a hot key, while the right is always seen whole. With `L` and `R`
-//! as they were, and `l` and `r` their changes, the output changes by
+//! The output is a sum over the left rows: each gives its matches, or in a left join one padded row if it has none, or
+//! in a mark join itself with its mark. So the left input can be cut anywhere, even inside a hot key, while the right is
+//! always seen whole. With `L` and `R` as they were, and `l` and `r` their changes, the output changes by
 //!
 //! ```text
-//! l joined with (R + r)   +   the matches of L in r   +   the padding of L that r brings or takes away
+//! l joined with (R + r)   +   the matches of L in r   +   the padding or the marks of L that r changes
 //! ```
 
+use std::sync::Arc;
+
 use arrow::array::{BooleanArray, UInt32Array, new_null_array};
-use arrow::datatypes::DataType;
 use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result};
 use seamline_store::{Found, Layout, Matches, Rows, Sorted, Trace};
@@ -20,7 +21,7 @@ use crate::Host;
 use crate::output::{Output, multiply, not_null};
 use crate::scalar::{Scalar, truth};
 
-/// The columns of its first input, then those of its second.
+/// The columns of its first input, then those of its second or else the mark.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Join {
     pub kind: JoinKind,
@@ -50,24 +51,26 @@ impl Join {
         let mut left = left_lens.select(left, output);
         // NULL keys match nothing, and are not even looked up: a shared arrangement may have very many.
         if let Some(has_key) = not_null(left.changes(), &layout.key_columns()) {
-            if self.kind == JoinKind::Left {
-                let keyless = Left::new(layout, left_lens.narrow(Found::of(layout, &left).1));
-                keyless.emit_padded(
-                    has_key.values().iter().map(|has| i64::from(!has)),
-                    &self.right_types(right),
-                    output,
-                );
+            if self.kind != JoinKind::Inner {
+                let keyless = left.filter(&BooleanArray::from(!has_key.values()));
+                let keyless = Left::new(layout, left_lens.narrow(Found::of(layout, &keyless).1));
+                output.emit(&self.verdicts(&keyless, vec![false; keyless.rows.keys.len()], right));
             }
             left = left.filter(&has_key);
         }
         let (keys, rows) = Found::of(layout, &left);
         let left = Left::new(layout, left_lens.narrow(rows));
-        let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(output.host, right, &keys).await?);
-        while let Some(part) = parts.next(right_lens.wanted(right.layout()).as_deref()).await? {
-            self.emit_matches(&left, &right_lens.show(part, output), &mut matched, output).await;
+        let mut matched = vec![false; left.rows.keys.len()];
+        if self.kind == JoinKind::Mark && self.condition.is_none() {
+            matched = self.has_match(&left, &keys, right, output).await?;
+        } else {
+            let mut parts = matches(output.host, right, &keys).await?;
+            while let Some(part) = parts.next(right_lens.wanted(right.layout()).as_deref()).await? {
+                self.emit_matches(&left, &right_lens.show(part, output), &mut matched, output).await;
+            }
         }
-        if self.kind == JoinKind::Left {
-            left.emit_padded(matched.iter().map(|&matched| i64::from(!matched)), &self.right_types(right), output);
+        if self.kind != JoinKind::Inner {
+            output.emit(&self.verdicts(&left, matched, right));
         }
         Ok(())
     }
@@ -87,6 +90,7 @@ impl Join {
         let right_after = before[1].with(&right_changes);
         self.probe(layout, region.select(layout, &changes[0]), &right_after, output).await?;
 
+        let right_changes = self.that_matter(right_changes, &before[1], output.host).await?;
         let (keys, right_changes) = Found::of(right_layout, &right_changes);
         let right_changes = right_lens.narrow(right_changes);
         // A position can lie between two rows that differ only in columns that the lens hides.
@@ -98,29 +102,51 @@ impl Join {
                 region.contains(&Rows::new(&partitions, &rows.changes.columns, layout.order()), partitions.len());
             let left = Left::new(layout, left_lens.show(rows.filter(&in_region), output));
             self.emit_matches(&left, &right_changes, &mut vec![false; left.rows.keys.len()], output).await;
-            if self.kind == JoinKind::Left && !left.rows.keys.is_empty() {
+            if self.kind != JoinKind::Inner && !left.rows.keys.is_empty() {
                 let was_matched = self.has_match(&left, &keys, &before[1], output).await?;
                 let is_matched = self.has_match(&left, &keys, &right_after, output).await?;
-                let signs = was_matched.iter().zip(is_matched).map(|(&was, is)| i64::from(was) - i64::from(is));
-                left.emit_padded(signs, &self.right_types(&before[1]), output);
+                let flipped: BooleanArray = was_matched.iter().zip(is_matched).map(|(&was, is)| was != is).collect();
+                let was_matched = Vec::from_iter(flipped.values().set_indices().map(|row| was_matched[row]));
+                let left = Left::new(layout, left.rows.filter(&flipped));
+                output.emit(&self.verdicts(&left, was_matched.iter().map(|was| !was).collect(), &before[1]));
+                output.emit(&self.verdicts(&left.negated(), was_matched, &before[1]));
             }
         }
         Ok(())
     }
 
-    fn right_types(&self, right: &Trace) -> Vec<DataType> {
-        self.lenses[1].columns.iter().map(|&column| right.layout().types()[column].clone()).collect()
+    /// What left rows give beside their pairs: their marks, or their padding if they have no match.
+    fn verdicts(&self, left: &Left, matched: Vec<bool>, right: &Trace) -> Changes {
+        let (mut rows, matched) = (left.rows.changes.clone(), BooleanArray::from(matched));
+        if self.kind == JoinKind::Mark {
+            rows.columns.push(Arc::new(matched));
+            return rows;
+        }
+        let mut rows = rows.filter(&BooleanArray::from(!matched.values()));
+        let (types, count) = (right.layout().types(), rows.len());
+        rows.columns.extend(self.lenses[1].columns.iter().map(|&column| new_null_array(&types[column], count)));
+        rows
+    }
+
+    /// The changes to the right input that may change the output. A plain mark changes only as a key comes or goes.
+    async fn that_matter(&self, changes: Sorted, right: &Trace, host: &Host) -> Result<Sorted> {
+        if self.kind != JoinKind::Mark || self.condition.is_some() || !self.lenses[1].filters.is_empty() {
+            return Ok(changes);
+        }
+        let (keys, rows) = Found::of(right.layout(), &changes);
+        let before = right.locate(&host.store, &keys).await?;
+        let (was, is) = (before.weights(), before.with(&keys, &changes).weights());
+        Ok(changes.filter(&rows.keys.iter().map(|&key| (was[key as usize] > 0) != (is[key as usize] > 0)).collect()))
     }
 
     /// Emits the matching pairs, and marks the left rows that are in any.
     async fn emit_matches(&self, left: &Left, right: &Found, matched: &mut [bool], output: &mut Output<'_>) {
-        for (left_rows, mut pairs) in left.pairs(right, output).await {
+        for (left_rows, pairs) in left.pairs(right, output).await {
             let holds = self.condition.as_ref().map(|condition| truth(&output.evaluate(condition, &pairs)));
             mark(matched, &left_rows, holds.as_ref());
-            if let Some(holds) = holds {
-                pairs = pairs.filter(&holds);
+            if self.kind != JoinKind::Mark {
+                output.emit(&holds.map(|holds| pairs.filter(&holds)).unwrap_or(pairs));
             }
-            output.emit(&pairs);
             // One key can have more pairs than fit in an epoch, and dropping its view must be able to stop them.
             tokio::task::yield_now().await;
         }
@@ -145,7 +171,7 @@ impl Join {
                 mark(
                     &mut matched,
                     &left_rows,
-                    Some(&truth(&condition.evaluate_each(&*host.compiler, &pairs, &mut |_, _| ()))),
+                    Some(&truth(&condition.evaluate_each(&*host.compiler, &pairs, &[], &mut |_, _| ()))),
                 );
                 tokio::task::yield_now().await;
             }
@@ -190,12 +216,10 @@ impl Left {
         })
     }
 
-    /// Emits each row beside NULLs, times its sign, which may be 0.
-    fn emit_padded(&self, signs: impl Iterator<Item = i64>, right: &[DataType], output: &mut Output<'_>) {
-        let (rows, signs): (Vec<u32>, Vec<i64>) = (0..).zip(signs).filter(|(_, sign)| *sign != 0).unzip();
-        let mut padded = self.times(&rows.into(), &signs);
-        padded.columns.extend(right.iter().map(|data_type| new_null_array(data_type, signs.len())));
-        output.emit(&padded);
+    fn negated(mut self) -> Self {
+        let count = self.rows.keys.len();
+        self.rows.changes = self.times(&UInt32Array::from_iter_values(0..count as u32), &vec![-1; count]);
+        self
     }
 
     /// Some of the rows, each multiplied by a factor.

@@ -6,24 +6,28 @@
 //! * [`Operator::scan`] emits its output over a range, as of one moment.
 //! * [`Operator::update`] emits what some changes do to its output over a [`Region`].
 
+mod compare;
 mod join;
 mod lens;
 mod reduce;
 mod region;
 mod top_n;
+mod window;
 
 use std::ops::Range;
 
 use futures::future::try_join_all;
-use seamline_core::{Changes, Result};
+use seamline_core::Result;
 use seamline_store::{Cut, Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::compare::Compare;
 pub(crate) use self::join::Join;
 pub(crate) use self::lens::Lens;
 pub(crate) use self::reduce::{Reading, Reduce};
 pub(crate) use self::region::Region;
 pub(crate) use self::top_n::TopN;
+pub(crate) use self::window::Window;
 use crate::output::Output;
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +37,8 @@ pub(crate) enum Operator {
     Join(Join),
     Reduce(Reduce),
     TopN(TopN),
+    Window(Window),
+    Compare(Compare),
 }
 
 /// Changes to an operator's inputs, and the part of its output that they are to reach.
@@ -68,7 +74,7 @@ impl Operator {
         output: &mut Output<'_>,
     ) -> Result<Advance> {
         let (store, layout) = (&output.host.store, inputs[0].layout());
-        let is_by_rows = matches!(self, Self::Pass(_) | Self::Join(_));
+        let is_by_rows = matches!(self, Self::Pass(_) | Self::Join(_) | Self::Compare(_));
         let page =
             inputs[0].page(store, range, max_rows, if is_by_rows { Cut::Anywhere } else { Cut::BetweenKeys }).await?;
         match self {
@@ -79,9 +85,11 @@ impl Operator {
                 let left = page.sorted(join.lenses[0].wanted(layout).as_deref());
                 join.probe(layout, left, &inputs[1], output).await?
             }
-            Self::Reduce(_) | Self::TopN(_) => {
+            Self::Compare(_) => output.emit(&Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?),
+            Self::Reduce(_) | Self::TopN(_) | Self::Window(_) => {
                 let (keys, first) = page.by_key();
-                output.emit(&self.of_groups(&keys, &[vec![first], locate(store, &inputs[1..], &keys).await?].concat()));
+                let located = [vec![first], locate(store, &inputs[1..], &keys).await?].concat();
+                self.emit_groups(&keys, &located, 1, output).await;
             }
         }
         Ok(Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end })
@@ -96,27 +104,30 @@ impl Operator {
         match self {
             Self::Pass(_) => changes[0].iter().for_each(|part| output.emit(region.select(layout, part).changes())),
             Self::Join(join) => join.update(before, &added_up(), region, output).await?,
-            Self::Reduce(_) | Self::TopN(_) => {
+            Self::Compare(_) => Compare::update(before, &added_up(), region, output).await?,
+            Self::Reduce(_) | Self::TopN(_) | Self::Window(_) => {
                 let (changes, layout) = (added_up(), layout.of_key());
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
                 let before = locate(store, before, &keys).await?;
                 let after: Vec<_> =
                     before.iter().zip(&changes).map(|(input, changes)| input.with(&keys, changes)).collect();
-                output.emit(&self.of_groups(&keys, &before).negated());
-                output.emit(&self.of_groups(&keys, &after));
+                self.emit_groups(&keys, &before, -1, output).await;
+                self.emit_groups(&keys, &after, 1, output).await;
             }
         }
         Ok(())
     }
 
-    /// The whole output for some keys, of an operator whose input can be cut only between keys.
-    fn of_groups(&self, keys: &Sorted, inputs: &[Located]) -> Changes {
-        match self {
+    /// Emits the whole output for some keys times `sign`, of an operator whose input can be cut only between keys.
+    async fn emit_groups(&self, keys: &Sorted, inputs: &[Located], sign: i64, output: &mut Output<'_>) {
+        let rows = match self {
             Self::Reduce(reduce) => reduce.of_groups(keys, inputs),
             Self::TopN(top_n) => top_n.of_groups(keys, &inputs[0]),
-            Self::Pass(_) | Self::Join(_) => unreachable!("its output is by rows"),
-        }
+            Self::Window(window) => return window.emit(keys, &inputs[0], sign, output).await,
+            Self::Pass(_) | Self::Join(_) | Self::Compare(_) => unreachable!("its output is by rows"),
+        };
+        output.emit(&if sign < 0 { rows.negated() } else { rows });
     }
 }
 

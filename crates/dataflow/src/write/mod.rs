@@ -193,7 +193,7 @@ impl Writer<'_> {
         let is_gone = |table| self.catalog.get(table).is_none();
         for write in writes {
             let table = write.table();
-            if table != RelationId::OFFSETS && is_gone(table) {
+            if ![RelationId::OFFSETS, RelationId::CLOCK].contains(&table) && is_gone(table) {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
                 continue;
             }

@@ -273,6 +273,7 @@ impl Cluster {
         self.epoch = self.epoch.next();
         let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
+        self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
         let barrier = Barrier { epoch: self.epoch, at, commit, intake: true, definitions, allowance };
         let mut writes = vec![Vec::new(); self.workers.len()];
         self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
@@ -323,7 +324,7 @@ impl Cluster {
 }
 
 fn recompute(catalog: &Catalog, tables: &Tables, id: RelationId) -> Result<Vec<Row>> {
-    let mut rows = match catalog.get(id).unwrap().view() {
+    let mut rows = match catalog.get(id).and_then(|relation| relation.view()) {
         Some(view) => model::recompute(&view.plan, &|upstream| recompute(catalog, tables, upstream))?,
         None => tables[&id].values().cloned().collect(),
     };

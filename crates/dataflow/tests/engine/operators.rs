@@ -30,6 +30,21 @@ fn left_joins() {
 }
 
 #[test]
+fn mark_joins() {
+    for_seeds(40, |seed| random_history(seed, &[Shape::Join(JoinKind::Mark)], 1));
+}
+
+#[test]
+fn windows() {
+    for_seeds(40, |seed| random_history(seed, &[Shape::Window], 1));
+}
+
+#[test]
+fn comparisons_with_a_bound_that_moves() {
+    for_seeds(60, |seed| random_history(seed, &[Shape::Compare], 1));
+}
+
+#[test]
 fn aggregates_of_joins() {
     let shapes = [Shape::Aggregate, Shape::Join(JoinKind::Inner), Shape::Join(JoinKind::Left)];
     for_seeds(150, |seed| async move { random_history(seed, &shapes, 2).await });

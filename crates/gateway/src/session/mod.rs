@@ -230,10 +230,10 @@ impl Session {
         work: impl FnOnce(&Context) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.login.require(snapshot.catalog(), Role::Reader)?;
-        let (catalog, epoch) = (snapshot.catalog().clone(), snapshot.epoch());
+        let (catalog, epoch, epoch_time) = (snapshot.catalog().clone(), snapshot.epoch(), snapshot.time());
         let (settings, now) = (self.settings.clone(), self.transaction().started_at);
         let setting = move |name: &str| settings.get(name).ok().map(String::from);
-        compute(move || work(&Context { catalog: &catalog, epoch, now, setting: &setting })).await
+        compute(move || work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting })).await
     }
 
     /// Starts a query where it, and the tasks that it spawns, can't hold up any socket.

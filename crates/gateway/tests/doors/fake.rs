@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use std::time::SystemTime;
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
@@ -172,6 +173,10 @@ impl Snapshot for FakeSnapshot {
 
     fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    fn time(&self) -> SystemTime {
+        SystemTime::now()
     }
 
     fn catalog(&self) -> &Arc<Catalog> {

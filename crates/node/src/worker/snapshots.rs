@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -161,6 +162,10 @@ pub(super) struct Pinned {
 impl Snapshot for Pinned {
     fn epoch(&self) -> Epoch {
         self.commit.epoch
+    }
+
+    fn time(&self) -> SystemTime {
+        self.commit.barrier_at
     }
 
     fn catalog(&self) -> &Arc<Catalog> {

@@ -11,7 +11,7 @@ use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::PartitionScan;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Member, ObjectName, RelationId, Result, SqlState};
-use seamline_model::{Row, recompute, rows_of};
+use seamline_model::{Row, clock_at, recompute, rows_of};
 use seamline_store::{ArrangementId, Catalogs, Manifest};
 
 use super::ledger::Table;
@@ -85,7 +85,7 @@ impl Audit {
         }
         self.ledger.check_catalog(&catalog);
 
-        let mut rows = BTreeMap::<_, Result<Vec<Row>>>::new();
+        let mut rows = BTreeMap::from([(RelationId::CLOCK, Ok(clock_at(commit.barrier_at)))]);
         for (id, relation) in catalog.iter() {
             if !relation.is_ready() {
                 rows.insert(id, Err(SqlState::NOT_READY.error("unfinished")));

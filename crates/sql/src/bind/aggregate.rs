@@ -8,16 +8,16 @@ use super::function::Call;
 use super::operator::compute;
 use super::signature::undefined;
 use super::{Binder, Clause};
-use crate::error::{GROUPING_ERROR, INVALID_COLUMN_REFERENCE, unmaintainable, unsupported};
-use crate::rel::{Aggregate, Fold, Sort};
-use crate::scalar::{Arithmetic, Calendar, Comparison, Function, Math, Scalar, Strings, Sums};
+use crate::error::{GROUPING_ERROR, INVALID_COLUMN_REFERENCE, unsupported};
+use crate::rel::{Aggregate, Sort};
+use crate::scalar::{Arithmetic, Arrays, Calendar, Documents, Comparison, Fold, Function, Math, Scalar, Strings, Sums};
 use crate::value::{Rounding, Type};
 
 /// The widest decimal that is summed as an integer. It leaves 14 digits for the number of rows.
 const MAX_SUMMED_PRECISION: u8 = 24;
 
 pub fn is_aggregate(name: &str) -> bool {
-    let names = "count sum avg min max bool_and bool_or every string_agg variance var_samp var_pop stddev stddev_samp stddev_pop";
+    let names = "count sum avg min max bool_and bool_or every string_agg array_agg jsonb_agg variance var_samp var_pop stddev stddev_samp stddev_pop";
     names.split(' ').any(|aggregate| aggregate == name)
 }
 
@@ -98,6 +98,8 @@ impl Folds<'_> {
 pub struct Operands {
     values: Vec<Scalar>,
     order: Vec<Sort>,
+    /// The type of the list that is being made, if the value is the text of an element.
+    list: Option<Type>,
 }
 
 impl Binder<'_> {
@@ -126,9 +128,7 @@ impl Binder<'_> {
 
     /// The arguments of an aggregate. `FILTER` makes the first NULL, which they all skip.
     pub(super) fn operands(&mut self, call: &Call) -> Result<Operands> {
-        if self.in_view && call.name == "string_agg" {
-            return Err(unmaintainable("string_agg"));
-        } else if call.star != call.arguments.is_empty() || call.star && call.name != "count" {
+        if call.star != call.arguments.is_empty() || call.star && call.name != "count" {
             return Err(undefined(&call.name, &[]));
         }
         let wanted =
@@ -143,26 +143,47 @@ impl Binder<'_> {
             return Err(INVALID_COLUMN_REFERENCE
                 .error("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"));
         }
-        if call.name != "string_agg" {
-            order.clear();
+        // An element is never NULL, so it isn't skipped.
+        let list = match (call.name.as_str(), &mut values[..]) {
+            ("array_agg", [value]) => Some((value.ty.array()?, Function::Arrays(Arrays::Quote), value)),
+            ("jsonb_agg", [value]) => Some((Type::Jsonb, Function::Documents(Documents::From), value)),
+            _ => None,
+        };
+        if call.distinct && order.is_empty() && call.name.ends_with("_agg") {
+            let first = list.as_ref().map(|list| list.2.clone());
+            order.extend(first.map(|value| Sort { key: value.key(), descending: false, nulls_first: false }));
         }
+        let list = list.map(|(ty, print, value)| {
+            *value = match ty {
+                Type::Jsonb => Scalar::call(print, vec![value.clone()], ty).cast(Type::Text).or_else(Scalar::literal(Type::Text, "null")),
+                _ => Scalar::call(print, vec![value.clone()], Type::Text),
+            };
+            ty
+        });
         if let Some(filter) = call.filter {
             let test = self.condition(filter, "FILTER")?;
             let first = if values.is_empty() { Scalar::boolean(true) } else { values.remove(0) };
             let null = Scalar::null(first.ty);
             values.insert(0, test.choose(first, null));
         }
-        Ok(Operands { values, order })
+        Ok(Operands { values, order, list })
     }
 }
 
 /// The aggregate with this name.
-pub fn expand(name: &str, Operands { values, order }: Operands, mut folds: Folds) -> Result<Scalar> {
+pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds: Folds) -> Result<Scalar> {
     let mismatch = || undefined(name, &values.iter().cloned().map(Value::from).collect::<Vec<_>>());
     let value = match values.as_slice() {
         [] => return Ok((folds.column)(Aggregate::of(Fold::Count, Vec::new()))),
         [value, separator] if name == "string_agg" && value.ty.is_text() && separator.ty.is_text() => {
             return string_agg(value.clone().cast(Type::Text), separator.clone().cast(Type::Text), order, folds);
+        }
+        [element] if let Some(ty) = list => {
+            let text = |text: &str| Scalar::literal(Type::Text, text);
+            let append = |a, b| Scalar::call(Function::Strings(Strings::Append), vec![a, b], Type::Text);
+            let (open, close) = if ty == Type::Jsonb { ("[", "]") } else { ("{", "}") };
+            let elements = string_agg(element.clone(), text(","), order, folds)?;
+            return Ok(append(append(text(open), elements), text(close)).cast(ty));
         }
         [value] => value.clone(),
         _ => return Err(mismatch()),
@@ -205,9 +226,8 @@ fn string_agg(value: Scalar, separator: Scalar, mut order: Vec<Sort>, folds: Fol
         .count();
     let strings = |function, arguments| Scalar::call(Function::Strings(function), arguments, Type::Text);
     let part = strings(Strings::Append, vec![separator, value]);
-    if folds.distinct {
-        let descending = order.first().is_some_and(|sort| sort.descending);
-        order = vec![Sort { key: part.clone(), descending, nulls_first: false }];
+    if folds.distinct && order.is_empty() {
+        order = vec![Sort { key: part.clone(), descending: false, nulls_first: false }];
     }
     let joined = (folds.column)(Aggregate {
         function: Fold::Concatenate,

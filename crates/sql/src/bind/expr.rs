@@ -393,9 +393,6 @@ pub fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
 /// What to call an expression that we lack.
 fn construct(expr: &Expr) -> &'static str {
     match expr {
-        Expr::Rollup(_) => "ROLLUP",
-        Expr::Cube(_) => "CUBE",
-        Expr::GroupingSets(_) => "GROUPING SETS",
         Expr::SimilarTo { .. } => "SIMILAR TO",
         Expr::Overlay { .. } => "OVERLAY",
         Expr::Collate { .. } => "COLLATE other than \"C\"",

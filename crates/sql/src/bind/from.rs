@@ -11,9 +11,7 @@ use super::function::arguments;
 use super::query::{Output, Table};
 use super::signature::undefined;
 use super::{Binder, Clause, Name, bounded};
-use crate::error::{
-    AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, SYNTAX_ERROR, UNDEFINED_COLUMN, refuse, unmaintainable, unsupported,
-};
+use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, SYNTAX_ERROR, UNDEFINED_COLUMN, refuse, unsupported};
 use crate::parse::fold;
 use crate::rel::{JoinKind, Rel, Source};
 use crate::scalar::{Comparison, Function, Scalar, Var};
@@ -115,22 +113,10 @@ impl Binder<'_> {
                 self.within(Clause::Row("JOIN conditions"), |binder| binder.condition(test, "JOIN/ON"))?.conjuncts();
             self.scope().names = outer;
         }
-        let (right, same) = right.rel.decorrelate(&left.rel, &mut self.ids)?;
+        let (right, same) = self.decorrelate(right.rel, &left.rel)?;
         refuse([(!same.is_empty() && (swapped || kind == JoinKind::Full), "LATERAL with RIGHT or FULL JOIN")])?;
         let (left, right) = if swapped { (right, left.rel) } else { (left.rel, right) };
-        let has_subquery = |test: &Scalar| {
-            self.scopes
-                .last()
-                .into_iter()
-                .flat_map(|scope| &scope.subqueries)
-                .any(|subquery| !subquery.rel.ids().is_disjoint(&test.columns()))
-        };
-        let rel = if tests.iter().any(has_subquery) {
-            refuse([(kind != JoinKind::Inner, "a subquery in the condition of an outer join")])?;
-            self.filter(left.join(kind, right, same), Scalar::test(Function::And, tests))?
-        } else {
-            left.join(kind, right, [tests, same].concat())
-        };
+        let rel = self.join_on([left, right], kind, [tests, same].concat())?;
         Ok(Joined { rel: bounded(if computed.is_empty() { rel } else { rel.extend(computed) })?, names })
     }
 
@@ -149,9 +135,6 @@ impl Binder<'_> {
                 (table, Some(self.qualified(name)?.1), alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
-                if *lateral && self.in_view {
-                    return Err(unmaintainable("LATERAL"));
-                }
                 let names = if *lateral { earlier.to_vec() } else { Vec::new() };
                 let outer = std::mem::replace(&mut self.scope().names, names);
                 let table = self.query(subquery)?;

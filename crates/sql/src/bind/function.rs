@@ -23,7 +23,7 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
 
 /// The better known of PostgreSQL's functions that we lack, and the beginnings of whole families of them.
 const MISSING: &str = "age array* bit_* corr covar_* cot current_* decode div encode factorial format gcd gen_random_uuid \
-    generate_series grouping isfinite json* justify_* lcm localtime make_* mode nextval num_* percentile_* pg_* quote_* \
+    generate_series isfinite json* justify_* lcm localtime make_* mode nextval num_* percentile_* pg_* quote_* \
     regexp_* regr_* row row_to_json set_config sha* string_to_* timeofday timezone to_* txid_* unnest width_bucket";
 
 /// A call's parts.
@@ -80,6 +80,7 @@ impl Binder<'_> {
         let (name, wrong_kind) = (&call.name, seamline_core::SqlState::WRONG_KIND);
         match &function.over {
             Some(over) if is_aggregate(name) || is_window_function(name) => self.window_function(&call, over),
+            None if name == "grouping" => self.grouping_bits(&call),
             None if is_aggregate(name) => self.aggregate(&call),
             None if is_window_function(name) => {
                 Err(wrong_kind.error(format!("window function {name} requires an OVER clause")))
@@ -97,11 +98,7 @@ impl Binder<'_> {
 
     pub(super) fn plain_function(&mut self, name: &str, mut arguments: Vec<Value>) -> Result<Scalar> {
         if CHANGING.split_whitespace().any(|changing| changing == name) {
-            return if self.in_view {
-                Err(unmaintainable(format!("the non-immutable function {name}()")))
-            } else {
-                self.changing(name, arguments)
-            };
+            return self.changing(name, arguments);
         }
         if let Some(value) = self.array_function(name, &arguments)?.or(self.json_function(name, &arguments)?) {
             return Ok(value);
@@ -164,18 +161,21 @@ impl Binder<'_> {
     /// Those that hold for a whole statement become literals.
     fn changing(&mut self, name: &str, arguments: Vec<Value>) -> Result<Scalar> {
         let text = |text: &str| Scalar::literal(Type::Text, text);
-        let now = TimestampMicrosecondArray::from(vec![time::timestamp_of(self.context.now)]);
-        let now = Scalar::literal(Type::TimestampTz, Type::TimestampTz.to_text(&now, 0).unwrap_or_default());
+        let literal = |time| {
+            let time = TimestampMicrosecondArray::from(vec![time::timestamp_of(time)]);
+            Scalar::literal(Type::TimestampTz, Type::TimestampTz.to_text(&time, 0).unwrap_or_default())
+        };
+        let now = |binder: &mut Self| if binder.in_view { binder.clock() } else { literal(binder.now) };
         let setting = self.context.setting;
         Ok(match (name, arguments.as_slice()) {
+            ("now" | "current_timestamp" | "transaction_timestamp", []) => now(self),
+            ("localtimestamp", []) => now(self).cast(Type::Timestamp),
+            ("current_date", []) => now(self).cast(Type::Date),
+            _ if self.in_view => return Err(unmaintainable(format!("the non-immutable function {name}()"))),
+            ("statement_timestamp" | "clock_timestamp", []) => literal(self.context.now),
             ("random", []) => Scalar::call(Function::Random, Vec::new(), Type::Double),
             ("gen_random_uuid", []) => Scalar::call(Function::Random, Vec::new(), Type::Uuid),
             ("current_epoch", []) => Scalar::literal(Type::BigInt, self.context.epoch),
-            ("now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => {
-                now
-            }
-            ("localtimestamp", []) => now.cast(Type::Timestamp),
-            ("current_date", []) => now.cast(Type::Date),
             ("version", []) => text(concat!("PostgreSQL 15.0 (Seamline ", env!("CARGO_PKG_VERSION"), ")")),
             ("current_database" | "current_catalog", []) => text("seamline"),
             ("current_schema", []) => text("public"),

@@ -12,12 +12,15 @@ mod edit;
 mod expr;
 mod from;
 mod function;
+mod group;
 mod operator;
 mod query;
 mod select;
 mod signature;
 mod subquery;
 mod window;
+
+use std::time::SystemTime;
 
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Location;
@@ -54,6 +57,8 @@ pub struct Binder<'a> {
     describing: bool,
     /// Whether the query is a view's, and so must give the same rows whenever it runs.
     in_view: bool,
+    /// What `now()` is, outside views.
+    now: SystemTime,
     ids: Ids,
     /// The innermost is last, in both.
     scopes: Vec<Scope>,
@@ -75,6 +80,8 @@ struct Scope {
     keys: Vec<(Vec<Id>, Vec<Var>)>,
     clause: Clause,
     aggregates: Vec<(Var, Aggregate)>,
+    /// The calls of `GROUPING`.
+    groupings: Vec<(Var, Vec<Scalar>)>,
     windows: Vec<(Var, Window)>,
     named_windows: Vec<NamedWindowDefinition>,
     subqueries: Vec<Subquery>,
@@ -103,7 +110,7 @@ enum Clause {
 impl<'a> Binder<'a> {
     pub fn new(context: &'a Context<'a>, text: &'a str, parameters: Vec<Parameter>, describing: bool) -> Self {
         let (ids, scopes, ctes) = (Ids::default(), vec![Scope::default()], Vec::new());
-        Self { context, text, parameters, describing, in_view: false, ids, scopes, ctes, depth: 0 }
+        Self { context, text, parameters, describing, in_view: false, now: context.now, ids, scopes, ctes, depth: 0 }
     }
 
     pub fn parameter_types(&self) -> Vec<Type> {
@@ -115,6 +122,7 @@ impl<'a> Binder<'a> {
             Syntax::Control(_) => return Err(SqlState::INTERNAL.error("this statement is for the session")),
             Syntax::Command(command) => Statement::Command(command.clone()),
             Syntax::Query(query) => {
+                self.now = self.context.epoch_time;
                 let table = self.query(query)?;
                 Statement::Query(self.finish(table))
             }

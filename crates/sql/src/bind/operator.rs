@@ -109,7 +109,7 @@ impl Binder<'_> {
 
     pub(super) fn compare(&mut self, comparison: Comparison, left: Value, right: Value) -> Result<Scalar> {
         let (left, right) = self.comparable(comparison, left, right)?;
-        Ok(left.compare(comparison, right))
+        Ok(self.compare_keys(left, comparison, right))
     }
 
     /// The keys by which two values are compared.

@@ -12,11 +12,11 @@ use super::coerce::{Value, common_type};
 use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, bounded};
 use crate::error::{
     DUPLICATE_ALIAS, INVALID_COLUMN_REFERENCE, INVALID_LIMIT, INVALID_OFFSET, SYNTAX_ERROR, TOO_MANY_COLUMNS, refuse,
-    unmaintainable, unsupported,
+    unsupported,
 };
 use crate::parse::fold;
-use crate::rel::{Aggregate, Fold, Rel, Sort, Window, keep};
-use crate::scalar::{Comparison, Scalar, Var};
+use crate::rel::{Aggregate, Rel, Sort, Window, keep};
+use crate::scalar::{Comparison, Fold, Scalar, Var};
 use crate::value::Type;
 
 /// A bound query.
@@ -249,8 +249,6 @@ impl Binder<'_> {
         let name = operator.to_string();
         if left.columns.len() != right.columns.len() {
             return Err(SYNTAX_ERROR.error(format!("each {name} query must have the same number of columns")));
-        } else if self.in_view && all && *operator != SetOperator::Union {
-            return Err(unmaintainable(format!("{name} ALL")));
         }
         refuse([(left.columns.is_empty(), "a set operation without columns")])?;
         let mut columns = Vec::new();
@@ -287,11 +285,10 @@ impl Binder<'_> {
         let tagged = sides.into_iter().zip(0..).map(|(mut rel, side)| {
             if all {
                 let partition = rel.columns().into_iter().map(|var| Scalar::from(var).key()).collect();
-                rel = Rel::Window(
-                    Box::new(rel),
+                rel = rel.windows(vec![(
                     self.ids.var(Type::BigInt),
                     Window::rank(Ranking::RowNumber, partition, Vec::new()),
-                );
+                )]);
             }
             rel.extend(vec![self.ids.define(Scalar::literal(Type::Int, side))])
         });

@@ -1,11 +1,10 @@
 //! One `SELECT`, its clauses in the order of their meaning: `FROM`, `WHERE`, groups, `HAVING`, windows, the list,
 //! `DISTINCT`.
 
-use std::collections::BTreeSet;
 use std::mem;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, Expr, GroupByExpr, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    self, Distinct, Expr, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
 };
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
@@ -15,12 +14,12 @@ use super::expr::{sql_type, trim_function, unnest};
 use super::function::arguments;
 use super::query::{Table, sorted_by};
 use super::{Binder, Clause, bounded};
-use crate::error::{AMBIGUOUS_COLUMN, GROUPING_ERROR, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, refuse, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, refuse, unsupported};
 use crate::parse::fold;
-use crate::rel::{Fold, JoinKind, Rel, Sort, Window, keep};
-use crate::scalar::{Id, Scalar, Var};
+use crate::rel::{JoinKind, Rel, Sort, Window, keep};
+use crate::scalar::Scalar;
 
-type Outputs = Vec<(String, Value)>;
+pub type Outputs = Vec<(String, Value)>;
 
 impl Binder<'_> {
     /// Also binds the query's `ORDER BY`, which sees what the list sees. The result has the columns that it needs.
@@ -51,10 +50,11 @@ impl Binder<'_> {
         let distinct_on = distinct_on.iter().map(|key| Ok(self.output_or_expr(key, &outputs, "DISTINCT ON")?.key()));
         let mut distinct_on: Vec<_> = distinct_on.collect::<Result<_>>()?;
 
-        let keys = self.group_keys(&select.group_by, &outputs)?;
-        let is_grouped = !keys.is_empty() || having.is_some() || !self.scope().aggregates.is_empty();
+        let (grouping, scope) = (self.grouping(&select.group_by, &outputs)?, self.scope());
+        let is_grouped =
+            grouping.is_some() || having.is_some() || !scope.aggregates.is_empty() || !scope.groupings.is_empty();
         refuse([
-            (series.is_some() && !keys.is_empty(), "generate_series in the list of a query with GROUP BY"),
+            (series.is_some() && grouping.is_some(), "generate_series in the list of a query with GROUP BY"),
             (outputs.is_empty() && select.distinct.is_some(), "DISTINCT without columns"),
         ])?;
         if is_grouped {
@@ -63,21 +63,18 @@ impl Binder<'_> {
                 .filter_map(|(_, value)| if let Value::Typed(scalar) = value { Some(scalar) } else { None });
             let above =
                 typed.chain(&mut having).chain(order.iter_mut().map(|sort| &mut sort.key)).chain(&mut distinct_on);
-            rel = self.group(rel, keys, above.collect())?;
+            rel = self.group(rel, grouping, above.collect())?;
         }
         if let Some(test) = having {
             rel = self.filter(rel, test)?;
         }
-        for (var, mut window) in mem::take(&mut self.scope().windows) {
-            if window.order.is_empty() && window.goes_row_by_row() {
-                window.order = rel.expose_order(&mut self.ids);
-            }
-            rel = bounded(Rel::Window(
-                Box::new(self.attach(rel, window.operands().map(|operand| &*operand))?),
-                var,
-                window,
-            ))?;
+        let (mut windows, mut inner_order) = (mem::take(&mut self.scope().windows), None);
+        for (_, window) in windows.iter_mut().filter(|(_, window)| window.order.is_empty() && window.goes_row_by_row())
+        {
+            window.order = inner_order.get_or_insert_with(|| rel.expose_order(&mut self.ids)).clone();
         }
+        let operands = windows.iter_mut().flat_map(|(_, window)| window.operands()).map(|operand| &*operand);
+        rel = bounded(self.attach(rel, operands)?.windows(windows))?;
         if let Some(series) = series {
             rel = rel.join(JoinKind::Inner, series, Vec::new());
         }
@@ -206,102 +203,6 @@ impl Binder<'_> {
             }
             _ => self.scalar(expr),
         }
-    }
-
-    fn group_keys(&mut self, group_by: &GroupByExpr, outputs: &Outputs) -> Result<Vec<Scalar>> {
-        let items = match group_by {
-            GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
-            _ => return Err(unsupported("this form of GROUP BY")),
-        };
-        let items = items
-            .iter()
-            .flat_map(|item| if let Expr::Tuple(row) = item { row.as_slice() } else { std::slice::from_ref(item) });
-        let mut keys = Vec::new();
-        for item in items {
-            // Here, unlike in ORDER BY, an input's column hides the list's.
-            let is_input =
-                matches!(item, Expr::Identifier(name) if self.scope().names.iter().any(|own| own.column == fold(name)));
-            let key = self.within(Clause::Row("GROUP BY"), |binder| match is_input {
-                true => binder.scalar(item),
-                false => binder.output_or_expr(item, outputs, "GROUP BY"),
-            })?;
-            let (read, scope) = (key.columns(), self.scope());
-            if scope
-                .aggregates
-                .iter()
-                .map(|own| own.0)
-                .chain(scope.windows.iter().map(|own| own.0))
-                .any(|var| read.contains(&var.id))
-            {
-                return Err(GROUPING_ERROR.error("aggregate and window functions are not allowed in GROUP BY"));
-            }
-            keys.push(key);
-        }
-        refuse([(
-            keys.is_empty() && !matches!(group_by, GroupByExpr::Expressions(items, _) if items.is_empty()),
-            "GROUP BY ()",
-        )])?;
-        Ok(keys)
-    }
-
-    /// Groups `rel`, and puts the expressions `above` the groups in terms of their keys.
-    fn group(&mut self, mut rel: Rel, values: Vec<Scalar>, above: Vec<&mut Scalar>) -> Result<Rel> {
-        let (input, mut aggregates) = (rel.ids(), mem::take(&mut self.scope().aggregates));
-        for (_, aggregate) in &mut aggregates {
-            if aggregate.function == Fold::Concatenate && aggregate.order.is_empty() {
-                aggregate.order = rel.expose_order(&mut self.ids);
-            }
-        }
-        let operands = aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.operands()).map(|operand| &*operand);
-        let rel = self.attach(rel, values.iter().chain(operands))?;
-        // A plain column keeps its id, so whatever reads it, subqueries included, needs no change.
-        let mut keys: Vec<(Var, Scalar)> = Vec::new();
-        for value in values {
-            let key = match value.as_var().filter(|var| input.contains(&var.id)) {
-                Some(var) => (var, value),
-                None => self.ids.define(value),
-            };
-            if keys.iter().all(|other| other.0.id != key.0.id) {
-                keys.push(key);
-            }
-        }
-        let scope = self.scope();
-        let mut read = BTreeSet::<Id>::new();
-        let mut regroup = |scalar: &mut Scalar| {
-            scalar.replace(&|part| {
-                keys.iter().find(|key| key.1 == *part && part.as_literal().is_none()).map(|key| key.0.into())
-            });
-            read.extend(scalar.columns());
-        };
-        above
-            .into_iter()
-            .chain(scope.windows.iter_mut().flat_map(|(_, window)| window.operands()))
-            .for_each(&mut regroup);
-        for subquery in scope.subqueries.iter_mut().rev() {
-            if !subquery.rel.ids().is_disjoint(&read) {
-                subquery.tests.iter_mut().for_each(|test| {
-                    test.replace(&|part| keys.iter().find(|key| key.1 == *part).map(|key| key.0.into()))
-                });
-                read.extend(subquery.reads());
-            }
-        }
-        let grouped: BTreeSet<Id> = keys.iter().map(|key| key.0.id).collect();
-        for id in &(&(&read & &input) - &grouped) {
-            // A primary key determines the rest of its row.
-            let determined =
-                scope.keys.iter().filter(|(key, _)| key.iter().all(|id| grouped.contains(id))).flat_map(|(_, row)| row);
-            let Some(&var) = determined.into_iter().find(|var| var.id == *id) else {
-                let name = scope.names.iter().find(|name| name.value.columns().contains(id));
-                let name =
-                    name.map(|name| name.table.iter().chain([&name.column]).cloned().collect::<Vec<_>>().join("."));
-                let name = name.unwrap_or_default();
-                return Err(GROUPING_ERROR.error(format!(
-                    "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
-                )));
-            };
-            keys.push((var, var.into()));
-        }
-        Ok(rel.group(&mut self.ids, keys, aggregates))
     }
 }
 

@@ -1,4 +1,7 @@
-//! Subqueries in expressions. Each becomes a relation with at most one match for a row, and a left join to it.
+//! Subqueries in expressions. Each becomes a relation with at most one match for a row, and a join to it.
+//!
+//! A view's `now()` is such a subquery too, with one row. Joined to all rows, a value that keeps changing would change
+//! them all. So a view asks only how each row compares with it: see [`JoinKind::Compare`].
 
 use std::collections::BTreeSet;
 
@@ -6,75 +9,184 @@ use datafusion::sql::sqlparser::ast::{Expr, Query};
 use seamline_core::Result;
 
 use super::expr::unnest;
-use super::query::Table;
 use super::{Binder, bounded};
-use crate::error::{SYNTAX_ERROR, refuse, unmaintainable};
-use crate::rel::{Aggregate, Fold, JoinKind, Rel};
-use crate::scalar::{Comparison, Function, Id, Scalar};
+use crate::error::{SYNTAX_ERROR, refuse, unsupported};
+use crate::rel::{Aggregate, JoinKind, Rel, Source};
+use crate::scalar::{Comparison, Fold, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
 
+#[derive(Clone)]
 pub struct Subquery {
     pub rel: Rel,
+    /// It is `Inner` for those that always have just one row.
+    pub kind: JoinKind,
     /// What a match needs, beside whatever `rel` reads of the row.
     pub tests: Vec<Scalar>,
 }
 
 impl Subquery {
+    /// The columns that it adds to a row.
+    pub fn ids(&self) -> BTreeSet<Id> {
+        self.kind.columns(&self.rel).iter().map(|var| var.id).collect()
+    }
+
     pub fn reads(&self) -> BTreeSet<Id> {
         self.tests.iter().flat_map(Scalar::columns).chain(self.rel.free()).collect()
     }
 }
 
-impl Binder<'_> {
-    fn subquery(&mut self, query: &Query, construct: &str) -> Result<Table> {
-        if self.in_view {
-            Err(unmaintainable(format!("a subquery in an expression ({construct})")))
-        } else {
-            self.query(query)
+fn number(value: i64) -> Scalar {
+    Scalar::literal(Type::BigInt, value)
+}
+
+/// What lies below the projections at the top of `rel`, and `value` in its terms.
+fn unprojected(rel: &Rel, mut value: Scalar) -> (&Rel, Scalar) {
+    match rel {
+        Rel::Project(input, columns) if !columns.iter().any(|column| column.1.is_volatile()) && value.size() < 100 => {
+            value.inline(columns);
+            unprojected(input, value)
         }
+        _ => (rel, value),
+    }
+}
+
+/// Where only truth counts, `x IN (...)` needn't tell false from NULL.
+fn whether_true(test: Scalar) -> Scalar {
+    let unknown_or_false = [Scalar::null(Type::Boolean), Scalar::boolean(false)];
+    match (&test.node, test.arguments()) {
+        (Node::Call(Function::Or, _), [found, Scalar { node: Node::Call(Function::Case, branches), .. }])
+            if branches[1..] == unknown_or_false =>
+        {
+            found.clone()
+        }
+        _ => test,
+    }
+}
+
+impl Binder<'_> {
+    /// The time of the epoch that a view is at.
+    pub(super) fn clock(&mut self) -> Scalar {
+        let is_clock = |subquery: &&Subquery| matches!(subquery.rel, Rel::Scan(Source::Clock, _));
+        if let Some(known) = self.scope().subqueries.iter().find(is_clock) {
+            return known.rel.columns()[0].into();
+        }
+        let now = self.ids.var(Type::TimestampTz);
+        self.set_aside(Rel::Scan(Source::Clock, vec![(now, 0)]), JoinKind::Inner, Vec::new());
+        now.into()
+    }
+
+    fn set_aside(&mut self, rel: Rel, kind: JoinKind, tests: Vec<Scalar>) {
+        self.scope().subqueries.push(Subquery { rel, kind, tests });
+    }
+
+    /// A comparison of two keys, of which one may come from a subquery with just one row.
+    pub(super) fn compare_keys(&mut self, left: Scalar, comparison: Comparison, right: Scalar) -> Scalar {
+        if self.in_view && comparison != Comparison::Same {
+            for (value, comparison, bound) in [(&left, comparison, &right), (&right, comparison.flip(), &left)] {
+                if let Some(sign) = self.sign(value, bound) {
+                    let test = Scalar::from(sign).compare(comparison, number(0));
+                    // The sign is computed for all rows and ignores errors. They are raised here, where SQL would.
+                    return if value.can_fail() { value.is_null().choose(Scalar::null(test.ty), test) } else { test };
+                }
+            }
+        }
+        left.compare(comparison, right)
+    }
+
+    /// A column that says how `value` compares with `bound`, if that comes from one row alone.
+    fn sign(&mut self, value: &Scalar, bound: &Scalar) -> Option<Var> {
+        let (read, subqueries) = (bound.columns(), &self.scopes.last()?.subqueries);
+        let source = subqueries.iter().find(|it| it.kind == JoinKind::Inner && read.is_subset(&it.ids()));
+        let source = source.filter(|source| !read.is_empty() && value.columns().is_disjoint(&source.ids()))?;
+        let value = value.clone().or_null();
+        let known = subqueries.iter().find_map(|known| match (known.kind, &known.rel) {
+            (JoinKind::Compare(sign), Rel::Project(_, own)) if own[0].1 == *bound => {
+                (known.tests[0].arguments()[0] == value).then_some(sign)
+            }
+            _ => None,
+        });
+        if known.is_some() {
+            return known;
+        }
+        let (sign, bound) = (self.ids.var(Type::BigInt), self.ids.define(bound.clone()));
+        let test = value.compare(Comparison::Equal, bound.0.into());
+        self.set_aside(source.rel.clone().project(vec![bound]), JoinKind::Compare(sign), vec![test]);
+        Some(sign)
     }
 
     /// Aggregates over all rows of `rel`.
-    fn summarize<const N: usize>(&mut self, rel: Rel, aggregates: [Aggregate; N]) -> [Scalar; N] {
-        let aggregates = aggregates.map(|aggregate| (self.ids.var(aggregate.ty()), aggregate));
-        let columns = aggregates.each_ref().map(|(var, _)| Scalar::from(*var));
-        self.scope().subqueries.push(Subquery { rel: rel.aggregate(Vec::new(), aggregates.into()), tests: Vec::new() });
+    fn summarize(&mut self, rel: Rel, aggregates: impl IntoIterator<Item = Aggregate>) -> Vec<Scalar> {
+        let aggregates = Vec::from_iter(aggregates.into_iter().map(|it| (self.ids.var(it.ty()), it)));
+        let columns = aggregates.iter().map(|(var, aggregate)| aggregate.or_of_nothing(*var)).collect();
+        let summary = rel.aggregate(Vec::new(), aggregates);
+        match summary.free().is_empty() {
+            true => self.set_aside(summary, JoinKind::Inner, Vec::new()),
+            // With a key, it needs no rows for the outer values that have none.
+            false => {
+                let Rel::Aggregate { input, aggregates, .. } = summary else { unreachable!("just made") };
+                let key = self.ids.define(Scalar::boolean(true));
+                self.set_aside(input.aggregate(vec![key], aggregates), JoinKind::Left, Vec::new());
+            }
+        }
         columns
+    }
+
+    /// The least or greatest of some values of `rel`, and what else is asked about its rows.
+    fn extreme(&mut self, rel: Rel, fold: Fold, value: Scalar, other: Option<Aggregate>) -> (Scalar, Option<Scalar>) {
+        let mut columns = Vec::new();
+        let extreme = Aggregate::extreme(fold, value, |extreme| {
+            columns = self.summarize(rel, [extreme].into_iter().chain(other));
+            columns.remove(0)
+        });
+        (extreme, columns.pop())
     }
 
     /// Whether `rel` has a row for which the second of each pair equals the first.
     fn has_match(&mut self, rel: Rel, pairs: Vec<(Scalar, Scalar)>) -> Scalar {
+        if pairs.is_empty() && rel.free().is_empty() {
+            let count = self.summarize(rel, [Aggregate::of(Fold::Count, Vec::new())]).remove(0);
+            return self.compare_keys(count, Comparison::Greater, number(0));
+        }
         let (outer, mut keys): (Vec<_>, Vec<_>) =
             pairs.into_iter().map(|(outer, own)| (outer, self.ids.define(own))).unzip();
         let tests =
             outer.into_iter().zip(&keys).map(|(outer, key)| outer.compare(Comparison::Equal, key.0.into())).collect();
-        keys.push(self.ids.define(Scalar::boolean(true)));
-        let mark = Scalar::from(keys[keys.len() - 1].0);
-        self.scope().subqueries.push(Subquery { rel: rel.aggregate(keys, Vec::new()), tests });
-        mark.is_null().not()
+        let (mark, always) = self.ids.define(Scalar::boolean(true));
+        if self.in_view {
+            self.set_aside(rel.project(keys), JoinKind::Mark(mark), tests);
+            return mark.into();
+        }
+        // A read holds the subquery's rows in memory, so it keeps each once.
+        keys.push((mark, always));
+        self.set_aside(rel.aggregate(keys, Vec::new()), JoinKind::Left, tests);
+        Scalar::from(mark).is_null().not()
     }
 
     pub(super) fn exists(&mut self, query: &Query) -> Result<Scalar> {
-        let table = self.subquery(query, "EXISTS")?;
+        let table = self.query(query)?;
         Ok(self.has_match(table.rel, Vec::new()))
     }
 
     pub(super) fn scalar_subquery(&mut self, query: &Query) -> Result<Scalar> {
-        let table = self.subquery(query, "a scalar subquery")?;
+        let table = self.query(query)?;
         let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
-        let mut count = Scalar::null(Type::BigInt);
-        let value = Aggregate::extreme(Fold::Min, var.into(), |only| {
-            let [value, rows] = self.summarize(table.rel, [only, Aggregate::of(Fold::Count, Vec::new())]);
-            count = rows;
-            value
-        });
-        Ok(Scalar::test(Function::AtMostOne, vec![count]).choose(value, Scalar::null(var.ty)))
+        if let (Rel::Aggregate { input, keys, aggregates }, mut value) = unprojected(&table.rel, var.into())
+ && keys.is_empty()
+            && aggregates.iter().any(|(var, _)| value.columns().contains(&var.id))
+        {
+            let columns = self.summarize((**input).clone(), aggregates.iter().map(|(_, call)| call.clone()));
+            value.inline(&Vec::from_iter(aggregates.iter().map(|(var, _)| *var).zip(columns)));
+            return Ok(value);
+        }
+        let (value, count) =
+            self.extreme(table.rel, Fold::Min, var.into(), Some(Aggregate::of(Fold::Count, Vec::new())));
+        Ok(Scalar::test(Function::AtMostOne, count.into_iter().collect()).choose(value, Scalar::null(var.ty)))
     }
 
     /// True if the comparison is true for some row; if not, NULL if it is NULL for some row; if not, false.
     pub(super) fn any(&mut self, left: &Expr, comparison: Comparison, query: &Query) -> Result<Scalar> {
         let left = if let Expr::Tuple(row) = unnest(left) { self.exprs(row)? } else { vec![self.expr(left)?] };
-        let table = self.subquery(query, "IN, ANY or ALL")?;
+        let table = self.query(query)?;
         if left.len() != table.columns.len() {
             return Err(SYNTAX_ERROR.error(format!(
                 "subquery has too {} columns",
@@ -90,20 +202,50 @@ impl Binder<'_> {
             .zip(table.vars())
             .map(|(left, own)| self.comparable(comparison, left, Scalar::from(own).into()));
         let pairs: Vec<_> = pairs.collect::<Result<_>>()?;
-        let tests: Vec<_> = pairs.iter().map(|(outer, own)| outer.clone().compare(comparison, own.clone())).collect();
         let found = match comparison {
             Comparison::Equal => self.has_match(table.rel.clone(), pairs.clone()),
-            _ => self.has_match(table.rel.clone().filter(tests.clone()), Vec::new()),
+            _ => self.beats_an_extreme(&table.rel, comparison, &pairs[0]),
         };
         let unknown = if let [(outer, own)] = pairs.as_slice() {
             let counts = [Aggregate::of(Fold::Count, Vec::new()), Aggregate::of(Fold::Count, vec![own.clone()])];
-            let [rows, values] = self.summarize(table.rel, counts);
-            let comparable = outer.is_null().choose(Scalar::literal(Type::BigInt, 0), values);
-            rows.compare(Comparison::Greater, comparable)
+            let counts = self.summarize(table.rel, counts);
+            // 2 with a NULL, 1 with any other row, or else 0: unlike the counts, that seldom changes.
+            let exceeds = |other: &Scalar| counts[0].clone().compare(Comparison::Greater, other.clone());
+            let doubt = exceeds(&counts[1]).choose(number(2), exceeds(&number(0)).choose(number(1), number(0)));
+            self.compare_keys(outer.is_null().choose(number(0), number(1)), Comparison::Less, doubt)
         } else {
+            let tests = pairs.into_iter().map(|(outer, own)| outer.compare(comparison, own)).collect();
             self.has_match(table.rel.filter(vec![Scalar::test(Function::And, tests).is_null()]), Vec::new())
         };
         Ok(Scalar::test(Function::Or, vec![found, unknown.choose(Scalar::null(Type::Boolean), Scalar::boolean(false))]))
+    }
+
+    /// Whether an inequality holds for some row, which it does if it holds for the least or the greatest.
+    fn beats_an_extreme(&mut self, rel: &Rel, comparison: Comparison, (outer, own): &(Scalar, Scalar)) -> Scalar {
+        let folds: &[Fold] = match comparison {
+            Comparison::Less | Comparison::AtMost => &[Fold::Max],
+            Comparison::Greater | Comparison::AtLeast => &[Fold::Min],
+            _ => &[Fold::Min, Fold::Max],
+        };
+        let tests = folds.iter().map(|&fold| {
+            let (extreme, _) = self.extreme(rel.clone(), fold, own.clone(), None);
+            self.compare_keys(outer.clone(), comparison, extreme)
+        });
+        Scalar::test(Function::IsTrue, vec![Scalar::test(Function::Or, tests.collect())])
+    }
+
+    /// The subqueries that are needed to compute these expressions from the columns `present`, in order.
+    fn needed<'s>(&mut self, present: &BTreeSet<Id>, scalars: impl IntoIterator<Item = &'s Scalar>) -> Vec<Subquery> {
+        let (mut read, mut needed) = (BTreeSet::from_iter(scalars.into_iter().flat_map(Scalar::columns)), Vec::new());
+        // One may read those that were met before it.
+        for subquery in self.scope().subqueries.iter().rev() {
+            let own = subquery.ids();
+            if !own.is_disjoint(&read) && own.is_disjoint(present) {
+                read.extend(subquery.reads());
+                needed.insert(0, subquery.clone());
+            }
+        }
+        needed
     }
 
     /// `rel`, joined to the subqueries that these expressions read.
@@ -111,31 +253,49 @@ impl Binder<'_> {
         if self.scope().subqueries.is_empty() {
             return Ok(rel);
         }
-        let mut read: BTreeSet<Id> = scalars.into_iter().flat_map(Scalar::columns).collect();
-        let (present, mut needed) = (rel.ids(), Vec::new());
-        // One may read those that were met before it.
-        for subquery in self.scope().subqueries.iter().rev() {
-            let own = subquery.rel.ids();
-            if !own.is_disjoint(&read) && own.is_disjoint(&present) {
-                read.extend(subquery.reads());
-                needed.push((subquery.rel.clone(), subquery.tests.clone()));
-            }
-        }
-        let mut joined = rel.clone();
-        for (subquery, tests) in needed.into_iter().rev() {
+        let (present, mut joined) = (rel.ids(), rel.clone());
+        for Subquery { rel: subquery, kind, tests } in self.needed(&present, scalars) {
             let reads_others = !subquery.free().is_disjoint(&(&joined.ids() - &present));
-            let (subquery, same) = subquery.decorrelate(if reads_others { &joined } else { &rel }, &mut self.ids)?;
-            joined = bounded(joined.join(JoinKind::Left, subquery, [tests, same].concat()))?;
+            let (subquery, same) = self.decorrelate(subquery, if reads_others { &joined } else { &rel })?;
+            joined = bounded(joined.join(kind, subquery, [tests, same].concat()))?;
         }
         Ok(joined)
     }
 
+    /// A subquery for all rows of `outer` at once, and the tests that match its rows to theirs. A read often wants it
+    /// for few rows, which is what the domain is good at.
+    pub(super) fn decorrelate(&mut self, subquery: Rel, outer: &Rel) -> Result<(Rel, Vec<Scalar>)> {
+        match self.in_view.then(|| subquery.clone().lift(&outer.ids(), &mut self.ids)).flatten() {
+            Some(lifted) => Ok(lifted),
+            None => subquery.decorrelate(outer, &mut self.ids),
+        }
+    }
+
     /// The rows of `rel` that pass. The tests without subqueries go first, so that those have less to do.
     pub(super) fn filter(&mut self, rel: Rel, test: Scalar) -> Result<Rel> {
-        let of_subqueries: BTreeSet<Id> =
-            self.scope().subqueries.iter().flat_map(|subquery| subquery.rel.ids()).collect();
-        let (plain, others): (Vec<_>, Vec<_>) =
-            test.conjuncts().into_iter().partition(|test| test.columns().is_disjoint(&of_subqueries));
+        let of_subqueries: BTreeSet<Id> = self.scope().subqueries.iter().flat_map(Subquery::ids).collect();
+        let tests = test.conjuncts().into_iter().map(whether_true);
+        let (plain, others): (Vec<_>, Vec<_>) = tests.partition(|test| test.columns().is_disjoint(&of_subqueries));
         Ok(self.attach(rel.filter(plain), &others)?.filter(others))
+    }
+
+    /// A join whose tests may have subqueries. An outer join's are computed beforehand, each beside the side that it reads.
+    pub(super) fn join_on(&mut self, mut sides: [Rel; 2], kind: JoinKind, tests: Vec<Scalar>) -> Result<Rel> {
+        let (tests, own) = (Vec::from_iter(tests.into_iter().map(whether_true)), sides.each_ref().map(Rel::ids));
+        let needed = self.needed(&(&own[0] | &own[1]), &tests);
+        if kind == JoinKind::Inner && !needed.is_empty() {
+            let [left, right] = sides;
+            return self.filter(left.join(kind, right, Vec::new()), Scalar::test(Function::And, tests));
+        }
+        for subquery in needed {
+            let (reads, present) = (subquery.reads(), sides.each_ref().map(Rel::ids));
+            let side = [1, 0].into_iter().find(|side| reads.is_disjoint(&present[1 - side]));
+            let side =
+                side.ok_or_else(|| unsupported("in the condition of an outer join, a subquery that reads both sides"))?;
+            let columns = Vec::from_iter(subquery.kind.columns(&subquery.rel).into_iter().map(Scalar::from));
+            sides[side] = self.attach(std::mem::replace(&mut sides[side], Rel::unit()), &columns)?;
+        }
+        let [left, right] = sides;
+        Ok(left.join(kind, right, tests))
     }
 }

@@ -7,16 +7,14 @@ use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
 use super::aggregate::{Folds, expand, is_aggregate};
-use super::coerce::Value;
+use super::coerce::{Value, wider};
 use super::function::Call;
 use super::signature::undefined;
 use super::{Binder, Clause};
-use crate::error::{
-    INVALID_FRAME_SIZE, INVALID_NTILE, UNDEFINED_OBJECT, WINDOWING_ERROR, refuse, unmaintainable, unsupported,
-};
+use crate::error::{INVALID_FRAME_SIZE, INVALID_NTILE, UNDEFINED_OBJECT, WINDOWING_ERROR, refuse, unsupported};
 use crate::parse::fold;
-use crate::rel::{Aggregate, Frame, Window, WindowFunction};
-use crate::scalar::Scalar;
+use crate::rel::{Aggregate, Sort, Window};
+use crate::scalar::{Comparison, Frame, Function, Node, Scalar, Unit, WindowFunction};
 use crate::value::Type;
 
 const CLAUSE: Clause = Clause::Grouped("a window function or definition");
@@ -40,14 +38,11 @@ impl Binder<'_> {
         let name = call.name.as_str();
         if let Clause::Row(clause) | Clause::Grouped(clause) = self.scope().clause {
             return Err(WINDOWING_ERROR.error(format!("window functions are not allowed in {clause}")));
-        } else if self.in_view && ranking(name).is_none() {
-            return Err(unmaintainable(format!("the window function {name}() OVER")));
         }
         refuse([
             (call.distinct, "DISTINCT in a window function"),
             (!call.order.is_empty(), "ORDER BY among a window function's arguments"),
             (call.filter.is_some() && !is_aggregate(name), "FILTER for a window function that is no aggregate"),
-            (name == "string_agg", "string_agg as a window function"),
         ])?;
         let over = self.within(CLAUSE, |binder| match over {
             WindowType::WindowSpec(spec) => binder.window(spec),
@@ -141,17 +136,15 @@ impl Binder<'_> {
         for item in &spec.order_by {
             window.order.push(self.sort(item)?);
         }
-        window.frame = match &spec.window_frame {
-            Some(frame) => self.frame(frame, !window.order.is_empty())?,
-            None => Frame { by_peers: true, start: None, end: Some(0) },
-        };
-        if window.frame.by_peers && window.order.is_empty() {
-            window.frame = Frame { by_peers: false, start: None, end: None };
+        let default = WindowFrame::default();
+        (window.frame, window.ends) = self.frame(spec.window_frame.as_ref().unwrap_or(&default), &window.order)?;
+        if window.frame.unit == Unit::Peers && window.order.is_empty() {
+            window.frame = Frame { unit: Unit::Rows, start: None, end: None };
         }
         Ok(window)
     }
 
-    fn frame(&mut self, frame: &WindowFrame, is_ordered: bool) -> Result<Frame> {
+    fn frame(&mut self, frame: &WindowFrame, order: &[Sort]) -> Result<(Frame, Vec<Scalar>)> {
         use WindowFrameBound::{CurrentRow, Following, Preceding};
         let bounds = (&frame.start_bound, frame.end_bound.as_ref().unwrap_or(&CurrentRow));
         if matches!(
@@ -162,11 +155,14 @@ impl Binder<'_> {
                 | (Following(_) | CurrentRow, Preceding(_))
         ) {
             return Err(WINDOWING_ERROR.error("a frame cannot end before it starts"));
-        } else if frame.units == WindowFrameUnits::Groups && !is_ordered {
+        } else if frame.units == WindowFrameUnits::Groups && order.is_empty() {
             return Err(WINDOWING_ERROR.error("GROUPS mode requires an ORDER BY clause"));
         }
+        let has_offset = |bound| matches!(bound, &Preceding(Some(_)) | &Following(Some(_)));
+        if frame.units == WindowFrameUnits::Range && (has_offset(bounds.0) || has_offset(bounds.1)) {
+            return self.frame_of_values([bounds.0, bounds.1], order);
+        }
         let mut distance = |expr: &Expr| {
-            refuse([(frame.units == WindowFrameUnits::Range, "RANGE with an offset")])?;
             let value = self.expr(expr)?;
             match self.count_of(value, Type::BigInt, "a frame")?.unwrap_or(0) {
                 ..0 => Err(INVALID_FRAME_SIZE.error("frame offset must not be negative")),
@@ -178,9 +174,44 @@ impl Binder<'_> {
             Preceding(rows) => rows.as_deref().map(|rows| Ok(-distance(rows)?)).transpose(),
             Following(rows) => rows.as_deref().map(&mut distance).transpose(),
         };
-        match (end(bounds.0)?, end(bounds.1)?) {
-            (Some(start), Some(end)) if start > end => Err(unsupported("a frame that is always empty")),
-            (start, end) => Ok(Frame { by_peers: frame.units != WindowFrameUnits::Rows, start, end }),
+        let unit = if frame.units == WindowFrameUnits::Rows { Unit::Rows } else { Unit::Peers };
+        Ok((Frame { unit, start: end(bounds.0)?, end: end(bounds.1)? }, Vec::new()))
+    }
+
+    /// `RANGE` with an offset, and each row's value with those at the ends of its frame.
+    fn frame_of_values(&mut self, bounds: [&WindowFrameBound; 2], order: &[Sort]) -> Result<(Frame, Vec<Scalar>)> {
+        use WindowFrameBound::{Following, Preceding};
+        let &[Sort { ref key, descending, nulls_first }] = order else {
+            return Err(WINDOWING_ERROR.error("RANGE with an offset requires exactly one ORDER BY column"));
+        };
+        let value = if let Node::Call(Function::Key, of) = &key.node { of[0].clone() } else { key.clone() };
+        // The values are widened, so that no end overflows.
+        let (wide, offset_type) = match value.ty {
+            ty if ty.is_integer() => (Type::inferred(19, 0), Type::BigInt),
+            ty if ty.is_float() => (Type::Double, Type::Double),
+            ty if ty.is_number() => (ty, Type::Numeric),
+            Type::Date => (Type::Timestamp, Type::Interval),
+            ty @ (Type::Timestamp | Type::TimestampTz | Type::Interval) => (ty, Type::Interval),
+            ty => return Err(unsupported(format!("RANGE with an offset, for type {ty},"))),
+        };
+        let mut ends = vec![Value::from(value.clone().cast(wide)); 3];
+        for (bound, end) in bounds.into_iter().zip(&mut ends[1..]) {
+            let (Preceding(Some(offset)) | Following(Some(offset))) = bound else { continue };
+            let offset = self.expr(offset)?;
+            let is_misfit = |ty: Type| wider(ty, offset_type) != Some(offset_type);
+            refuse([(offset.ty().is_some_and(is_misfit), "RANGE with an offset of this type")])?;
+            let offset = self.convert(offset, offset_type)?;
+            refuse([(offset.as_literal().flatten().is_none(), "RANGE with an offset that is NULL or no constant")])?;
+            if offset.clone().key().compare(Comparison::Less, Scalar::literal(offset_type, 0).key())
+                == Scalar::boolean(true)
+            {
+                return Err(INVALID_FRAME_SIZE.error("invalid preceding or following size in window function"));
+            }
+            let operator = if matches!(bound, Preceding(_)) == descending { "+" } else { "-" };
+            *end = self.operator(operator, end.clone(), offset.into())?.into();
         }
+        let [start, end] = bounds.map(|bound| (!matches!(bound, Preceding(None) | Following(None))).then_some(0));
+        let ends = self.unify(ends, "RANGE")?.into_iter().map(Scalar::key).collect();
+        Ok((Frame { unit: Unit::Values { descending, nulls_first }, start, end }, ends))
     }
 }

@@ -4,13 +4,15 @@ use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
+use arrow::compute::partition;
+use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-    create_udaf, create_udf,
+    Accumulator, AggregateUDF, ColumnarValue, PartitionEvaluator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, Volatility, WindowUDF, WindowUDFImpl, create_udaf, create_udf,
 };
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
@@ -21,7 +23,10 @@ use seamline_core::terms::{self, Term};
 use tokio_util::sync::CancellationToken;
 
 use super::{Batches, external};
-use crate::scalar::Scalar;
+use crate::rel::Window;
+use crate::scalar::{Frame, Scalar, WindowFunction};
+use crate::value::Type;
+use crate::value::rows::Rows;
 
 /// A stream that is already open.
 pub struct Opened {
@@ -81,6 +86,53 @@ impl ScalarUDFImpl for Opaque {
         let columns =
             call.args.into_iter().map(|column| column.into_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
         self.0.evaluate(&columns, call.number_rows).map(ColumnarValue::Array).map_err(external)
+    }
+}
+
+/// A window function of ours. Its arguments are a 0, then the window's own and its ends, then the keys of its order.
+pub fn opaque_window(window: &Window, ty: Type) -> WindowUDF {
+    let own = window.arguments.len() + window.ends.len();
+    let call = OfPartition { function: window.function, frame: window.frame, own, ty };
+    OpaqueWindow(call, Signature::variadic_any(Volatility::Volatile)).into()
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct OpaqueWindow(OfPartition, Signature);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct OfPartition {
+    function: WindowFunction,
+    frame: Frame,
+    own: usize,
+    ty: Type,
+}
+
+impl WindowUDFImpl for OpaqueWindow {
+    fn name(&self) -> &str {
+        "window"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.1
+    }
+
+    fn partition_evaluator(&self, _: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
+        Ok(Box::new(self.0))
+    }
+
+    fn field(&self, field: WindowUDFFieldArgs) -> Result<FieldRef> {
+        Ok(Field::new(field.name(), self.0.ty.data_type(), true).into())
+    }
+}
+
+impl PartitionEvaluator for OfPartition {
+    fn evaluate_all(&mut self, values: &[ArrayRef], _: usize) -> Result<ArrayRef> {
+        let (own, order) = values[1..].split_at(self.own);
+        let peers = (0..).zip(partition(&[&values[..1], order].concat())?.ranges());
+        let peers =
+            Int64Array::from_iter_values(Vec::from_iter(peers.flat_map(|(number, rows)| rows.map(move |_| number))));
+        let arguments = [&[values[0].clone(), Arc::new(peers)], own].concat();
+        self.function.apply(self.frame, Rows(&arguments, self.ty)).map_err(external)
     }
 }
 

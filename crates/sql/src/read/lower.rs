@@ -19,10 +19,10 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::plan::Ranking;
 
-use super::functions::{Opened, opaque, sum_of_terms, unless_abandoned};
+use super::functions::{Opened, opaque, opaque_window, sum_of_terms, unless_abandoned};
 use super::{Batches, Sources, external};
-use crate::rel::{Aggregate, Fold, Frame, JoinKind, Rel, Sort, Window, WindowFunction};
-use crate::scalar::{Id, Scalar, Var};
+use crate::rel::{Aggregate, JoinKind, Rel, Sort, Window};
+use crate::scalar::{Fold, Frame, Id, Scalar, Unit, Var, WindowFunction};
 use crate::value::Type;
 
 fn name(id: Id) -> String {
@@ -109,6 +109,7 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
                 JoinKind::Inner => JoinType::Inner,
                 JoinKind::Left => JoinType::Right,
                 JoinKind::Full => JoinType::Full,
+                JoinKind::Mark(_) | JoinKind::Compare(_) => unreachable!("only views have it"),
             };
             let on = keys.iter().map(|(left, right)| (value(right), value(left))).collect();
             let (held, test) = (Arc::new(inputs.remove(0)), Scalar::all(tests.clone()).as_ref().map(value));
@@ -117,8 +118,9 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
             conform(LogicalPlan::Join(join), rel)
         }
-        Rel::Window(_, var, call) => {
-            let windowed = logical::Window::try_new(vec![window(call).alias(name(var.id))], Arc::new(input))?;
+        Rel::Window(_, calls) => {
+            let calls = calls.iter().map(|(var, call)| window(call, var.ty).alias(name(var.id))).collect();
+            let windowed = logical::Window::try_new(calls, Arc::new(input))?;
             conform(LogicalPlan::Window(windowed), rel)
         }
         Rel::Sort { order, offset, limit, .. } => {
@@ -165,9 +167,17 @@ fn aggregate(call: &Aggregate) -> Expr {
     ))
 }
 
-fn window(call: &Window) -> Expr {
+/// DataFusion's own functions come first, as they needn't hold all rows at once.
+fn window(call: &Window, ty: Type) -> Expr {
+    let is_always_empty = call.frame.start.zip(call.frame.end).is_some_and(|(start, end)| start > end);
+    let is_ours = is_always_empty || !call.ends.is_empty() || call.function == WindowFunction::Fold(Fold::Concatenate);
     let with = |constant: i64| call.arguments.iter().map(value).chain([lit(constant)]).collect();
     let (function, arguments): (WindowFunctionDefinition, _) = match call.function {
+        WindowFunction::Gather { .. } => unreachable!("only views have it"),
+        _ if is_ours => {
+            let operands = call.arguments.iter().chain(&call.ends).chain(call.order.iter().map(|sort| &sort.key));
+            (Arc::new(opaque_window(call, ty)).into(), [lit(0i64)].into_iter().chain(operands.map(value)).collect())
+        }
         WindowFunction::Rank(Ranking::RowNumber) => (row_number::row_number_udwf().into(), Vec::new()),
         WindowFunction::Rank(Ranking::Rank) => (rank::rank_udwf().into(), Vec::new()),
         WindowFunction::Rank(Ranking::DenseRank) => (rank::dense_rank_udwf().into(), Vec::new()),
@@ -186,7 +196,7 @@ fn window(call: &Window) -> Expr {
     let mut window = expr::WindowFunction::new(function, arguments);
     window.params.partition_by = call.partition.iter().map(value).collect();
     window.params.order_by = sorts(&call.order);
-    window.params.window_frame = frame(call.frame);
+    window.params.window_frame = if is_ours { WindowFrame::new(None) } else { frame(call.frame) };
     window.into()
 }
 
@@ -197,7 +207,7 @@ fn frame(frame: Frame) -> WindowFrame {
         Some(rows @ ..0) => WindowFrameBound::Preceding(rows.unsigned_abs().into()),
         Some(rows) => WindowFrameBound::Following(rows.unsigned_abs().into()),
     };
-    let units = if frame.by_peers { WindowFrameUnits::Groups } else { WindowFrameUnits::Rows };
+    let units = if frame.unit == Unit::Peers { WindowFrameUnits::Groups } else { WindowFrameUnits::Rows };
     WindowFrame::new_bounds(
         units,
         bound(frame.start, WindowFrameBound::Preceding),

@@ -10,7 +10,7 @@ use recursive::recursive;
 use seamline_core::Result;
 use seamline_core::plan::Ranking;
 
-use super::{Fold, JoinKind, Rel, Window, keep};
+use super::{JoinKind, Rel, Window, keep};
 use crate::error::unsupported;
 use crate::scalar::{Comparison, Id, Ids, Scalar, Var};
 
@@ -75,16 +75,23 @@ impl Domain<'_> {
             }
             Rel::Aggregate { input, aggregates, .. } => {
                 // Without keys there is a row even for no input.
-                let results = aggregates.iter().map(|(var, aggregate)| match aggregate.function {
-                    Fold::Count => (*var, Scalar::from(*var).or_else(Scalar::literal(var.ty, 0))),
-                    _ => (*var, (*var).into()),
-                });
+                let results = aggregates.iter().map(|(var, aggregate)| (*var, aggregate.or_of_nothing(*var)));
                 let columns = results.chain(carried.clone()).collect();
                 let grouped = self.apply(*input)?.aggregate(carried, aggregates);
                 let (grouped, tests) = self.rename(grouped);
                 self.rel.clone().join(JoinKind::Left, grouped, tests).project(columns)
             }
-            Rel::Join { kind: JoinKind::Full, .. } => return Err(unsupported("FULL JOIN in a correlated subquery")),
+            Rel::Join { left, right, kind: JoinKind::Full, tests, .. } => {
+                let (own, right) = (keep([left.columns(), right.columns()].concat()), self.apply(*right)?);
+                let (right, same) = self.rename(right);
+                let of_either = self
+                    .columns
+                    .iter()
+                    .zip(&same)
+                    .map(|(&var, same)| (var, Scalar::from(var).or_else(same.arguments()[1].clone())));
+                let columns = own.into_iter().chain(of_either).collect();
+                self.apply(*left)?.join(JoinKind::Full, right, [tests, same].concat()).project(columns)
+            }
             Rel::Join { left, right, kind, tests, .. } if !self.is_read_by(&right) => {
                 self.apply(*left)?.join(kind, *right, tests)
             }
@@ -93,9 +100,9 @@ impl Domain<'_> {
                 let (right, same) = self.rename(right);
                 self.apply(*left)?.join(kind, right, [tests, same].concat())
             }
-            Rel::Window(input, var, mut window) => {
-                window.partition.extend(partition());
-                Rel::Window(Box::new(self.apply(*input)?), var, window)
+            Rel::Window(input, mut windows) => {
+                windows.iter_mut().for_each(|(_, window)| window.partition.extend(partition()));
+                Rel::Window(Box::new(self.apply(*input)?), windows)
             }
             Rel::Sort { input, order, offset, limit } => {
                 let window = Window::rank(Ranking::RowNumber, partition().collect(), order);

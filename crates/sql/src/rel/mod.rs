@@ -5,6 +5,9 @@
 //! [`Scalar::key`]s.
 
 mod decorrelate;
+mod keys;
+mod lift;
+mod order;
 mod prune;
 mod push;
 mod view;
@@ -17,7 +20,7 @@ use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
-use crate::scalar::{Function, Id, Ids, Scalar, Sums, Var};
+use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Sums, Unit, Var, WindowFunction};
 use crate::system::SystemView;
 use crate::value::Type;
 
@@ -45,8 +48,8 @@ pub enum Rel {
         keys: Vec<(Scalar, Scalar)>,
         tests: Vec<Scalar>,
     },
-    /// The input's columns and one more.
-    Window(Box<Rel>, Var, Window),
+    /// The input's columns and some more, whose windows have one partition and one order.
+    Window(Box<Rel>, Vec<(Var, Window)>),
     Sort {
         input: Box<Rel>,
         order: Vec<Sort>,
@@ -59,6 +62,8 @@ pub enum Rel {
 pub enum Source {
     Relation(RelationId, Arc<Relation>),
     System(SystemView),
+    /// In a view, one row with the time of the epoch.
+    Clock,
     /// One `bigint` column, from `start` to `stop`.
     Series {
         start: i64,
@@ -72,6 +77,10 @@ pub enum JoinKind {
     Inner,
     Left,
     Full,
+    /// In a view, each left row with whether it has a match.
+    Mark(Var),
+    /// In a view, each left row with -1, 0 or 1 for how it compares with the one right row, by their one key.
+    Compare(Var),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -80,17 +89,6 @@ pub struct Aggregate {
     pub arguments: Vec<Scalar>,
     pub distinct: bool,
     pub order: Vec<Sort>,
-}
-
-/// The aggregates from which SQL's are made. All but the last are the engine's own.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Fold {
-    /// Of rows, if it has no argument.
-    Count,
-    Sum,
-    Min,
-    Max,
-    Concatenate,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -107,28 +105,18 @@ pub struct Window {
     pub partition: Vec<Scalar>,
     pub order: Vec<Sort>,
     pub frame: Frame,
+    /// What a frame of [`Unit::Values`] needs.
+    pub ends: Vec<Scalar>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum WindowFunction {
-    Rank(Ranking),
-    PercentRank,
-    CumeDist,
-    Ntile(i64),
-    /// The value this many rows back.
-    Lag(i64),
-    Nth(i64),
-    Last,
-    Fold(Fold),
-}
-
-/// The rows that a window function sees. Its ends count from the current row; `None` is unbounded.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Frame {
-    /// Whether the ends count groups of peers instead of rows.
-    pub by_peers: bool,
-    pub start: Option<i64>,
-    pub end: Option<i64>,
+impl JoinKind {
+    /// The columns that a join adds to those of its left input.
+    pub fn columns(self, right: &Rel) -> Vec<Var> {
+        match self {
+            Self::Mark(var) | Self::Compare(var) => vec![var],
+            _ => right.columns(),
+        }
+    }
 }
 
 impl Aggregate {
@@ -141,6 +129,14 @@ impl Aggregate {
             (Fold::Count, _) | (_, None) => Type::BigInt,
             (Fold::Sum, Some(ty)) => ty.digits().map_or(ty, |(_, scale)| Type::inferred(38, scale)),
             (_, Some(ty)) => ty,
+        }
+    }
+
+    /// Its `result`, where NULL stands for a group with no rows.
+    pub fn or_of_nothing(&self, result: impl Into<Scalar>) -> Scalar {
+        match self.function {
+            Fold::Count => result.into().or_else(Scalar::literal(Type::BigInt, 0)),
+            _ => result.into(),
         }
     }
 
@@ -163,8 +159,15 @@ impl Aggregate {
 
 impl Window {
     pub fn rank(ranking: Ranking, partition: Vec<Scalar>, order: Vec<Sort>) -> Self {
-        let frame = Frame { by_peers: false, start: None, end: Some(0) };
-        Self { function: WindowFunction::Rank(ranking), arguments: Vec::new(), partition, order, frame }
+        let frame = Frame { unit: Unit::Rows, start: None, end: Some(0) };
+        Self {
+            function: WindowFunction::Rank(ranking),
+            arguments: Vec::new(),
+            partition,
+            order,
+            frame,
+            ends: Vec::new(),
+        }
     }
 
     /// Whether it tells rows apart by their place alone, so that any order is one that it might have met.
@@ -174,7 +177,14 @@ impl Window {
     }
 
     pub fn operands(&mut self) -> impl Iterator<Item = &mut Scalar> {
-        self.arguments.iter_mut().chain(&mut self.partition).chain(self.order.iter_mut().map(|sort| &mut sort.key))
+        let values = self.arguments.iter_mut().chain(&mut self.ends).chain(&mut self.partition);
+        values.chain(self.order.iter_mut().map(|sort| &mut sort.key))
+    }
+
+    /// As a function of whole partitions, given the columns that number those and their peers.
+    pub fn call(&self, ty: Type, numbers: [Var; 2]) -> Scalar {
+        let arguments = [&numbers.map(Scalar::from)[..], &self.arguments, &self.ends].concat();
+        Scalar::call(Function::Window(self.function, self.frame), arguments, ty)
     }
 }
 
@@ -218,6 +228,15 @@ impl Rel {
         Self::Aggregate { input: Box::new(self), keys, aggregates }
     }
 
+    /// With a column for each window. Those in one order are computed together, and so break its ties alike.
+    pub fn windows(mut self, mut windows: Vec<(Var, Window)>) -> Self {
+        while let Some((_, first)) = windows.first().cloned() {
+            let is_alike = |(_, it): &mut (Var, Window)| it.partition == first.partition && it.order == first.order;
+            self = Self::Window(Box::new(self), windows.extract_if(.., is_alike).collect());
+        }
+        self
+    }
+
     /// Groups by SQL's equality. Where equal values can look different, a group shows the least of its own.
     pub fn group(self, ids: &mut Ids, values: Vec<(Var, Scalar)>, mut aggregates: Vec<(Var, Aggregate)>) -> Self {
         let (mut keys, mut columns) = (Vec::new(), keep(aggregates.iter().map(|(var, _)| *var)));
@@ -250,7 +269,7 @@ impl Rel {
             .into_iter()
             .chain(limit.map(|limit| bound(AtMost, offset + limit)));
         let columns = keep(self.columns());
-        Self::Window(Box::new(self), rank, window).filter(tests.collect()).project(columns)
+        self.windows(vec![(rank, window)]).filter(tests.collect()).project(columns)
     }
 
     /// The order that a subquery gave these rows, if any, with columns added for its keys. SQL doesn't promise that the
@@ -287,8 +306,8 @@ impl Rel {
             Self::Aggregate { keys, aggregates, .. } => {
                 keys.iter().map(|key| key.0).chain(aggregates.iter().map(|aggregate| aggregate.0)).collect()
             }
-            Self::Join { left, right, .. } => [left.columns(), right.columns()].concat(),
-            Self::Window(input, var, _) => [input.columns(), vec![*var]].concat(),
+            Self::Join { left, right, kind, .. } => [left.columns(), kind.columns(right)].concat(),
+            Self::Window(input, windows) => input.columns().into_iter().chain(windows.iter().map(|it| it.0)).collect(),
         }
     }
 
@@ -323,8 +342,10 @@ impl Rel {
             Self::Join { keys, tests, .. } => {
                 keys.iter().flat_map(|(left, right)| [left, right]).chain(tests).collect()
             }
-            Self::Window(_, _, window) => {
-                window.arguments.iter().chain(&window.partition).chain(keys(&window.order)).collect()
+            Self::Window(_, windows) => {
+                let values =
+                    windows.iter().flat_map(|(_, it)| it.arguments.iter().chain(&it.ends).chain(&it.partition));
+                values.chain(keys(&windows[0].1.order)).collect()
             }
             Self::Sort { order, .. } => keys(order).collect(),
         }

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use recursive::recursive;
 
-use super::{Aggregate, Fold, Rel, keep};
-use crate::scalar::{Id, Ids, Scalar, Var};
+use super::{Aggregate, Rel, keep};
+use crate::scalar::{Fold, Id, Ids, Scalar, Var};
 
 fn read_by<'a>(scalars: impl IntoIterator<Item = &'a Scalar>) -> BTreeSet<Id> {
     scalars.into_iter().flat_map(Scalar::columns).collect()
@@ -95,9 +95,11 @@ impl Rel {
                 let right = Box::new(right.prune_with(ids, &needed, keys.iter_mut().map(|key| &mut key.1)));
                 Self::Join { left, right, kind, keys, tests }
             }
-            Self::Window(input, var, _) if !is_needed(&var) => input.prune(ids, needed),
-            Self::Window(input, var, mut window) => {
-                Self::Window(Box::new(input.prune_with(ids, needed, window.operands())), var, window)
+            Self::Window(input, windows) if !windows.iter().any(|(var, _)| is_needed(var)) => input.prune(ids, needed),
+            Self::Window(input, mut windows) => {
+                windows.retain(|(var, _)| is_needed(var));
+                let operands = windows.iter_mut().flat_map(|(_, window)| window.operands());
+                Self::Window(Box::new(input.prune_with(ids, needed, operands)), windows)
             }
             Self::Sort { input, mut order, offset, limit } => {
                 let input = Box::new(input.prune_with(ids, needed, order.iter_mut().map(|sort| &mut sort.key)));

@@ -1,16 +1,13 @@
-//! Moves tests towards the scans, and finds each join's keys among them.
+//! Moves tests towards the scans.
 
 use std::collections::BTreeSet;
 
 use recursive::recursive;
-use seamline_core::catalog::Kind;
 
-use super::{JoinKind, Rel, Source};
-use crate::scalar::{Comparison, Function, Id, Node, Scalar, Var};
-
-fn reads_only(test: &Scalar, columns: &BTreeSet<Id>) -> bool {
-    test.columns().is_subset(columns) && !test.is_volatile()
-}
+use super::keys::{as_keys, take};
+use super::order::join_all;
+use super::{JoinKind, Rel};
+use crate::scalar::{Function, Id, Node, Scalar, Var};
 
 /// Takes the tests that read only those `columns` that are mere renamings, and puts them in the input's terms.
 fn take_renamed(tests: &mut Vec<Scalar>, columns: &[(Var, Scalar)]) -> Vec<Scalar> {
@@ -18,27 +15,6 @@ fn take_renamed(tests: &mut Vec<Scalar>, columns: &[(Var, Scalar)]) -> Vec<Scala
     let mut taken = take(tests, &renamed);
     taken.iter_mut().for_each(|test| test.inline(columns));
     taken
-}
-
-fn take(tests: &mut Vec<Scalar>, columns: &BTreeSet<Id>) -> Vec<Scalar> {
-    if columns.is_empty() { Vec::new() } else { tests.extract_if(.., |test| reads_only(test, columns)).collect() }
-}
-
-/// The keys that a test amounts to, if it equates something of each side.
-fn as_keys(test: &Scalar, left: &BTreeSet<Id>, right: &BTreeSet<Id>) -> Option<Vec<(Scalar, Scalar)>> {
-    let Node::Call(Function::Compare(comparison @ (Comparison::Equal | Comparison::Same)), sides) = &test.node else {
-        return None;
-    };
-    let is_of = |side: &Scalar, columns| reads_only(side, columns) && !side.columns().is_empty();
-    let (a, b) = [(&sides[0], &sides[1]), (&sides[1], &sides[0])]
-        .into_iter()
-        .find(|(a, b)| is_of(a, left) && is_of(b, right))?;
-    if *comparison == Comparison::Equal {
-        return Some(vec![(a.clone(), b.clone())]);
-    }
-    // NULLs match too: so both are NULL or neither, and some one value stands in for NULL.
-    let filled = |side: &Scalar| side.clone().or_else(Scalar::literal(side.ty, side.ty.sample()));
-    Some(vec![(a.is_null(), b.is_null()), (filled(a), filled(b))])
 }
 
 /// `(a AND b) OR (a AND c)` implies `a`, which may be a join's key.
@@ -73,17 +49,26 @@ impl Rel {
                 let inputs = inputs.collect();
                 Self::Union(columns, inputs)
             }
-            Self::Window(input, var, window) => {
-                let partition = window.partition.iter().filter_map(|key| Some(key.as_var()?.id)).collect();
-                Self::Window(Box::new(input.push(take(&mut tests, &partition))), var, window)
+            Self::Window(input, windows) => {
+                let partition = windows[0].1.partition.iter().filter_map(|key| Some(key.as_var()?.id)).collect();
+                Self::Window(Box::new(input.push(take(&mut tests, &partition))), windows)
             }
             Self::Sort { input, order, offset, limit } => {
                 Self::Sort { input: Box::new(input.push(Vec::new())), order, offset, limit }
             }
-            Self::Join { kind: JoinKind::Inner, .. } => return self.order_joins(tests),
-            Self::Join { left, right, kind, tests: mut own, .. } => {
+            Self::Join { kind: JoinKind::Inner, .. } => {
+                let (mut inputs, mut own) = (Vec::new(), Vec::new());
+                self.flatten(&mut inputs, &mut own);
+                return join_all(inputs, [own, tests].concat());
+            }
+            Self::Join { mut left, right, kind, tests: mut own, .. } => {
+                if let Some(host) = left.host_for(kind, &right, &own) {
+                    *host = std::mem::replace(host, Self::unit()).join(kind, *right, own);
+                    return left.push(tests);
+                }
                 let (for_left, for_right) = match kind {
-                    JoinKind::Left => (take(&mut tests, &left.ids()), take(&mut own, &right.ids())),
+                    JoinKind::Left | JoinKind::Mark(_) => (take(&mut tests, &left.ids()), take(&mut own, &right.ids())),
+                    JoinKind::Compare(_) => (take(&mut tests, &left.ids()), Vec::new()),
                     _ => Default::default(),
                 };
                 left.push(for_left).join_on_keys(kind, right.push(for_right), own)
@@ -92,25 +77,26 @@ impl Rel {
         pushed.filter(tests)
     }
 
-    /// Joins the inputs of a tree of inner joins in the order written, but puts off any that has no key yet.
-    fn order_joins(self, outer: Vec<Scalar>) -> Self {
-        let (mut inputs, mut tests) = (Vec::new(), Vec::new());
-        self.flatten(&mut inputs, &mut tests);
-        tests.extend(outer);
-        let mut inputs: Vec<_> = inputs
-            .into_iter()
-            .map(|input| (take(&mut tests, &input.ids()), input))
-            .map(|(own, input)| input.push(own))
-            .collect();
-        let mut joined = inputs.remove(0);
-        while !inputs.is_empty() {
-            let mut columns = joined.ids();
-            let has_key = |ids: BTreeSet<Id>| tests.iter().any(|test| as_keys(test, &columns, &ids).is_some());
-            let next = inputs.remove(inputs.iter().map(Self::ids).position(has_key).unwrap_or(0));
-            columns.extend(next.ids());
-            joined = joined.join_on_keys(JoinKind::Inner, next, take(&mut tests, &columns));
+    /// The one input of inner joins within this that a mark or a comparison is about. It is likely to filter that input,
+    /// and so is best done before them.
+    fn host_for(&mut self, kind: JoinKind, right: &Self, tests: &[Scalar]) -> Option<&mut Self> {
+        let (ids, right) = (self.ids(), right.ids());
+        let is_plain = |test: &Scalar| as_keys(test, &ids, &right).is_some() && !test.can_fail();
+        let is_cheap =
+            matches!(kind, JoinKind::Compare(_)) || matches!(kind, JoinKind::Mark(_)) && tests.iter().all(is_plain);
+        let read = &BTreeSet::from_iter(tests.iter().flat_map(Scalar::columns)) & &ids;
+        if is_cheap && !read.is_empty() { self.innermost_with(&read) } else { None }
+    }
+
+    fn innermost_with(&mut self, read: &BTreeSet<Id>) -> Option<&mut Self> {
+        match self {
+            Self::Filter(input, _) => input.innermost_with(read),
+            Self::Join { left, right, kind: JoinKind::Inner, .. } => {
+                [left, right].into_iter().find(|side| read.is_subset(&side.ids())).map(|side| &mut **side)
+            }
+            Self::Join { left, kind, .. } if *kind != JoinKind::Full => left.innermost_with(read),
+            _ => None,
         }
-        joined.filter(tests)
     }
 
     fn flatten(self, inputs: &mut Vec<Self>, tests: &mut Vec<Scalar>) {
@@ -120,36 +106,18 @@ impl Rel {
                 right.flatten(inputs, tests);
                 tests.extend(own);
             }
-            other => inputs.push(other),
-        }
-    }
-
-    fn join_on_keys(self, kind: JoinKind, other: Self, mut tests: Vec<Scalar>) -> Self {
-        let (mut left, mut right, mut keys) = (self, other, Vec::new());
-        let (left_ids, right_ids) = (left.ids(), right.ids());
-        tests.retain(|test| as_keys(test, &left_ids, &right_ids).map(|found| keys.extend(found)).is_none());
-        // The right input is the one that is looked up, so it should be the one with a single row for each key.
-        let (left_keys, right_keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
-        if kind == JoinKind::Inner && left.is_unique(&left_keys) && !right.is_unique(&right_keys) {
-            (left, right, keys) = (right, left, right_keys.into_iter().zip(left_keys).collect());
-        }
-        Self::Join { left: Box::new(left), right: Box::new(right), kind, keys, tests }
-    }
-
-    /// Whether it is known to have no two rows that agree in these values.
-    fn is_unique(&self, values: &[Scalar]) -> bool {
-        let has = |var: &Var| values.iter().any(|value| value.columns().contains(&var.id));
-        match self {
-            Self::Scan(Source::Relation(_, relation), columns) => match &relation.kind {
-                Kind::Table { key } => !key.is_empty() && key.iter().all(|&index| has(&columns[index].0)),
-                Kind::View(_) => false,
+            Self::Join { mut left, right, kind, tests: own, keys } => match left.host_for(kind, &right, &own) {
+                Some(host) => {
+                    *host = std::mem::replace(host, Self::unit()).join(kind, *right, own);
+                    left.flatten(inputs, tests);
+                }
+                None => inputs.push(Self::Join { left, right, kind, tests: own, keys }),
             },
-            Self::Filter(input, _) | Self::Window(input, ..) | Self::Sort { input, .. } => input.is_unique(values),
-            Self::Project(input, columns) => input.is_unique(
-                &columns.iter().filter(|(var, _)| has(var)).map(|(_, value)| value.clone()).collect::<Vec<_>>(),
-            ),
-            Self::Aggregate { keys, .. } => keys.iter().all(|(var, _)| has(var)),
-            _ => false,
+            Self::Filter(input, own) if !own.iter().any(Scalar::is_volatile) => {
+                input.flatten(inputs, tests);
+                tests.extend(own.iter().flat_map(implied).collect::<Vec<_>>().into_iter().chain(own));
+            }
+            other => inputs.push(other),
         }
     }
 }

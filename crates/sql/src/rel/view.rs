@@ -5,10 +5,13 @@ use seamline_core::Result;
 use seamline_core::expr::Expr;
 use seamline_core::plan::{self, Operand, Plan, Ranking, SortKey};
 
-use super::{Aggregate, Fold, JoinKind, Rel, Sort, Source, Window, WindowFunction};
-use crate::error::unmaintainable;
-use crate::scalar::{Comparison, Scalar, Var};
+use super::{Aggregate, JoinKind, Rel, Sort, Source, Window, keep};
+use crate::error::{too_complex, unmaintainable};
+use crate::scalar::{Comparison, Fold, Id, Scalar, Var, WindowFunction};
 use crate::value::Type;
+
+/// Each doubles the size of a plan.
+const MAX_NESTED_FULL_JOINS: usize = 8;
 
 fn position(operand: &Scalar, row: &[Var]) -> usize {
     match operand.encode(row) {
@@ -41,32 +44,78 @@ fn worst_rank(test: &Scalar, rank: Var) -> Option<(u64, bool)> {
     Some((worst.max(1) as u64, worst == 1 || worst > 1 && comparison != Comparison::Equal))
 }
 
+fn sort_keys(order: &[Sort], row: &[Var]) -> Vec<SortKey> {
+    let sort_key =
+        |&Sort { ref key, descending, nulls_first }| SortKey { column: position(key, row), descending, nulls_first };
+    order.iter().map(sort_key).collect()
+}
+
 fn top_n(input: &Rel, partition: &[Scalar], order: &[Sort], ranking: Ranking, limit: u64) -> Result<Plan> {
     let row = input.columns();
     let keys = partition.iter().map(|key| position(key, &row)).collect();
-    let sort_key = |sort: &Sort| SortKey {
-        column: position(&sort.key, &row),
-        descending: sort.descending,
-        nulls_first: sort.nulls_first,
-    };
-    Ok(Plan::TopN {
+    Ok(Plan::TopN { input: Box::new(input.to_plan()?), keys, order: sort_keys(order, &row), ranking, limit })
+}
+
+fn window(input: &Rel, windows: &[(Var, Window)]) -> Result<Plan> {
+    let (numbers, Window { partition, order, .. }) =
+        ([0, Id::MAX].map(|id| Var { id, ty: Type::BigInt }), &windows[0].1);
+    let row = [input.columns(), numbers.into()].concat();
+    Ok(Plan::Window {
         input: Box::new(input.to_plan()?),
-        keys,
-        order: order.iter().map(sort_key).collect(),
-        ranking,
-        limit,
+        keys: partition.iter().map(|key| position(key, &row)).collect(),
+        order: sort_keys(order, &row),
+        functions: windows.iter().map(|(var, window)| window.call(var.ty, numbers).encode(&row)).collect(),
     })
 }
 
-fn aggregate(aggregate: &Aggregate, row: &[Var]) -> Result<plan::Aggregate> {
-    let Some(argument) = aggregate.arguments.first() else { return Ok(plan::Aggregate::CountRows) };
+fn join(left: &Rel, right: &Rel, kind: JoinKind, keys: &[(Scalar, Scalar)], tests: &[Scalar]) -> Result<Plan> {
+    let rows = [left.columns(), right.columns()];
+    let on = Vec::from_iter(keys.iter().map(|(left, right)| (position(left, &rows[0]), position(right, &rows[1]))));
+    let kind = match kind {
+        JoinKind::Full => return full_join(left, right, keys, tests).to_plan(),
+        JoinKind::Compare(_) => {
+            let bound = project(right.to_plan()?, vec![Expr::Column(on[0].1)], rows[1].len());
+            return Ok(Plan::Compare { input: Box::new(left.to_plan()?), column: on[0].0, bound: Box::new(bound) });
+        }
+        _ if on.is_empty() && left.is_clock() != right.is_clock() => {
+            return Err(unmaintainable(
+                "now() or current_date, other than on one side of a comparison (as in at > now() - interval '7 days'),",
+            ));
+        }
+        JoinKind::Inner => plan::JoinKind::Inner,
+        JoinKind::Left => plan::JoinKind::Left,
+        JoinKind::Mark(_) => plan::JoinKind::Mark,
+    };
+    let condition = Scalar::all(tests.to_vec()).map(|test| test.encode(&rows.concat()));
+    Ok(Plan::Join { left: Box::new(left.to_plan()?), right: Box::new(right.to_plan()?), kind, on, condition })
+}
+
+/// The left join, and the right rows that have no match.
+fn full_join(left: &Rel, right: &Rel, keys: &[(Scalar, Scalar)], tests: &[Scalar]) -> Rel {
+    let join = |left: &Rel, right: &Rel, kind, keys| Rel::Join {
+        left: Box::new(left.clone()),
+        right: Box::new(right.clone()),
+        kind,
+        keys,
+        tests: tests.to_vec(),
+    };
+    let (mark, swapped) =
+        (Var { id: 0, ty: Type::Boolean }, keys.iter().map(|(a, b)| (b.clone(), a.clone())).collect());
+    let unmatched = join(right, left, JoinKind::Mark(mark), swapped).filter(vec![Scalar::from(mark).not()]);
+    let padded = left.columns().into_iter().map(|var| (var, Scalar::null(var.ty))).chain(keep(right.columns()));
+    let matched = join(left, right, JoinKind::Left, keys.to_vec());
+    Rel::Union(matched.columns(), vec![matched, unmatched.project(padded.collect())])
+}
+
+fn aggregate(aggregate: &Aggregate, row: &[Var]) -> plan::Aggregate {
+    let Some(argument) = aggregate.arguments.first() else { return plan::Aggregate::CountRows };
     let operand = Operand { column: position(argument, row), distinct: aggregate.distinct };
     match aggregate.function {
-        Fold::Count => Ok(plan::Aggregate::Count(operand)),
-        Fold::Sum => Ok(plan::Aggregate::Sum(operand)),
-        Fold::Min => Ok(plan::Aggregate::Min(operand.column)),
-        Fold::Max => Ok(plan::Aggregate::Max(operand.column)),
-        Fold::Concatenate => Err(unmaintainable("string_agg")),
+        Fold::Count => plan::Aggregate::Count(operand),
+        Fold::Sum => plan::Aggregate::Sum(operand),
+        Fold::Min => plan::Aggregate::Min(operand.column),
+        Fold::Max => plan::Aggregate::Max(operand.column),
+        Fold::Concatenate => unreachable!("a view gathers strings in a window"),
     }
 }
 
@@ -83,6 +132,8 @@ impl Rel {
             Self::Scan(Source::Relation(relation, _), columns) => {
                 Plan::Scan { relation: *relation, columns: columns.iter().map(|column| column.1).collect() }
             }
+            Self::Scan(Source::Clock, columns) if columns.is_empty() => Plan::Unit,
+            Self::Scan(Source::Clock, _) => Plan::Now,
             Self::Scan(Source::System(view), _) => {
                 return Err(unmaintainable(format!("the system view seamline.{}", view.name())));
             }
@@ -98,32 +149,17 @@ impl Rel {
                 Plan::Aggregate {
                     input: Box::new(input.to_plan()?),
                     keys: keys.iter().map(|(_, key)| position(key, &row)).collect(),
-                    aggregates: aggregates.iter().map(|(_, call)| aggregate(call, &row)).collect::<Result<_>>()?,
+                    aggregates: aggregates.iter().map(|(_, call)| aggregate(call, &row)).collect(),
                 }
             }
-            Self::Join { kind: JoinKind::Full, .. } => return Err(unmaintainable("FULL JOIN")),
-            Self::Join { keys, .. } if keys.is_empty() => {
-                return Err(unmaintainable(
-                    "a join without an equality between its sides (a CROSS JOIN or a non-equi-join)",
-                ));
+            Self::Join { kind: JoinKind::Full, .. } if self.nested_full_joins() > MAX_NESTED_FULL_JOINS => {
+                return Err(too_complex());
             }
-            Self::Join { left, right, kind, keys, tests } => {
-                let rows = (left.columns(), right.columns());
-                Plan::Join {
-                    left: Box::new(left.to_plan()?),
-                    right: Box::new(right.to_plan()?),
-                    kind: if *kind == JoinKind::Left { plan::JoinKind::Left } else { plan::JoinKind::Inner },
-                    on: keys.iter().map(|(left, right)| (position(left, &rows.0), position(right, &rows.1))).collect(),
-                    condition: Scalar::all(tests.clone()).map(|test| test.encode(&self.columns())),
-                }
-            }
-            Self::Window(..) => {
-                return Err(unmaintainable(
-                    "a window function other than top N (one rank, with a filter such as rank <= 3)",
-                ));
-            }
+            Self::Join { left, right, kind, keys, tests } => join(left, right, *kind, keys, tests)?,
+            Self::Window(input, windows) => window(input, windows)?,
             Self::Sort { input, offset: 0, limit: None, .. } => input.to_plan()?,
-            Self::Sort { input, order, offset, limit: Some(limit) } if !order.is_empty() => {
+            Self::Sort { input, order, offset, limit } if !order.is_empty() => {
+                let limit = &limit.unwrap_or(i64::MAX as u64);
                 let mut row = input.columns();
                 let (width, rank) = (row.len(), Var { id: 0, ty: Type::BigInt });
                 row.push(rank);
@@ -137,15 +173,27 @@ impl Rel {
                     row.len(),
                 )
             }
-            Self::Sort { limit: Some(_), .. } => return Err(unmaintainable("LIMIT without ORDER BY")),
-            Self::Sort { .. } => return Err(unmaintainable("OFFSET without LIMIT")),
+            Self::Sort { .. } => return Err(unmaintainable("LIMIT or OFFSET without ORDER BY")),
         })
+    }
+
+    /// Whether it is the time, or computed from that alone.
+    fn is_clock(&self) -> bool {
+        match self {
+            Self::Project(input, _) | Self::Filter(input, _) => input.is_clock(),
+            _ => matches!(self, Self::Scan(Source::Clock, _)),
+        }
+    }
+
+    fn nested_full_joins(&self) -> usize {
+        let below = self.inputs().into_iter().map(Self::nested_full_joins).max().unwrap_or(0);
+        below + usize::from(matches!(self, Self::Join { kind: JoinKind::Full, .. }))
     }
 
     /// The plan of the rows that pass `tests`, which may be what bounds a rank.
     fn filtered_plan(&self, mut tests: Vec<Scalar>) -> Result<Plan> {
-        if let Self::Window(input, rank, Window { function: WindowFunction::Rank(ranking), partition, order, .. }) =
-            self
+        if let Self::Window(input, windows) = self
+            && let [(rank, Window { function: WindowFunction::Rank(ranking), partition, order, .. })] = &windows[..]
             && let Some((limit, _)) = tests.iter().filter_map(|test| worst_rank(test, *rank)).min()
         {
             tests.retain(|test| !matches!(worst_rank(test, *rank), Some((_, true))));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, UInt32Array, new_empty_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::{cmp, zip::zip};
-use arrow::compute::{and_kleene, filter, is_null, not, or_kleene, take};
+use arrow::compute::{and_kleene, concat, filter, is_null, not, or_kleene, take};
 use arrow::datatypes::DataType;
 use recursive::recursive;
 use seamline_core::{Result, SqlState};
@@ -110,6 +110,7 @@ impl Scalar {
                 let uuid = || rand::random::<u128>() & !(0xf << 76 | 3 << 62) | 4 << 76 | 2 << 62;
                 Vec::collect(self.ty, (0..rows).map(|_| Ok(Some(uuid().to_be_bytes().to_vec()))))
             }
+            Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
             Function::Random => f64::collect(self.ty, (0..rows).map(|_| Ok(Some(rand::random())))),
             _ => {
                 let values =
@@ -117,6 +118,21 @@ impl Scalar {
                 apply(function, arguments[0].ty, Rows(&values, self.ty))
             }
         }
+    }
+
+    fn evaluate_or_null(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        self.evaluate(columns, rows).or_else(|_| {
+            if rows == 1 {
+                return Self::null(self.ty).constant();
+            }
+            let [front, back] = [(0, rows / 2), (rows / 2, rows - rows / 2)].map(|(start, len)| {
+                // A column that it doesn't read may have any length.
+                let half =
+                    |column: &ArrayRef| if column.len() == rows { column.slice(start, len) } else { column.clone() };
+                self.evaluate_or_null(&Vec::from_iter(columns.iter().map(half)), len)
+            });
+            Ok(concat(&[&front?, &back?])?)
+        })
     }
 
     /// Like `run`, but only the rows in `mask` matter.
@@ -175,7 +191,8 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         Function::Sums(function) => function.apply(first, rows),
         Function::Arrays(function) => function.apply(first, rows),
         Function::Documents(function) => function.apply(first, rows),
-        Function::And | Function::Or | Function::Case | Function::Coalesce | Function::In | Function::Random => {
+        Function::Window(function, frame) => function.apply(frame, rows),
+        Function::And | Function::Or | Function::Case | Function::Coalesce | Function::In | Function::Random | Function::OrNull => {
             unreachable!("{function:?} evaluates its own arguments")
         }
     }

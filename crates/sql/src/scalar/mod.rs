@@ -13,6 +13,7 @@ mod evaluate;
 mod math;
 mod strings;
 mod sums;
+mod window;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ pub use self::documents::Documents;
 pub use self::math::Math;
 pub use self::strings::Strings;
 pub use self::sums::Sums;
+pub use self::window::{Fold, Frame, Unit, WindowFunction};
 use crate::value::Type;
 
 /// A column's identity within one statement. It keeps it however operators are moved about.
@@ -87,6 +89,10 @@ pub enum Function {
     Sums(Sums),
     Arrays(Arrays),
     Documents(Documents),
+    /// Its argument, or NULL for the rows on which that fails.
+    OrNull,
+    /// Not of one row, but of whole partitions.
+    Window(WindowFunction, Frame),
 }
 
 impl Function {
@@ -229,6 +235,12 @@ impl Scalar {
         Self::call(Function::Coalesce, vec![self, otherwise], ty)
     }
 
+    /// The same, but NULL where it would fail.
+    pub fn or_null(self) -> Self {
+        let ty = self.ty;
+        if self.can_fail() { Self::call(Function::OrNull, vec![self], ty) } else { self }
+    }
+
     /// The value as another type. Where nothing about it changes, a column stays a column.
     pub fn cast(self, to: Type) -> Self {
         let alike = self.ty.data_type() == to.data_type()
@@ -341,6 +353,7 @@ impl Scalar {
         use Function::*;
         let safe = match &self.node {
             Node::Column(_) | Node::Literal(_) => true,
+            Node::Call(OrNull, _) => return false,
             Node::Call(Cast, from) => cast::is_safe(from[0].ty, self.ty),
             Node::Call(Strings(function), _) => {
                 matches!(function, self::Strings::Like | self::Strings::Lower | self::Strings::Length)

@@ -23,7 +23,13 @@ struct Answer {
 }
 
 fn context(memory: &Memory) -> Context<'_> {
-    Context { catalog: &memory.catalog, epoch: memory.epoch(), now: UNIX_EPOCH, setting: &|_| None }
+    Context {
+        catalog: &memory.catalog,
+        epoch: memory.epoch(),
+        epoch_time: memory.time(),
+        now: UNIX_EPOCH,
+        setting: &|_| None,
+    }
 }
 
 /// Runs some statements, and gives the last one's answer.

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, Decimal128Array, Int64Array, RecordBatch, UInt32Array, new_empty_array,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Decimal128Array, Int64Array, RecordBatch,
+    TimestampMicrosecondArray, UInt32Array, new_empty_array,
 };
 use arrow::compute::{SortOptions, cast, concat_batches, filter_record_batch, take};
 use arrow::datatypes::{DataType, Decimal128Type};
@@ -87,6 +89,7 @@ impl Memory {
     fn compute(&self, plan: &Plan) -> Result<RecordBatch> {
         Ok(match plan {
             Plan::Unit => batch_of(Vec::new(), 1),
+            Plan::Now => batch_of(vec![Arc::new(TimestampMicrosecondArray::from(vec![0]))], 1),
             Plan::Scan { relation, columns } => self.rows(*relation)?.project(columns)?,
             Plan::Filter(input, test) => {
                 let rows = self.compute(input)?;
@@ -118,6 +121,10 @@ impl Memory {
                     pairs.extend((matches.is_empty() && *kind == JoinKind::Left).then_some((Some(row), None)));
                     pairs.extend(matches.into_iter().map(|index| (Some(row), equal[index])));
                 }
+                if *kind == JoinKind::Mark {
+                    let marks = (0..left.num_rows()).map(|row| pairs.iter().any(|pair| pair.0 == Some(row)));
+                    return Ok(with_column(&left, BooleanArray::from_iter(marks)));
+                }
                 beside(&pick(&left, pairs.iter().map(|pair| pair.0)), &pick(&right, pairs.iter().map(|pair| pair.1)))
             }
             Plan::TopN { input, keys, order, ranking, limit } => {
@@ -136,8 +143,28 @@ impl Memory {
                         kept.extend((rank as u64 <= *limit).then_some((Some(row), rank as i64)));
                     }
                 }
-                let ranks = Arc::new(Int64Array::from_iter_values(kept.iter().map(|kept| kept.1)));
-                beside(&pick(&rows, kept.iter().map(|kept| kept.0)), &batch_of(vec![ranks], kept.len()))
+                let ranks = Int64Array::from_iter_values(kept.iter().map(|kept| kept.1));
+                with_column(&pick(&rows, kept.iter().map(|kept| kept.0)), ranks)
+            }
+            Plan::Window { input, keys: by, order, functions } => {
+                let rows = self.compute(input)?;
+                let mut places = Vec::from_iter(keys(&rows, by).into_iter().zip(sort_keys(&rows, order)).zip(0..));
+                places.sort();
+                let number = |is_same: fn(&_, &_) -> bool| {
+                    let stretches = (0..).zip(places.chunk_by(|a, b| is_same(&a.0, &b.0)));
+                    Int64Array::from(Vec::from_iter(stretches.flat_map(|(number, rows)| vec![number; rows.len()])))
+                };
+                let rows = pick(&rows, places.iter().map(|place| Some(place.1)));
+                let numbered = with_column(&with_column(&rows, number(|a, b| a.0 == b.0)), number(|a, b| a == b));
+                beside(&rows, &project(&numbered, functions)?)
+            }
+            Plan::Compare { input, column, bound } => {
+                let (rows, bound) = (self.compute(input)?, self.compute(bound)?);
+                assert_eq!((bound.num_rows(), bound.column(0).data_type()), (1, rows.column(*column).data_type()));
+                let is_known = |row| rows.column(*column).is_valid(row) && bound.column(0).is_valid(0);
+                let (values, at) = (keys(&rows, &[*column]), keys(&bound, &[0]).remove(0));
+                let signs = values.iter().zip(0..).map(|(value, row)| is_known(row).then(|| value.cmp(&at) as i64));
+                with_column(&rows, Int64Array::from_iter(signs))
             }
         })
     }
@@ -183,6 +210,10 @@ fn pick(rows: &RecordBatch, indices: impl Iterator<Item = Option<usize>>) -> Rec
 
 fn beside(left: &RecordBatch, right: &RecordBatch) -> RecordBatch {
     batch_of([left.columns(), right.columns()].concat(), left.num_rows())
+}
+
+fn with_column(rows: &RecordBatch, column: impl Array + 'static) -> RecordBatch {
+    beside(rows, &batch_of(vec![Arc::new(column)], rows.num_rows()))
 }
 
 fn stack(batches: &[RecordBatch]) -> RecordBatch {
@@ -261,6 +292,10 @@ impl Snapshot for Memory {
 
     fn epoch(&self) -> Epoch {
         Epoch(7)
+    }
+
+    fn time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH
     }
 
     fn catalog(&self) -> &Arc<Catalog> {

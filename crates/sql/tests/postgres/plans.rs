@@ -109,19 +109,13 @@ async fn errors_point_at_their_cause() {
 async fn what_cannot_be_maintained_is_refused_by_name() {
     let mut memory = tables().await;
     for (query, construct) in [
-        ("SELECT now()", "now()"),
+        ("SELECT id, now() FROM orders", "now()"),
+        ("SELECT id FROM orders WHERE clock_timestamp() > 'epoch'", "clock_timestamp()"),
         ("SELECT id FROM orders WHERE random() < 0.5", "random()"),
         ("SELECT power(id, 0.5) FROM orders", "power"),
         ("SELECT current_epoch()", "current_epoch()"),
         ("SELECT name FROM seamline.views", "seamline.views"),
-        ("SELECT name FROM orders, customers", "CROSS JOIN"),
-        ("SELECT name FROM orders FULL JOIN customers USING (id)", "FULL JOIN"),
-        ("SELECT rank() OVER (ORDER BY id) FROM orders", "window function"),
-        ("SELECT lag(id) OVER (ORDER BY id) FROM orders", "lag()"),
-        ("SELECT id FROM orders WHERE EXISTS (SELECT 1)", "EXISTS"),
         ("SELECT id FROM orders LIMIT 1", "LIMIT"),
-        ("SELECT id FROM orders GROUP BY ROLLUP (id)", "ROLLUP"),
-        ("SELECT string_agg(name, ',') FROM customers", "string_agg"),
         ("WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r", "RECURSIVE"),
     ] {
         let error = execute(&mut memory, &format!("CREATE MATERIALIZED VIEW v AS {query}")).await.unwrap_err();

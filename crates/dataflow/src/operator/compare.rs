@@ -1,0 +1,82 @@
+//! How each row compares with a *bound* that moves, such as the time or the average of a table.
+//!
+//! The rows are [spread](crate::spread) over a fixed number of keys, in the order of their values, and each key has a copy of the bound.
+//! When the bound moves, only the rows that it passes are read: a tick of the clock costs what expires.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, Int64Array};
+use seamline_core::{Changes, Result};
+use seamline_store::{Cut, Found, Key, Layout, Rows, Sorted, Trace};
+use serde::{Deserialize, Serialize};
+
+use super::Region;
+use crate::output::Output;
+
+/// The rows of its first input, with -1, 0, 1 or NULL in place of their keys. Both inputs have their key last, and are
+/// ordered by it and then by the value.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Compare;
+
+impl Compare {
+    /// What some rows give.
+    pub(super) async fn of_rows(
+        layout: &Layout,
+        rows: &Sorted,
+        bounds: &Trace,
+        output: &Output<'_>,
+    ) -> Result<Changes> {
+        let (keys, found) = Found::of(layout, rows);
+        let bound = bounds.lookup(&output.host.store, &keys).await?;
+        let places = Vec::from_iter(bound.by_key(keys.len()).map(|mut rows| rows.next()));
+        let (partitions, mut signed) = (bound.partitions(&keys), found.changes);
+        let (ours, theirs) = (
+            Rows::new(rows.partitions(), &rows.changes().columns, &layout.order()[..2]),
+            Rows::new(&partitions, &bound.changes.columns, bounds.layout().order()),
+        );
+        let values = &rows.changes().columns[layout.rest()[0].column];
+        let signs = found.keys.iter().enumerate().map(|(row, &key)| {
+            let place = places[key as usize].filter(|&place| bound.changes.columns[0].is_valid(place))?;
+            values.is_valid(row).then(|| ours.compare(row, &theirs, place) as i64)
+        });
+        signed.columns[layout.key()[0].column] = Arc::new(Int64Array::from_iter(signs)) as ArrayRef;
+        Ok(signed)
+    }
+
+    pub(super) async fn update(
+        before: &[Trace],
+        changes: &[Sorted],
+        region: &Region,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        let (layout, after) = (before[0].layout(), before[1].with(&changes[1]));
+        output.emit(&Self::of_rows(layout, &region.select(layout, &changes[0]), &after, output).await?);
+        for mut passed in passed(before[1].layout(), &changes[1]) {
+            while !passed.is_empty() {
+                let page = before[0].page(&output.host.store, &passed, output.host.tuning.batch_rows, Cut::Anywhere);
+                let page = page.await?;
+                if page.rows() > 0 {
+                    let rows = region.select(layout, &page.sorted(None));
+                    output.emit(&Self::of_rows(layout, &rows, &before[1], output).await?.negated());
+                    output.emit(&Self::of_rows(layout, &rows, &after, output).await?);
+                    tokio::task::yield_now().await;
+                }
+                passed.start = page.end;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// For each key, the rows from its old bound to its new one; or all of them, if either is NULL or missing.
+fn passed(layout: &Layout, moves: &Sorted) -> Vec<Range<Key>> {
+    let (by_key, by_value, values) = (moves.rows_by_key(layout), moves.rows(layout), &moves.changes().columns[0]);
+    let (keys, found) = Found::of(layout, moves);
+    let passed = |Range { start, end }: Range<usize>| {
+        let is_move = end == start + 2 && moves.changes().slice(start..end).net_rows() == 0;
+        let places = if is_move && values.is_valid(end - 1) { &by_value } else { &by_key };
+        places.key(start)..places.key(end - 1).successor()
+    };
+    found.by_key(keys.len()).map(passed).collect()
+}
