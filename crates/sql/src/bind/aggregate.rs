@@ -10,14 +10,15 @@ use super::signature::undefined;
 use super::{Binder, Clause};
 use crate::error::{GROUPING_ERROR, INVALID_COLUMN_REFERENCE, unsupported};
 use crate::rel::{Aggregate, Sort};
-use crate::scalar::{Arithmetic, Arrays, Calendar, Documents, Comparison, Fold, Function, Math, Scalar, Strings, Sums};
+use crate::scalar::{Arithmetic, Arrays, Calendar, Comparison, Documents, Fold, Function, Math, Scalar, Strings, Sums};
 use crate::value::{Rounding, Type};
 
 /// The widest decimal that is summed as an integer. It leaves 14 digits for the number of rows.
 const MAX_SUMMED_PRECISION: u8 = 24;
 
 pub fn is_aggregate(name: &str) -> bool {
-    let names = "count sum avg min max bool_and bool_or every string_agg array_agg jsonb_agg variance var_samp var_pop stddev stddev_samp stddev_pop";
+    let names = "count sum avg min max bool_and bool_or every string_agg array_agg json_agg jsonb_agg \
+        variance var_samp var_pop stddev stddev_samp stddev_pop";
     names.split(' ').any(|aggregate| aggregate == name)
 }
 
@@ -143,23 +144,19 @@ impl Binder<'_> {
             return Err(INVALID_COLUMN_REFERENCE
                 .error("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"));
         }
-        // An element is never NULL, so it isn't skipped.
-        let list = match (call.name.as_str(), &mut values[..]) {
-            ("array_agg", [value]) => Some((value.ty.array()?, Function::Arrays(Arrays::Quote), value)),
-            ("jsonb_agg", [value]) => Some((Type::Jsonb, Function::Documents(Documents::From), value)),
-            _ => None,
-        };
-        if call.distinct && order.is_empty() && call.name.ends_with("_agg") {
-            let first = list.as_ref().map(|list| list.2.clone());
-            order.extend(first.map(|value| Sort { key: value.key(), descending: false, nulls_first: false }));
+        if let (true, Some(value)) = (call.distinct, values.first()) {
+            order.push(Sort::ascending(value.clone().key()));
         }
-        let list = list.map(|(ty, print, value)| {
-            *value = match ty {
-                Type::Jsonb => Scalar::call(print, vec![value.clone()], ty).cast(Type::Text).or_else(Scalar::literal(Type::Text, "null")),
-                _ => Scalar::call(print, vec![value.clone()], Type::Text),
-            };
-            ty
-        });
+        // The text of an element is never NULL, so it isn't skipped.
+        let mut list = None;
+        if let ("array_agg", [value]) = (call.name.as_str(), &mut values[..]) {
+            list = Some(value.ty.array()?);
+            *value = Scalar::call(Function::Arrays(Arrays::Quote), vec![value.clone()], Type::Text);
+        } else if let (Some(ty @ ("json" | "jsonb")), [value]) = (call.name.strip_suffix("_agg"), &mut values[..]) {
+            list = Some(Type::named(ty)?);
+            let document = Scalar::call(Function::Documents(Documents::From), vec![value.clone()], Type::Json);
+            *value = document.cast(Type::Text).or_else(Scalar::literal(Type::Text, "null"));
+        }
         if let Some(filter) = call.filter {
             let test = self.condition(filter, "FILTER")?;
             let first = if values.is_empty() { Scalar::boolean(true) } else { values.remove(0) };
@@ -181,8 +178,8 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
         [element] if let Some(ty) = list => {
             let text = |text: &str| Scalar::literal(Type::Text, text);
             let append = |a, b| Scalar::call(Function::Strings(Strings::Append), vec![a, b], Type::Text);
-            let (open, close) = if ty == Type::Jsonb { ("[", "]") } else { ("{", "}") };
-            let elements = string_agg(element.clone(), text(","), order, folds)?;
+            let (open, comma, close) = if ty.element().is_some() { ("{", ",", "}") } else { ("[", ", ", "]") };
+            let elements = string_agg(element.clone(), text(comma), order, folds)?;
             return Ok(append(append(text(open), elements), text(close)).cast(ty));
         }
         [value] => value.clone(),
@@ -226,9 +223,8 @@ fn string_agg(value: Scalar, separator: Scalar, mut order: Vec<Sort>, folds: Fol
         .count();
     let strings = |function, arguments| Scalar::call(Function::Strings(function), arguments, Type::Text);
     let part = strings(Strings::Append, vec![separator, value]);
-    if folds.distinct && order.is_empty() {
-        order = vec![Sort { key: part.clone(), descending: false, nulls_first: false }];
-    }
+    // Peers count once, so a row that FILTER left out must be no peer of one that it kept.
+    order.extend(folds.distinct.then(|| Sort::ascending(part.is_null())));
     let joined = (folds.column)(Aggregate {
         function: Fold::Concatenate,
         arguments: vec![part],

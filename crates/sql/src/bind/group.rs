@@ -232,10 +232,16 @@ impl Binder<'_> {
         bounded(Rel::Union(columns.collect(), inputs))
     }
 
-    /// A view has no aggregate that depends on an order. So a window gives one row of each group the whole result.
+    /// No aggregate of a view depends on an order, and those of a read can have only one. So where that isn't enough, a
+    /// window gives one row of each group the whole result.
     fn group_once(&mut self, mut rel: Rel, keys: Vec<(Var, Scalar)>, mut aggregates: Vec<(Var, Aggregate)>) -> Rel {
+        let mut ordered =
+            Vec::from_iter(aggregates.iter_mut().map(|it| &mut it.1).filter(|it| it.function == Fold::Concatenate));
+        if !self.in_view && ordered.iter().all(|call| !call.distinct && call.order == ordered[0].order) {
+            ordered.clear();
+        }
         let mut windows = Vec::new();
-        for (_, call) in aggregates.iter_mut().filter(|(_, call)| self.in_view && call.function == Fold::Concatenate) {
+        for call in ordered {
             let gathered = self.ids.var(call.ty());
             let Aggregate { arguments, distinct, order, .. } =
                 mem::replace(call, Aggregate::of(Fold::Max, vec![gathered.into()]));

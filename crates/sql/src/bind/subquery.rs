@@ -118,15 +118,13 @@ impl Binder<'_> {
     fn summarize(&mut self, rel: Rel, aggregates: impl IntoIterator<Item = Aggregate>) -> Vec<Scalar> {
         let aggregates = Vec::from_iter(aggregates.into_iter().map(|it| (self.ids.var(it.ty()), it)));
         let columns = aggregates.iter().map(|(var, aggregate)| aggregate.or_of_nothing(*var)).collect();
-        let summary = rel.aggregate(Vec::new(), aggregates);
-        match summary.free().is_empty() {
-            true => self.set_aside(summary, JoinKind::Inner, Vec::new()),
+        let summary = |keys| rel.clone().aggregate(keys, aggregates.clone());
+        if summary(Vec::new()).free().is_empty() {
+            self.set_aside(summary(Vec::new()), JoinKind::Inner, Vec::new());
+        } else {
             // With a key, it needs no rows for the outer values that have none.
-            false => {
-                let Rel::Aggregate { input, aggregates, .. } = summary else { unreachable!("just made") };
-                let key = self.ids.define(Scalar::boolean(true));
-                self.set_aside(input.aggregate(vec![key], aggregates), JoinKind::Left, Vec::new());
-            }
+            let key = self.ids.define(Scalar::boolean(true));
+            self.set_aside(summary(vec![key]), JoinKind::Left, Vec::new());
         }
         columns
     }

@@ -170,10 +170,11 @@ fn aggregate(call: &Aggregate) -> Expr {
 /// DataFusion's own functions come first, as they needn't hold all rows at once.
 fn window(call: &Window, ty: Type) -> Expr {
     let is_always_empty = call.frame.start.zip(call.frame.end).is_some_and(|(start, end)| start > end);
-    let is_ours = is_always_empty || !call.ends.is_empty() || call.function == WindowFunction::Fold(Fold::Concatenate);
+    let joins_strings =
+        matches!(call.function, WindowFunction::Fold(Fold::Concatenate) | WindowFunction::Gather { .. });
+    let is_ours = is_always_empty || joins_strings || !call.ends.is_empty();
     let with = |constant: i64| call.arguments.iter().map(value).chain([lit(constant)]).collect();
     let (function, arguments): (WindowFunctionDefinition, _) = match call.function {
-        WindowFunction::Gather { .. } => unreachable!("only views have it"),
         _ if is_ours => {
             let operands = call.arguments.iter().chain(&call.ends).chain(call.order.iter().map(|sort| &sort.key));
             (Arc::new(opaque_window(call, ty)).into(), [lit(0i64)].into_iter().chain(operands.map(value)).collect())
@@ -188,6 +189,7 @@ fn window(call: &Window, ty: Type) -> Expr {
         WindowFunction::Lag(rows) => (lead_lag::lead_udwf().into(), with(-rows)),
         WindowFunction::Nth(row) => (nth_value::nth_value_udwf().into(), with(row)),
         WindowFunction::Last => (nth_value::last_value_udwf().into(), vec![value(&call.arguments[0])]),
+        WindowFunction::Gather { .. } => unreachable!("it is ours"),
         WindowFunction::Fold(function) => {
             let (function, arguments) = fold(function, &call.arguments);
             (function.into(), arguments)

@@ -109,6 +109,12 @@ pub struct Window {
     pub ends: Vec<Scalar>,
 }
 
+impl Sort {
+    pub fn ascending(key: Scalar) -> Self {
+        Self { key, descending: false, nulls_first: false }
+    }
+}
+
 impl JoinKind {
     /// The columns that a join adds to those of its left input.
     pub fn columns(self, right: &Rel) -> Vec<Var> {

@@ -192,7 +192,13 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         Function::Arrays(function) => function.apply(first, rows),
         Function::Documents(function) => function.apply(first, rows),
         Function::Window(function, frame) => function.apply(frame, rows),
-        Function::And | Function::Or | Function::Case | Function::Coalesce | Function::In | Function::Random | Function::OrNull => {
+        Function::And
+        | Function::Or
+        | Function::Case
+        | Function::Coalesce
+        | Function::In
+        | Function::Random
+        | Function::OrNull => {
             unreachable!("{function:?} evaluates its own arguments")
         }
     }
