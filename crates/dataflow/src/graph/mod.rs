@@ -18,7 +18,7 @@ mod lower;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use seamline_core::catalog::Kind;
 use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
@@ -93,6 +93,7 @@ impl Graphs {
         }
         let graph = Arc::new(match id {
             RelationId::UNIT => Graph::of_table(Vec::new(), &[]),
+            RelationId::CLOCK => Graph::of_table(vec![DataType::Timestamp(TimeUnit::Microsecond, None)], &[]),
             RelationId::OFFSETS => Graph::of_table(vec![DataType::Int64, DataType::Utf8, DataType::Int64], &[0, 1]),
             _ => {
                 let relation = catalog.get(id).expect("a relation of this catalog");

@@ -169,7 +169,7 @@ impl Binder<'_> {
         let table = self.query(query)?;
         let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
         if let (Rel::Aggregate { input, keys, aggregates }, mut value) = unprojected(&table.rel, var.into())
- && keys.is_empty()
+            && keys.is_empty()
             && aggregates.iter().any(|(var, _)| value.columns().contains(&var.id))
         {
             let columns = self.summarize((**input).clone(), aggregates.iter().map(|(_, call)| call.clone()));

@@ -127,7 +127,7 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
             let (offset, limit) = (*offset as usize, limit.map(|limit| limit as usize));
             // A heap of the best rows beats a sort only while it is small.
             let fetch = limit.map(|limit| offset + limit).filter(|fetch| (1..1 << 20).contains(fetch));
-            let sorted = match order.is_empty() {
+            let sorted = match order.is_empty() || limit == Some(0) {
                 true => input,
                 false => LogicalPlan::Sort(logical::Sort { expr: sorts(order), input: Arc::new(input), fetch }),
             };
