@@ -2,7 +2,7 @@
 
 from .cluster import LAGGING_COMMITS, Clock, Cluster, patiently, refused
 from .oracle import Oracle, outcome
-from .postgres import Postgres
+from .postgres import Postgres, Upstream
 from .producer import Delete, Stream, churn, recover
 from .tables import Table
 from .waiting import PATIENCE_S, in_background, until
@@ -17,6 +17,7 @@ __all__ = [
     "Postgres",
     "Stream",
     "Table",
+    "Upstream",
     "churn",
     "in_background",
     "outcome",

@@ -30,7 +30,7 @@ LAGGING_COMMITS = {"early_commit": "off", "commit_every": 10}
 def refused(sqlstate, saying=""):
     """Expects an error with this SQLSTATE, whose message or context holds `saying`."""
     with pytest.raises(psycopg.Error) as caught:
-        yield
+        yield caught
     assert caught.value.sqlstate == sqlstate, str(caught.value)
     assert saying.lower() in str(caught.value).lower()
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psycopg
 
+from .bucket import free_ports
 from .processes import spawn
 from .waiting import until
 
@@ -26,6 +27,9 @@ def program(name):
 class Postgres:
     """Listens only on a socket in its own temporary folder."""
 
+    settings = ["--listen_addresses="]
+    port = 5432
+
     def __enter__(self):
         self.folder = Path(tempfile.mkdtemp(prefix="seamline-oracle-"))
         self.numbers = itertools.count()
@@ -35,16 +39,23 @@ class Postgres:
             shutil.chown(self.folder, "postgres")
         initdb = [program("initdb"), "data", "--locale=C", "--encoding=UTF8", "--username=oracle", "--no-sync"]
         subprocess.run(initdb, check=True, capture_output=True, **options)
-        settings = ["--listen_addresses=", "--fsync=off", "--jit=off", "--shared_buffers=16MB", "--timezone=UTC"]
-        server = [program("postgres"), "-D", "data", "-k", self.folder, *settings]
-        self.process = spawn(server, self.folder / "log", signal.SIGQUIT, **options)
-        ready = [program("pg_isready"), "--quiet", "--host", self.folder]
-        until(lambda: subprocess.run(ready).returncode == 0, "PostgreSQL serves")
+        self.options = options
+        self.start()
         return self
 
-    def __exit__(self, *_):
+    def start(self):
+        settings = [*self.settings, "--fsync=off", "--jit=off", "--shared_buffers=16MB", "--timezone=UTC"]
+        server = [program("postgres"), "-D", "data", "-k", self.folder, *settings]
+        self.process = spawn(server, self.folder / "log", signal.SIGQUIT, **self.options)
+        ready = [program("pg_isready"), "--quiet", "--host", self.folder, "--port", str(self.port)]
+        until(lambda: subprocess.run(ready).returncode == 0, "PostgreSQL serves")
+
+    def crash(self):
         self.process.send_signal(signal.SIGQUIT)
         self.process.wait()
+
+    def __exit__(self, *_):
+        self.crash()
         shutil.rmtree(self.folder)
 
     def empty_schema(self):
@@ -53,3 +64,42 @@ class Postgres:
         schema = f"test_{next(self.numbers)}"
         connection.execute(f"CREATE SCHEMA {schema}; SET search_path = {schema}")
         return connection
+
+
+class Upstream(Postgres):
+    """A database to follow, over TCP. Its tables belong to a user who may replicate, and is no superuser."""
+
+    PASSWORD = "hunter2/%"
+
+    def __init__(self):
+        [self.port] = free_ports(1)
+        self.settings = ["--listen_addresses=127.0.0.1", f"--port={self.port}", "--wal_level=logical"]
+        # Nothing that is read may depend on the server's habits.
+        self.settings += ["--datestyle=ISO,DMY", "--extra_float_digits=0", "--intervalstyle=sql_standard"]
+        self.url = f"postgresql://app:hunter2%2F%25@127.0.0.1:{self.port}/app"
+
+    def __enter__(self):
+        super().__enter__()
+        (self.folder / "data/pg_hba.conf").write_text("local all all trust\nhost all all 127.0.0.1/32 scram-sha-256\n")
+        user = f"CREATE USER app REPLICATION PASSWORD '{self.PASSWORD}'"
+        self.administer(user, "CREATE DATABASE app OWNER app", "SELECT pg_reload_conf()")
+        return self
+
+    def administer(self, *statements):
+        login = {"host": str(self.folder), "port": self.port, "user": "oracle", "dbname": "postgres"}
+        with psycopg.connect(**login, autocommit=True) as connection:
+            for statement in statements:
+                connection.execute(statement)
+
+    def connect(self):
+        options = "-c extra_float_digits=3 -c intervalstyle=postgres"
+        return psycopg.connect(self.url, autocommit=True, options=options)
+
+    def sql(self, *statements):
+        """Runs each statement as a transaction, and returns the last one's rows."""
+        with self.connect() as connection:
+            cursors = [connection.execute(statement) for statement in statements]
+            return cursors[-1].fetchall() if cursors[-1].description else None
+
+    def source(self, table):
+        return f"WITH (connector = 'postgres', url = '{self.url}', table = '{table}')"

@@ -131,8 +131,8 @@ pub trait Inlet: Send + Sync {
     /// admitted in between, or none of it. Dropping that future, or this call, ends the generation.
     async fn hold_commits(&self) -> Result<BoxFuture<'static, Result<()>>>;
 
-    /// Commits what has been admitted without waiting for the timer, as somebody waits for it.
-    async fn flush(&self) -> Result<()>;
+    /// Asks for an early commit of what has been admitted, as a waiting statement does.
+    fn hasten(&self);
 
     /// Moves a source on, and returns once that is committed.
     async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()>;

@@ -17,7 +17,7 @@ use super::{Interrupt, Session};
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cancelled statement tries to drop its view: enough to see a recovery through.
-const CANCEL_PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const CANCEL_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Session {
     pub(super) async fn create_view(
@@ -114,7 +114,7 @@ impl Session {
 }
 
 /// Repeats a call that is safe to repeat, for as long as the cluster is recovering.
-async fn persist<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+pub(super) async fn persist<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
     loop {
         match call().await {
             Err(error) if [SqlState::UNAVAILABLE, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {}

@@ -4,6 +4,7 @@
 //! only once the change is committed, or says that its outcome is unknown.
 
 mod control;
+mod create_source;
 mod create_view;
 mod interrupt;
 mod rows;
@@ -126,7 +127,10 @@ impl Session {
                 drop(snapshot);
                 self.command(command, interrupt).await?;
             }
-            Statement::CreateSource { .. } => return Err(SqlState::NOT_SUPPORTED.error("connectors are not supported")),
+            Statement::CreateSource { relation, options, if_not_exists } => {
+                drop(snapshot);
+                self.create_source(relation, options, if_not_exists, interrupt).await?;
+            }
             Statement::CreateView { relation, if_not_exists } => {
                 drop(snapshot);
                 self.create_view(relation, if_not_exists, interrupt).await?;

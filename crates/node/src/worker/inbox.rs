@@ -103,11 +103,20 @@ impl Inbox {
     }
 
     pub(super) fn admit_statement(&self, room: Room, write: Write) -> Pending {
-        self.admit(room, vec![write], |next, epoch| {
-            if !replace(&mut next.is_awaited, true) {
-                self.leader.report(Progress::Awaited(epoch));
-            }
-        })
+        self.admit(room, vec![write], |next, epoch| self.await_commit(next, epoch))
+    }
+
+    /// Treats all that has been admitted as a statement is: it goes into the very next epoch, which commits early.
+    pub(super) fn hasten(&self) {
+        if let Some(State { taken, next, .. }) = &mut *self.state.lock() {
+            self.await_commit(next, taken.next());
+        }
+    }
+
+    fn await_commit(&self, next: &mut Admitted, epoch: Epoch) {
+        if !replace(&mut next.is_awaited, true) {
+            self.leader.report(Progress::Awaited(epoch));
+        }
     }
 
     /// The receipt has the outcome of the batch's first write.

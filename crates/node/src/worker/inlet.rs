@@ -89,6 +89,8 @@ impl Inlet for Seated {
         let (this, unfinished) = (self.clone(), Unfinished(Some(self.seat.clone())));
         self.hold(true).await?;
         Ok(async move {
+            // No commit may leave the last of it waiting for a later epoch.
+            this.hasten();
             this.hold(false).await?;
             unfinished.defuse();
             Ok(())
@@ -96,8 +98,8 @@ impl Inlet for Seated {
         .boxed())
     }
 
-    async fn flush(&self) -> Result<()> {
-        self.command(Command::Flush).await
+    fn hasten(&self) {
+        self.seat.inbox.hasten();
     }
 
     async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()> {

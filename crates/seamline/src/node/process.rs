@@ -1,8 +1,8 @@
 //! A node's threads, and what a panic on each of them means.
 //!
 //! A panic is a broken invariant, and ends the process: the cluster then recovers from its last commit. The exception
-//! is the pools that serve clients, where it costs one client its statement. Otherwise any statement that found a bug
-//! could take down one worker after another.
+//! is the pools that serve clients and sources, where it costs one of them its statement or session. Otherwise any input
+//! that found a bug could take down one worker after another.
 
 use std::io::IsTerminal;
 use std::time::Duration;
@@ -25,6 +25,8 @@ pub enum Pool {
     Peers,
     /// Sessions and streams.
     Clients,
+    /// Connectors.
+    Sources,
     /// The joins, groups and sorts of one-off queries.
     Queries,
     /// The work that a barrier waits for.
@@ -51,6 +53,7 @@ impl Pool {
         match self {
             Self::Peers => "peers",
             Self::Clients => "clients",
+            Self::Sources => "sources",
             Self::Queries => "queries",
             Self::Foreground => "foreground",
             Self::Background => "background",
@@ -95,7 +98,10 @@ pub fn prepare() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if ![Some(Pool::Clients.name()), Some(Pool::Queries.name())].contains(&std::thread::current().name()) {
+        if ![Pool::Clients, Pool::Sources, Pool::Queries]
+            .map(|it| Some(it.name()))
+            .contains(&std::thread::current().name())
+        {
             // SAFETY: it only ends the process, and runs nothing that the broken invariant could reach.
             unsafe { libc::_exit(101) };
         }

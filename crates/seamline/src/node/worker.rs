@@ -37,6 +37,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
+    let sources = Pool::Sources.start(threads)?;
     let Footing { ports, doors: [sql, flight, http], admin_password, peer_address, bucket, environment } =
         identity.settle(ports::DEFAULT, peers.handle(), clients.handle())?;
     let cache = identity.dir.join("cache");
@@ -64,6 +65,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         let worker = start(identity.name, addresses, host, environment);
         let cluster: Arc<dyn Cluster> = Arc::new(worker.clone());
         let gateway = Gateway::new(cluster.clone(), queries.handle().clone(), admin_password);
+        sources.spawn(seamline_connectors::run(worker.inlets(), identity.dir));
         let leave = async {
             terminate.recv().await;
             tracing::info!("handing its partitions over");

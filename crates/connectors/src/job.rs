@@ -1,0 +1,105 @@
+//! What every connector does around its sessions: it starts each from a commit, and says when upstream is down.
+
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{AsArray, Int64Array, RecordBatch};
+use arrow::datatypes::Int64Type;
+use futures::future::Shared;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use seamline_core::cluster::{Acknowledgement, Read, Snapshot};
+use seamline_core::expr::{Pin, Selection};
+use seamline_core::ipc::batch_of;
+use seamline_core::source::{Batch, Inlet, SourceState};
+use seamline_core::{Error, RelationId, Result, SqlState};
+
+/// Upstream can't be reached, or won't serve. That may pass.
+pub const DOWN: SqlState = SqlState::new("08006");
+
+pub const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// One source's work on one worker, in one generation.
+pub struct Job {
+    pub inlet: Arc<dyn Inlet>,
+    last: Mutex<Option<Shared<Acknowledgement>>>,
+    troubles: Mutex<BTreeMap<RelationId, String>>,
+}
+
+impl Job {
+    pub fn new(inlet: Arc<dyn Inlet>) -> Self {
+        Self { inlet, last: Mutex::default(), troubles: Mutex::default() }
+    }
+
+    pub async fn admit(&self, batch: Batch) -> Result<Shared<Acknowledgement>> {
+        let acknowledgement = self.inlet.admit(batch).await?.shared();
+        *self.last.lock() = Some(acknowledgement.clone());
+        Ok(acknowledgement)
+    }
+
+    /// A commit that has all that this job has admitted. A session that started from any other would repeat rows.
+    pub async fn settled(&self) -> Result<Arc<dyn Snapshot>> {
+        let last = self.last.lock().clone();
+        if let Some(last) = last {
+            if last.clone().now_or_never().is_none() {
+                self.inlet.hasten();
+            }
+            last.await?;
+        }
+        self.inlet.snapshot().await
+    }
+
+    /// Says why a table's source is down, or that it is up. The cluster's own recoveries are no news about upstream.
+    pub fn report(&self, table: RelationId, trouble: Option<&Error>) {
+        if trouble.is_some_and(|error| error.state == SqlState::UNAVAILABLE) {
+            return;
+        }
+        let (trouble, mut troubles) = (trouble.map(|error| error.message.clone()), self.troubles.lock());
+        if troubles.get(&table) == trouble.as_ref() {
+            return;
+        }
+        let was_down = match &trouble {
+            Some(reason) => troubles.insert(table, reason.clone()),
+            None => troubles.remove(&table),
+        };
+        match (&trouble, was_down) {
+            (Some(reason), None) => tracing::warn!(table = table.0, "a source is down: {reason}"),
+            (None, _) => tracing::info!(table = table.0, "a source is up again"),
+            (Some(_), Some(_)) => {}
+        }
+        self.inlet.report(table, trouble);
+    }
+
+    /// Stops a table for good.
+    pub async fn stop(&self, table: RelationId, reason: String) -> Result<()> {
+        tracing::warn!(table = table.0, "a source stops: {reason}");
+        self.inlet.set_state(table, SourceState::Stopped(reason)).await
+    }
+}
+
+/// Turns a panic into an error, so that a source whose input finds a bug shows as down.
+pub async fn contained(session: impl Future<Output = Result<()>>) -> Result<()> {
+    AssertUnwindSafe(session).catch_unwind().await.unwrap_or_else(|_| Err(panicked()))
+}
+
+pub fn panicked() -> Error {
+    SqlState::INTERNAL.error("the connector has panicked; the worker's log says where")
+}
+
+/// A table's last offsets, by producer.
+pub async fn offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTreeMap<String, u64>> {
+    let pin = Pin { column: 0, values: batch_of(vec![Arc::new(Int64Array::from(vec![i64::from(table.0)]))], 1) };
+    let selection = Selection { filter: None, pins: vec![pin] };
+    let streams = snapshot.read(Read { relation: RelationId::OFFSETS, selection, columns: vec![0, 1, 2] }).await?;
+    let batches: Vec<RecordBatch> = stream::iter(streams).flatten().try_collect().await?;
+    let mut offsets = BTreeMap::new();
+    for batch in batches {
+        let [tables, lasts] = [0, 2].map(|column| batch.column(column).as_primitive::<Int64Type>());
+        for row in (0..batch.num_rows()).filter(|&row| tables.value(row) == i64::from(table.0)) {
+            offsets.insert(batch.column(1).as_string::<i32>().value(row).to_owned(), lasts.value(row) as u64);
+        }
+    }
+    Ok(offsets)
+}

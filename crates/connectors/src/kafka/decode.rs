@@ -1,0 +1,213 @@
+//! From messages to a batch. Each message ends as a change to the table, as nothing if it says nothing, or as a reject;
+//! and its offset is in the same batch whichever it is.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::fmt::Write as _;
+use std::mem::take;
+use std::ops::Range;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use chrono::{DateTime, NaiveDate};
+use seamline_core::Result;
+use seamline_core::source::Batch;
+use seamline_core::write::Write;
+use seamline_sql::{Target, Type};
+
+use super::json::{self, Reason};
+use super::settings::{Format, Settings};
+use crate::rows::{Predecessor, Reject, Rows, write_rejects};
+
+/// The last offset taken of each partition.
+pub type Offsets = BTreeMap<i32, u64>;
+
+pub struct Message<'a> {
+    pub partition: i32,
+    pub offset: u64,
+    pub key: Option<&'a [u8]>,
+    pub value: Option<&'a [u8]>,
+}
+
+/// The message that a row came from, in case it is rejected after all.
+struct Origin {
+    partition: i32,
+    offset: u64,
+    /// Where its key and its value lie in [`Decoder::raw`].
+    parts: [Option<Range<usize>>; 2],
+}
+
+pub struct Decoder {
+    settings: Settings,
+    columns: Vec<(String, Type)>,
+    /// By the column's name, and by that in lower case.
+    places: BTreeMap<String, usize>,
+    rows: Rows,
+    origins: Vec<Origin>,
+    raw: Vec<u8>,
+    rejects: Vec<Reject>,
+    offsets: Offsets,
+}
+
+impl Decoder {
+    pub fn new(target: Target, settings: Settings) -> Self {
+        let names = target.relation.columns.iter().map(|column| column.name.clone());
+        let columns: Vec<_> = names.zip(target.types()).collect();
+        let exact = columns.iter().map(|(name, _)| name.clone()).zip(0..);
+        let places = exact.clone().map(|(name, at)| (name.to_lowercase(), at)).chain(exact).collect();
+        let (rows, offsets) = (Rows::new(target), Offsets::new());
+        Self { settings, columns, places, rows, origins: Vec::new(), raw: Vec::new(), rejects: Vec::new(), offsets }
+    }
+
+    /// About how much it holds.
+    pub fn bytes(&self) -> usize {
+        self.raw.len() + self.rows.bytes() + self.rejects.len() * size_of::<Reject>()
+    }
+
+    pub fn take(&mut self, Message { partition, offset, key, value }: Message) {
+        let before = self.rows.len();
+        let parts = [key, value].map(|part| {
+            self.raw.extend_from_slice(part?);
+            Some(self.raw.len() - part?.len()..self.raw.len())
+        });
+        let origin = Origin { partition, offset, parts };
+        self.offsets.insert(partition, offset);
+        match self.interpret(key, value) {
+            Ok(()) => self.origins.extend((self.rows.len() > before).then_some(origin)),
+            Err(reason) => {
+                self.rows.truncate(before);
+                self.rejects.push(self.reject(&origin, reason));
+            }
+        }
+    }
+
+    /// Takes note of offsets that the broker no longer has.
+    pub fn miss(&mut self, partition: i32, gone: Range<u64>) {
+        let reason = format!("the broker deleted the offsets {} to {} before they were read", gone.start, gone.end - 1);
+        self.rejects.push(self.reject(&Origin { partition, offset: gone.start, parts: [None, None] }, reason));
+        self.offsets.insert(partition, gone.end - 1);
+    }
+
+    /// All that has been taken since the last call, if anything has.
+    pub fn finish(&mut self) -> Result<Option<(Batch, Offsets)>> {
+        if self.offsets.is_empty() {
+            return Ok(None);
+        }
+        let (table, (replay, faults)) = (self.rows.target().table, self.rows.decode(Predecessor::Stays)?);
+        for (row, fault) in faults {
+            self.rejects.push(self.reject(&self.origins[row], fault.reason));
+        }
+        self.rows.clear();
+        self.origins.clear();
+        self.raw.clear();
+        let writes = [Write::Put(replay.put)].into_iter().chain(write_rejects(table, &mut self.rejects)).collect();
+        let offsets = self.offsets.iter().map(|(&it, &offset)| (table, self.settings.producer(it), offset)).collect();
+        Ok(Some((Batch { writes, offsets }, take(&mut self.offsets))))
+    }
+
+    fn reject(&self, origin: &Origin, reason: Reason) -> Reject {
+        let [key, message] = origin.parts.clone().map(|part| Some(self.raw[part?].to_vec()));
+        Reject { producer: self.settings.producer(origin.partition), offset: origin.offset, reason, key, message }
+    }
+
+    fn interpret(&mut self, key: Option<&[u8]>, value: Option<&[u8]>) -> Result<(), Reason> {
+        let text = |bytes| str::from_utf8(bytes).map_err(|error| format!("it is not UTF-8: {error}"));
+        match (self.settings.format, value.map(text).transpose()?) {
+            (Format::Json, None) => Err("it has no value; to delete by tombstones, use upsert-json".into()),
+            (Format::Json, Some(value)) => self.row(value, false),
+            (Format::Upsert, value) => {
+                // The key comes last, as it is all that a tombstone for this row will have.
+                self.row(value.unwrap_or("{}"), value.is_none())?;
+                key.map(text).transpose()?.map_or(Ok(()), |key| self.key(key))
+            }
+            // It follows a deletion, for the sake of compaction.
+            (Format::Debezium, None) => Ok(()),
+            (Format::Debezium, Some(value)) => self.event(value, true),
+        }
+    }
+
+    fn event(&mut self, event: &str, may_be_wrapped: bool) -> Result<(), Reason> {
+        match json::pick(event, ["op", "before", "after", "payload"])? {
+            [Some(r#""c""# | r#""r""# | r#""u""#), _, Some(after), _] => self.row(after, false),
+            [Some(r#""d""#), Some(before), ..] => self.row(before, true),
+            [None, None, None, Some(payload)] if may_be_wrapped => self.event(payload, false),
+            _ => Err(r#"expected an "op" of c, r or u with an "after", or of d with a "before""#.into()),
+        }
+    }
+
+    fn row(&mut self, object: &str, delete: bool) -> Result<(), Reason> {
+        self.rows.push(delete);
+        self.fill(object, delete)
+    }
+
+    /// An object with the key's columns; or, if there is only one, its value, with or without quotes.
+    fn key(&mut self, key: &str) -> Result<(), Reason> {
+        match *self.rows.target().key() {
+            [column] if key.starts_with('"') => self.set(column, key),
+            [column] if !key.trim_ascii_start().starts_with('{') => {
+                self.rows.set(column, key);
+                Ok(())
+            }
+            _ => self.fill(key, true),
+        }
+        .map_err(|reason| format!("in its key: {reason}"))
+    }
+
+    fn fill(&mut self, object: &str, only_key: bool) -> Result<(), Reason> {
+        // Members mostly come in the order of the columns.
+        let mut next = 0;
+        json::members(object, |name, value| {
+            let place = match self.columns.get(next) {
+                Some((expected, _)) if expected == name => Some(&next),
+                _ => self.places.get(name).or_else(|| self.places.get(&name.to_lowercase())),
+            };
+            let Some(&column) = place else { return Ok(()) };
+            next = column + 1;
+            if value == "null" || only_key && !self.rows.identifies(column) { Ok(()) } else { self.set(column, value) }
+        })
+    }
+
+    fn set(&mut self, column: usize, value: &str) -> Result<(), Reason> {
+        let (name, ty) = &self.columns[column];
+        let text = as_sql(*ty, value, &self.settings).map_err(|reason| format!("column \"{name}\": {reason}"))?;
+        self.rows.set(column, &text);
+        Ok(())
+    }
+}
+
+/// A JSON value, as SQL would write it for this type.
+fn as_sql<'a>(ty: Type, value: &'a str, settings: &Settings) -> Result<Cow<'a, str>, Reason> {
+    let is_debezium = settings.format == Format::Debezium;
+    let beyond = || format!("{value} is not a {ty}");
+    Ok(match (value.as_bytes().first(), ty) {
+        // Debezium sends a document as a string.
+        (_, Type::Json | Type::Jsonb) if !is_debezium => value.into(),
+        (Some(b'['), Type::Array(element)) => {
+            let mut items = Vec::new();
+            json::elements(value, |item| {
+                let text = (item != "null").then(|| as_sql(element.ty(), item, settings)).transpose()?;
+                items.push(
+                    text.map_or("NULL".into(), |it| format!("\"{}\"", it.replace('\\', "\\\\").replace('"', "\\\""))),
+                );
+                Ok(())
+            })?;
+            format!("{{{}}}", items.join(",")).into()
+        }
+        (Some(b'"'), Type::Bytea) if is_debezium => {
+            let bytes = BASE64_STANDARD.decode(&*json::string(value)?).map_err(|error| error.to_string())?;
+            let mut hex = String::from("\\x");
+            bytes.iter().for_each(|byte| write!(hex, "{byte:02x}").expect("writing to memory"));
+            hex.into()
+        }
+        (Some(b'"'), _) => json::string(value)?,
+        (Some(b'-' | b'0'..=b'9'), Type::Date) => {
+            value.parse().ok().and_then(NaiveDate::from_epoch_days).ok_or_else(beyond)?.to_string().into()
+        }
+        (Some(b'-' | b'0'..=b'9'), Type::Timestamp | Type::TimestampTz) => {
+            let unit = settings.micros_per_tick.ok_or("a number is no time, unless the option time_unit says so")?;
+            let micros = value.parse().ok().and_then(|ticks: i64| ticks.checked_mul(unit));
+            micros.and_then(DateTime::from_timestamp_micros).ok_or_else(beyond)?.naive_utc().to_string().into()
+        }
+        _ => value.into(),
+    })
+}

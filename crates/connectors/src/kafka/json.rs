@@ -1,0 +1,81 @@
+//! JSON, taken apart one level at a time. Values stay the text that they were, so no number loses a digit.
+
+use std::borrow::Cow;
+
+use serde::de::IgnoredAny;
+use serde_json::Deserializer;
+
+/// Why something can't be decoded.
+pub type Reason = String;
+
+/// Calls `each` with the name and the text of every member of an object.
+pub fn members<'a>(object: &'a str, mut each: impl FnMut(&str, &'a str) -> Result<(), Reason>) -> Result<(), Reason> {
+    items(object, ['{', '}'], |rest| {
+        let name = string(value(rest).filter(|name| name.starts_with('"')).ok_or_else(|| flaw(object))?)?;
+        *rest = rest.trim_ascii_start().strip_prefix(':').ok_or_else(|| flaw(object))?;
+        each(&name, value(rest).ok_or_else(|| flaw(object))?)
+    })
+}
+
+/// The same, with every element of an array.
+pub fn elements<'a>(array: &'a str, mut each: impl FnMut(&'a str) -> Result<(), Reason>) -> Result<(), Reason> {
+    items(array, ['[', ']'], |rest| each(value(rest).ok_or_else(|| flaw(array))?))
+}
+
+/// The texts of some members of an object. One that is null counts as absent.
+pub fn pick<'a, const N: usize>(object: &'a str, names: [&str; N]) -> Result<[Option<&'a str>; N], Reason> {
+    let mut picked = [None; N];
+    members(object, |name, value| {
+        if let Some(at) = names.iter().position(|wanted| *wanted == name) {
+            picked[at] = Some(value).filter(|value| *value != "null");
+        }
+        Ok(())
+    })?;
+    Ok(picked)
+}
+
+/// What a string says, given its text.
+pub fn string(text: &str) -> Result<Cow<'_, str>, Reason> {
+    match text.strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
+        Some(plain) if !plain.contains('\\') => Ok(plain.into()),
+        _ => serde_json::from_str::<String>(text).map(Cow::from).map_err(|error| format!("invalid JSON: {error}")),
+    }
+}
+
+/// Has `item` take each item off the text between two brackets.
+fn items<'a>(
+    text: &'a str,
+    [open, close]: [char; 2],
+    mut item: impl FnMut(&mut &'a str) -> Result<(), Reason>,
+) -> Result<(), Reason> {
+    let inside = text.trim_ascii().strip_prefix(open).and_then(|text| text.strip_suffix(close));
+    let mut rest = inside.ok_or_else(|| flaw(text))?.trim_ascii();
+    if rest.is_empty() {
+        return Ok(());
+    }
+    loop {
+        item(&mut rest)?;
+        if rest.is_empty() {
+            return Ok(());
+        }
+        rest = rest.trim_ascii_start().strip_prefix(',').ok_or_else(|| flaw(text))?;
+    }
+}
+
+/// Takes one valid value off the front.
+fn value<'a>(rest: &mut &'a str) -> Option<&'a str> {
+    let text = rest.trim_ascii_start();
+    let mut values = Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    values.next()?.ok()?;
+    let value;
+    (value, *rest) = text.split_at(values.byte_offset());
+    Some(value)
+}
+
+#[cold]
+fn flaw(text: &str) -> Reason {
+    match serde_json::from_str::<IgnoredAny>(text) {
+        Ok(_) => "expected a JSON object".into(),
+        Err(error) => format!("invalid JSON: {error}"),
+    }
+}

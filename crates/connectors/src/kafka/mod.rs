@@ -1,0 +1,90 @@
+//! Tables fed by a Kafka topic.
+//!
+//! Partitions fall to the workers in turn, with no help from a consumer group, whose rebalances know nothing of
+//! generations. Each partition is a producer in the table's offsets. The group only hears what has been committed.
+
+mod consumer;
+mod decode;
+mod json;
+mod settings;
+
+use std::sync::mpsc::channel;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use seamline_core::catalog::{Kind, Relation};
+use seamline_core::{RelationId, Result};
+use seamline_sql::Target;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use self::consumer::{Consumer, News};
+use self::decode::Decoder;
+use self::settings::{Format, Settings};
+use crate::job::{Job, RETRY_AFTER, contained, offsets, panicked};
+use crate::options::{Defined, Options, invalid, unseal};
+
+pub const CONNECTOR: &str = "kafka";
+
+/// A topic that can't be read yet is no error, as it may be down, or be created later.
+pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined> {
+    let settings = Settings::new(&table.name, &mut options)?;
+    if settings.format != Format::Json && matches!(&table.kind, Kind::Table { key } if key.is_empty()) {
+        return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
+    }
+    table.source = Some(options.into_source(CONNECTOR, &settings, None));
+    let (probed, probe) = oneshot::channel();
+    // It answers before it drops the consumer, which can take a while.
+    spawn_blocking(move || match Consumer::new(settings) {
+        Ok(consumer) => probed.send(Ok(consumer.probe())),
+        Err(error) => probed.send(Err(invalid(error.message))),
+    });
+    let trouble = probe.await.map_err(|_| panicked())??;
+    let notice =
+        trouble.map(|error| format!("the source is down, and will be tried until it is up: {}", error.message));
+    Ok(Defined { relation: table, slot: None, notice })
+}
+
+pub async fn run(job: Job, table: RelationId) {
+    loop {
+        if let Err(error) = contained(session(&job, table)).await {
+            job.report(table, Some(&error));
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+async fn session(job: &Job, table: RelationId) -> Result<()> {
+    let snapshot = job.settled().await?;
+    let Some(relation) = snapshot.catalog().get(table).cloned() else { return Ok(()) };
+    let settings: Settings = unseal(&relation.source.as_ref().expect("a table with a source").settings)?;
+    let inlet = job.inlet.clone();
+    // Tables take two ids each, with their rejects.
+    let own = move |partition: i32| inlet.is_mine(u64::from(table.0 / 2) + partition as u64);
+    let offsets = offsets(&*snapshot, table).await?.into_iter();
+    let offsets = offsets.filter_map(|(producer, last)| Some((producer.rsplit_once('/')?.1.parse().ok()?, last)));
+    let offsets = offsets.filter(|&(partition, _)| own(partition)).collect();
+    drop(snapshot);
+
+    let ((sender, mut news), (committed, to_tell)) = (mpsc::channel(1), channel());
+    let decoder = Decoder::new(Target::new(table, relation), settings.clone());
+    let reading = spawn_blocking(move || Consumer::new(settings)?.run(own, offsets, decoder, sender, to_tell));
+
+    let mut unacknowledged = FuturesOrdered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(offsets) = unacknowledged.next() => drop(committed.send(offsets?)),
+            news = news.recv() => match news {
+                Some(News::Batch(batch, offsets)) => {
+                    let acknowledgement = job.admit(batch).await?;
+                    unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
+                }
+                Some(News::Trouble(trouble)) => job.report(table, trouble.as_ref()),
+                Some(News::Replaced(reason)) => return job.stop(table, reason).await,
+                None => return reading.await.map_err(|_| panicked())?,
+            },
+        }
+    }
+}

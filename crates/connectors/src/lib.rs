@@ -1,0 +1,32 @@
+//! Feeds tables from other systems: Kafka topics, and the log of a PostgreSQL database.
+//!
+//! [`define`] checks a `CREATE TABLE ... WITH (connector = ...)`, and [`run`] keeps each source going on the workers
+//! that it falls to. Both connectors keep the same three rules:
+//!
+//! 1. Rows are admitted together with the offset that they reach, so every commit says just what it holds.
+//! 2. Whenever one starts, after whatever failure, it starts from the offsets in a commit.
+//! 3. Upstream hears of an offset only after that commit.
+
+mod job;
+mod kafka;
+mod options;
+mod postgres;
+mod rows;
+mod supervisor;
+
+use seamline_core::Result;
+use seamline_core::catalog::Relation;
+use seamline_core::source::Secret;
+
+pub use self::options::Defined;
+use self::options::Options;
+pub use self::supervisor::run;
+
+/// Gives a table the source that its options describe. It asks upstream questions, and changes nothing there.
+pub async fn define(table: Relation, options: Vec<(String, Secret)>) -> Result<Defined> {
+    let mut options = Options::new(options)?;
+    match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
+        Some(kafka::CONNECTOR) => kafka::define(table, options).await,
+        _ => postgres::define(table, options).await,
+    }
+}

@@ -1,0 +1,105 @@
+//! The options of a `CREATE TABLE`. A connector takes those that it knows, and any that is left is an error. So nothing
+//! reaches a client library unless it is asked for here by name, and no option names a file.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use seamline_core::catalog::Relation;
+use seamline_core::source::{Secret, Slot, Source, SourceState};
+use seamline_core::{Error, Result, SqlState};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// What is shown in place of a secret.
+const MASK: &str = "********";
+
+/// A table with its source, ready to be created.
+pub struct Defined {
+    /// The table.
+    pub relation: Relation,
+    /// The slot that it names, if any.
+    pub slot: Option<Slot>,
+    /// What the user should know.
+    pub notice: Option<String>,
+}
+
+pub struct Options {
+    given: BTreeMap<String, Secret>,
+    /// Those that were taken, as they may be shown.
+    shown: Vec<(String, String)>,
+    known: Vec<&'static str>,
+}
+
+impl Options {
+    pub fn new(options: Vec<(String, Secret)>) -> Result<Self> {
+        let mut given = BTreeMap::new();
+        for (name, value) in options {
+            if value.0.contains('\0') || given.insert(name.clone(), value).is_some() {
+                return Err(invalid(format!("the option \"{name}\" is given twice, or has a zero byte")));
+            }
+        }
+        Ok(Self { given, shown: Vec::new(), known: Vec::new() })
+    }
+
+    pub fn text(&mut self, name: &'static str) -> Option<String> {
+        let value = self.hidden(name)?;
+        self.show(name, &value);
+        Some(value)
+    }
+
+    pub fn secret(&mut self, name: &'static str) -> Option<String> {
+        let value = self.hidden(name)?;
+        self.show(name, MASK);
+        Some(value)
+    }
+
+    /// An option that is not shown, unless the caller does that.
+    pub fn hidden(&mut self, name: &'static str) -> Option<String> {
+        self.known.push(name);
+        self.given.remove(name).map(|value| value.0)
+    }
+
+    pub fn show(&mut self, name: &str, value: &str) {
+        self.shown.push((name.into(), value.into()));
+    }
+
+    pub fn required(&mut self, name: &'static str) -> Result<String> {
+        self.text(name).filter(|value| !value.is_empty()).ok_or_else(|| missing(name))
+    }
+
+    pub fn choice(&mut self, name: &'static str, choices: &[&'static str]) -> Result<Option<&'static str>> {
+        let chosen = |value: String| {
+            let found = choices.iter().copied().find(|choice| choice.eq_ignore_ascii_case(&value));
+            found.ok_or_else(|| invalid(format!("the option \"{name}\" must be one of: {}", choices.join(", "))))
+        };
+        self.text(name).map(chosen).transpose()
+    }
+
+    /// Refuses whatever has not been taken.
+    pub fn no_more(&self) -> Result<()> {
+        let unknown = |name| invalid(format!("there is no option \"{name}\"; there are: {}", self.known.join(", ")));
+        self.given.keys().next().map_or(Ok(()), |name| Err(unknown(name)))
+    }
+
+    pub fn into_source(self, connector: &str, settings: &impl Serialize, slot: Option<String>) -> Box<Source> {
+        let state = if slot.is_some() { SourceState::Copying } else { SourceState::Ready };
+        Box::new(Source { connector: connector.into(), options: self.shown, settings: seal(settings), slot, state })
+    }
+}
+
+/// Settings, as the catalog keeps them.
+pub fn seal(settings: &impl Serialize) -> Secret {
+    Secret(serde_json::to_string(settings).expect("plain data"))
+}
+
+pub fn unseal<T: DeserializeOwned>(settings: &Secret) -> Result<T> {
+    serde_json::from_str(&settings.0).map_err(|_| SqlState::CORRUPT.error("the source's settings can't be read"))
+}
+
+pub fn missing(name: &str) -> Error {
+    invalid(format!("the option \"{name}\" is required"))
+}
+
+pub fn invalid(reason: impl Display) -> Error {
+    SqlState::INVALID_ARGUMENT.error(reason)
+}

@@ -1,0 +1,223 @@
+//! A connection to PostgreSQL, for simple queries and for replication. `postgres-protocol` writes the messages and
+//! does the cryptography.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::backend::{self, Header};
+use postgres_protocol::message::frontend;
+use seamline_core::{Error, Result, SqlState};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::settings::{Database, Tls};
+use super::tls;
+use super::wire::{self, Lsn, violation};
+use crate::job::DOWN;
+
+const READ_BYTES: usize = 256 << 10;
+const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
+const MICROS_BEFORE_2000: i64 = 946_684_800_000_000;
+const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
+
+/// They make every value print exactly, and in the one way that is read here, whatever the server's defaults are.
+const SETTINGS: [(&str, &str); 12] = [
+    ("application_name", "seamline"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("extra_float_digits", "3"),
+    ("bytea_output", "hex"),
+    ("row_security", "off"),
+    ("statement_timeout", "0"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("default_transaction_read_only", "off"),
+    ("default_transaction_isolation", "read committed"),
+];
+
+/// What a connection is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Sql,
+    /// The commands of replication, and SQL as well.
+    Replication,
+}
+
+pub struct Connection {
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+pub struct Reader {
+    socket: Box<dyn AsyncRead + Send + Unpin>,
+    buffer: BytesMut,
+}
+
+pub struct Writer(Box<dyn AsyncWrite + Send + Unpin>);
+
+impl Connection {
+    pub async fn open(database: &Database, purpose: Purpose) -> Result<Self> {
+        let opening = async {
+            let mut connection = Self::dial(database).await?;
+            connection.log_in(database, purpose).await.map(|()| connection)
+        };
+        within(LOGIN_PATIENCE, opening).await
+    }
+
+    async fn dial(database: &Database) -> Result<Self> {
+        let (host, port) = (&database.host, database.port);
+        let unreachable = |error| DOWN.error(format!("can't connect to {host}:{port}: {error}"));
+        let mut socket = TcpStream::connect((host.as_str(), port)).await.map_err(unreachable)?;
+        socket.set_nodelay(true).map_err(broken)?;
+        if database.tls != Tls::Disable {
+            let mut request = BytesMut::new();
+            frontend::ssl_request(&mut request);
+            socket.write_all(&request).await.map_err(broken)?;
+            if socket.read_u8().await.map_err(broken)? == b'S' {
+                return Ok(Self::over(tls::secure(socket, database).await?));
+            } else if database.tls != Tls::Prefer {
+                return Err(DOWN.error("the server doesn't offer TLS"));
+            }
+        }
+        Ok(Self::over(socket))
+    }
+
+    fn over(socket: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
+        let (reader, writer) = tokio::io::split(socket);
+        Self { reader: Reader { socket: Box::new(reader), buffer: BytesMut::new() }, writer: Writer(Box::new(writer)) }
+    }
+
+    async fn log_in(&mut self, database: &Database, purpose: Purpose) -> Result<()> {
+        let replication = (purpose == Purpose::Replication).then_some(("replication", "database"));
+        let names = [("user", &*database.user), ("database", &*database.name)];
+        let parameters = names.into_iter().chain(replication).chain(SETTINGS);
+        self.writer.send(|out| frontend::startup_message(parameters, out)).await?;
+
+        let password = database.password.as_bytes();
+        let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
+        loop {
+            let (tag, body) = self.reader.next().await?;
+            let (request, data) = match (tag, body.split_first_chunk()) {
+                (backend::READY_FOR_QUERY_TAG, _) => return Ok(()),
+                (backend::AUTHENTICATION_TAG, Some((request, data))) => (u32::from_be_bytes(*request), data),
+                _ => continue,
+            };
+            match request {
+                0 => {}
+                3 => self.writer.send(|out| frontend::password_message(password, out)).await?,
+                5 => {
+                    let hash = md5_hash(database.user.as_bytes(), password, data.try_into().map_err(|_| violation())?);
+                    self.writer.send(|out| frontend::password_message(hash.as_bytes(), out)).await?;
+                }
+                10 => {
+                    self.writer.send(|out| frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out)).await?
+                }
+                11 => {
+                    scram.update(data).map_err(broken)?;
+                    self.writer.send(|out| frontend::sasl_response(scram.message(), out)).await?;
+                }
+                12 => scram.finish(data).map_err(broken)?,
+                _ => return Err(DOWN.error("the server wants something other than a password")),
+            }
+        }
+    }
+
+    /// Sends a query, whose rows [`Self::row`] then gives.
+    pub async fn ask(&mut self, sql: &str) -> Result<()> {
+        self.writer.send(|out| frontend::query(sql, out)).await
+    }
+
+    /// The next row, for [`wire::row`]; or none once the query is done, or has started a replication stream.
+    pub async fn row(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            match self.reader.next().await? {
+                (backend::DATA_ROW_TAG, row) => return Ok(Some(row)),
+                (backend::READY_FOR_QUERY_TAG | COPY_BOTH_RESPONSE_TAG, _) => return Ok(None),
+                _ => {}
+            }
+        }
+    }
+
+    /// All rows of a query, with NULL as nothing. After an error, the connection is of no more use.
+    pub async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
+        self.ask(sql).await?;
+        let mut rows = Vec::new();
+        while let Some(row) = self.row().await? {
+            rows.push(wire::row(&row)?.into_iter().map(|value| value.unwrap_or_default().to_owned()).collect());
+        }
+        Ok(rows)
+    }
+
+    /// The first column of a query's rows.
+    pub async fn column(&mut self, sql: &str) -> Result<Vec<String>> {
+        Ok(self.query(sql).await?.into_iter().filter_map(|row| row.into_iter().next()).collect())
+    }
+}
+
+impl Reader {
+    /// The next message of a replication stream, for [`wire::Event::parse`]. It is safe to cancel.
+    pub async fn event(&mut self) -> Result<Bytes> {
+        loop {
+            match self.next().await? {
+                (backend::COPY_DATA_TAG, event) => return Ok(event),
+                (backend::NOTICE_RESPONSE_TAG | backend::PARAMETER_STATUS_TAG, _) => {}
+                _ => return Err(DOWN.error("the server has ended the replication stream")),
+            }
+        }
+    }
+
+    async fn next(&mut self) -> Result<(u8, Bytes)> {
+        loop {
+            if let Some(header) = Header::parse(&self.buffer).map_err(broken)?
+                && self.buffer.len() > header.len() as usize
+            {
+                let mut body = self.buffer.split_to(1 + header.len() as usize).freeze();
+                body.advance(5);
+                return match header.tag() {
+                    backend::ERROR_RESPONSE_TAG => Err(upstream(wire::error(&body))),
+                    tag => Ok((tag, body)),
+                };
+            }
+            self.buffer.reserve(READ_BYTES);
+            if self.socket.read_buf(&mut self.buffer).await.map_err(broken)? == 0 {
+                return Err(DOWN.error("the server has closed the connection"));
+            }
+        }
+    }
+}
+
+impl Writer {
+    /// Lets the server forget the log before `committed`, and asks it how far it has come.
+    pub async fn confirm(&mut self, committed: Lsn) -> Result<()> {
+        let mut update = vec![b'r'];
+        [committed; 3].into_iter().for_each(|place| update.put_u64(place));
+        update.put_i64(chrono::Utc::now().timestamp_micros() - MICROS_BEFORE_2000);
+        update.push(1);
+        self.send(|out| frontend::CopyData::new(&update[..]).map(|message| message.write(out))).await
+    }
+
+    async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> io::Result<()>) -> Result<()> {
+        let mut message = BytesMut::new();
+        write(&mut message).map_err(broken)?;
+        self.0.write_all(&message).await.map_err(broken)?;
+        self.0.flush().await.map_err(broken)
+    }
+}
+
+pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(patience, work).await.map_err(|_| DOWN.error(format!("the server hasn't answered in {patience:?}")))?
+}
+
+/// From a server that is starting, this code would pass for the cluster's own.
+fn upstream(error: Error) -> Error {
+    if error.state == SqlState::UNAVAILABLE { DOWN.error(error.message) } else { error }
+}
+
+fn broken(error: io::Error) -> Error {
+    DOWN.error(format!("the connection is broken: {error}"))
+}

@@ -1,0 +1,130 @@
+//! Reads a slot's log into batches of whole transactions, and tells the slot what has been committed.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::Shared;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use seamline_core::cluster::Acknowledgement;
+use seamline_core::source::{Batch, SourceState};
+use seamline_core::{RelationId, Result};
+use tokio::sync::{Mutex, Notify, mpsc};
+use tokio::time::{Instant, sleep};
+
+use super::connection::{Connection, Purpose, Reader, Writer};
+use super::log::{Log, Misfit};
+use super::settings::Database;
+use super::spool::Spool;
+use super::wire::{Event, Lsn};
+use crate::job::Job;
+
+const BATCH_BYTES: usize = 2 << 20;
+const BATCH_TIME: Duration = Duration::from_millis(25);
+/// A transaction that is larger than this goes to a [`Spool`], in parts of this size.
+const PART_BYTES: usize = 16 << 20;
+const CONFIRM_EVERY: Duration = Duration::from_millis(250);
+
+pub struct Follow<'a> {
+    pub job: &'a Job,
+    pub scratch: &'a Path,
+    /// The tables that have been copied, and become readable once they are level.
+    pub unready: Vec<RelationId>,
+    /// Whether the slot must stay where it is, as a copy that is under way will need the log from its own start.
+    pub keeps_log: bool,
+    /// Locked while commits are held, when to drop this would end the generation.
+    pub busy: &'a Mutex<()>,
+}
+
+impl Follow<'_> {
+    /// Asks for the log from where it is needed.
+    pub async fn connect(database: &Database, slot: &str, log: &Log) -> Result<Connection> {
+        let mut connection = Connection::open(database, Purpose::Replication).await?;
+        let (from, name, publication) = (log.position(), escape_identifier(slot), escape_literal(slot));
+        let options = format!("proto_version '1', publication_names {publication}");
+        let start = format!("START_REPLICATION SLOT {name} LOGICAL {:X}/{:X} ({options})", from >> 32, from as u32);
+        connection.query(&start).await.map(|_| connection)
+    }
+
+    /// Goes on until a table can't.
+    pub async fn run(&self, Connection { reader, writer }: Connection, log: Log) -> Result<Misfit> {
+        let (committed, level) = (AtomicU64::new(log.position()), Notify::new());
+        let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<(Shared<Acknowledgement>, Lsn)>();
+        let acknowledge = async {
+            loop {
+                let (acknowledgement, position) = unacknowledged.recv().await.expect("its sender outlives it");
+                acknowledgement.await?;
+                if !self.keeps_log {
+                    committed.store(position, Ordering::Relaxed);
+                }
+            }
+        };
+        let make_ready = async {
+            level.notified().await;
+            if !self.unready.is_empty() {
+                self.job.settled().await?;
+            }
+            for &table in &self.unready {
+                self.job.inlet.set_state(table, SourceState::Ready).await?;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            misfit = self.read(reader, log, &admitted, &level) => misfit,
+            failed = acknowledge => failed,
+            failed = make_ready => failed,
+            never = confirm(writer, &committed) => match never {},
+        }
+    }
+
+    async fn read(
+        &self,
+        mut reader: Reader,
+        mut log: Log,
+        admitted: &mpsc::UnboundedSender<(Shared<Acknowledgement>, Lsn)>,
+        level: &Notify,
+    ) -> Result<Misfit> {
+        let (mut spool, mut due) = (None::<Spool>, pin!(sleep(Duration::ZERO)));
+        loop {
+            if log.is_level() && !log.has_moved() && !log.in_transaction() {
+                level.notify_one();
+            }
+            let may_cut = log.has_moved() && !log.in_transaction();
+            let is_due = may_cut && (spool.is_some() || log.bytes() >= BATCH_BYTES);
+            tokio::select! {
+                biased;
+                () = std::future::ready(()), if is_due => {}
+                () = &mut due, if may_cut => {}
+                message = reader.event() => {
+                    if let Some(misfit) = log.take(Event::parse(&message?)?)? {
+                        return Ok(misfit);
+                    } else if log.in_transaction() && log.bytes() >= PART_BYTES {
+                        let started = spool.take().map_or_else(|| Spool::new(self.scratch), Ok)?;
+                        spool.insert(started).push(log.cut()?).await?;
+                    }
+                    continue;
+                }
+            }
+            let _ = admitted.send((self.admit(spool.take(), log.cut()?).await?, log.position()));
+            due.as_mut().reset(Instant::now() + BATCH_TIME);
+        }
+    }
+
+    async fn admit(&self, earlier: Option<Spool>, last: Batch) -> Result<Shared<Acknowledgement>> {
+        let Some(spool) = earlier else { return self.job.admit(last).await };
+        let _busy = self.busy.lock().await;
+        let acknowledgement = spool.apply(self.job, last).await?;
+        // Or else large transactions in a row could keep everybody's commits waiting for good.
+        self.job.settled().await.map(|_| acknowledgement)
+    }
+}
+
+/// If the connection is broken, that is for its reader to find, between transactions.
+async fn confirm(mut writer: Writer, committed: &AtomicU64) -> Infallible {
+    loop {
+        let _ = writer.confirm(committed.load(Ordering::Relaxed)).await;
+        sleep(CONFIRM_EVERY).await;
+    }
+}

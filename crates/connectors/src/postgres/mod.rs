@@ -1,0 +1,65 @@
+//! Tables that mirror those of a PostgreSQL database.
+//!
+//! All tables of one database share a [`slot`], which one worker reads, so that a transaction reaches them all in one
+//! commit. A new table gets a [`copy`] while the others [`follow`] the log; [`log`] has the rule that joins the two.
+//!
+//! A *session* does this for one set of tables. When a copy ends, the set changes or anything fails, the next session
+//! starts from the offsets that are committed. So a handover is no different from a crash, and there is only one path.
+
+mod connection;
+mod copy;
+mod follow;
+mod log;
+mod mirror;
+mod session;
+mod settings;
+mod shape;
+mod slot;
+mod spool;
+mod tls;
+mod wire;
+
+use std::time::Duration;
+
+use postgres_protocol::escape::escape_literal;
+use seamline_core::Result;
+use seamline_core::catalog::Relation;
+use seamline_core::source::Slot;
+
+use self::connection::{Connection, Purpose, within};
+pub use self::session::run;
+use self::settings::Database;
+use crate::options::{Defined, Options, invalid, seal};
+
+pub const CONNECTOR: &str = "postgres";
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined> {
+    let (database, name) = (Database::new(&mut options)?, options.required("table")?);
+    options.no_more()?;
+    let look = async {
+        // For this purpose, so that it fails if the user may not replicate.
+        let mut connection = Connection::open(&database, Purpose::Replication).await?;
+        if connection.column("SELECT current_setting('wal_level')").await? != ["logical"] {
+            return Err(invalid("the database must run with wal_level = logical"));
+        }
+        slot::shapes(&mut connection, &format!("to_regclass({})", escape_literal(&name))).await
+    };
+    // Upstream's own SQLSTATE would seem to the client to be about its session here.
+    let shape = within(PATIENCE, look).await.map_err(|error| invalid(error.message))?.pop();
+    let shape = shape.ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))?;
+    let link = shape.link(&table).map_err(invalid)?;
+
+    let notice = shape.is_insert_only().then(|| {
+        let name = &shape.name;
+        format!("{name} has no key, so PostgreSQL will refuse to update or delete its rows, unless its REPLICA IDENTITY is FULL")
+    });
+    table.source =
+        Some(options.into_source(CONNECTOR, &link, Some(format!("seamline_{:016x}", rand::random::<u64>()))));
+    Ok(Defined {
+        relation: table,
+        slot: Some(Slot { database: database.identity(), settings: seal(&database) }),
+        notice,
+    })
+}

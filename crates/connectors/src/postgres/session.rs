@@ -1,0 +1,198 @@
+//! One slot's job: session after session, until no table follows it, and it has been removed from its database.
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use seamline_core::cluster::Snapshot;
+use seamline_core::{Catalog, Epoch, RelationId, Result};
+use seamline_sql::Target;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use super::connection::within;
+use super::copy::copy;
+use super::follow::Follow;
+use super::log::{Log, Misfit};
+use super::mirror::PRODUCER;
+use super::settings::Database;
+use super::shape::Link;
+use super::slot::Keeper;
+use super::wire::Lsn;
+use crate::job::{Job, RETRY_AFTER, contained, offsets};
+use crate::options::unseal;
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+const CHECK_PATIENCE: Duration = Duration::from_secs(10);
+/// A new slot waits for the transactions that are open.
+const SETUP_PATIENCE: Duration = Duration::from_secs(60);
+/// The class of PostgreSQL's errors for a missing privilege, table or column.
+const ACCESS_RULE_VIOLATION: &str = "42";
+
+struct Table {
+    target: Target,
+    link: Link,
+    /// None until it has been copied.
+    offset: Option<Lsn>,
+}
+
+struct Session<'a> {
+    job: &'a Job,
+    slot: &'a str,
+    database: Database,
+    tables: Vec<Table>,
+    /// When the tables were these.
+    epoch: Epoch,
+}
+
+pub async fn run(job: Job, slot: String, scratch: PathBuf) {
+    let mut tables = BTreeSet::new();
+    loop {
+        let Err(error) = contained(session(&job, &slot, &scratch, &mut tables)).await else { continue };
+        if tables.is_empty() {
+            tracing::debug!(slot, "a slot can't be dropped yet: {error}");
+        }
+        tables.iter().for_each(|&table| job.report(table, Some(&error)));
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Says in `concerned` which tables it is for.
+async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet<RelationId>) -> Result<()> {
+    let catalog = job.settled().await?.catalog().clone();
+    let Some(settings) = catalog.slots().get(slot).map(|slot| &slot.settings) else { return pending().await };
+    *concerned = followers(&catalog, slot);
+    let database = unseal(settings)?;
+    let mut keeper = within(CHECK_PATIENCE, Keeper::take_over(&database, slot)).await?;
+
+    let session = Session::new(job, slot, database, &*job.inlet.snapshot().await?).await?;
+    let misfits = match within(SETUP_PATIENCE, session.set_up(&mut keeper)).await? {
+        _ if session.tables.is_empty() => return job.inlet.forget_slot(slot).await,
+        misfits if misfits.is_empty() => session.work(&mut keeper, scratch).await?,
+        misfits => misfits,
+    };
+    // Nothing more is admitted until this is committed, so the other tables never move on without one that is read.
+    for Misfit(table, reason) in misfits {
+        job.stop(table, reason).await?;
+    }
+    Ok(())
+}
+
+fn followers(catalog: &Catalog, slot: &str) -> BTreeSet<RelationId> {
+    catalog.followers(slot).map(|(id, _)| id).collect()
+}
+
+impl<'a> Session<'a> {
+    async fn new(job: &'a Job, slot: &'a str, database: Database, snapshot: &dyn Snapshot) -> Result<Self> {
+        let mut tables = Vec::new();
+        for id in followers(snapshot.catalog(), slot) {
+            let relation = snapshot.catalog().get(id).expect("just listed").clone();
+            let link = unseal(&relation.source.as_ref().expect("a follower").settings)?;
+            let offset = offsets(snapshot, id).await?.get(PRODUCER).copied();
+            tables.push(Table { target: Target::new(id, relation), link, offset });
+        }
+        Ok(Self { job, slot, database, tables, epoch: snapshot.epoch() })
+    }
+
+    fn copied(&self) -> impl Iterator<Item = (&Table, Lsn)> {
+        self.tables.iter().filter_map(|table| Some((table, table.offset?)))
+    }
+
+    /// Makes the database's slot and publication what these tables need, and returns those for which it is too late.
+    async fn set_up(&self, keeper: &mut Keeper) -> Result<Vec<Misfit>> {
+        keeper.evict().await?;
+        if self.copied().next().is_none() {
+            keeper.remove().await?;
+            if !self.tables.is_empty() {
+                keeper.create().await?;
+            }
+            return Ok(Vec::new());
+        }
+        keeper.publish_only(&self.tables.iter().map(|table| table.link.oid).collect()).await?;
+        let start = keeper.position().await?;
+        let lost = self.copied().filter(|&(_, offset)| start.is_none_or(|start| start > offset));
+        let reason = format!("the slot {} is gone, or no longer has the log that this table needs", self.slot);
+        let lost: Vec<_> = lost.map(|(table, _)| Misfit(table.target.table, reason.clone())).collect();
+        if lost.is_empty() { self.misfits(keeper).await } else { Ok(lost) }
+    }
+
+    async fn misfits(&self, keeper: &mut Keeper) -> Result<Vec<Misfit>> {
+        let shapes = keeper.published().await?;
+        let misfit = |(Table { target, link, .. }, _): (&Table, _)| {
+            let shape = shapes.iter().find(|shape| shape.oid == link.oid);
+            let shape = shape.ok_or_else(|| format!("{} has been dropped, or is no longer published", link.name));
+            Some(Misfit(target.table, shape.and_then(|shape| link.check(shape)).err()?))
+        };
+        Ok(self.copied().filter_map(misfit).collect())
+    }
+
+    /// Returns when it is time for another session, with the tables that must be stopped first.
+    async fn work(&self, keeper: &mut Keeper, scratch: &Path) -> Result<Vec<Misfit>> {
+        let (to_copy, busy) = (self.tables.iter().find(|table| table.offset.is_none()), Mutex::new(()));
+        let others = async {
+            let ended = tokio::select! {
+                misfits = self.watch(keeper) => misfits,
+                misfit = self.copy(to_copy) => Ok(Vec::from_iter(misfit)),
+                changed = self.outdated(to_copy) => changed.map(|()| Vec::new()),
+            };
+            (ended, busy.lock().await)
+        };
+        tokio::select! {
+            misfit = self.follow(scratch, to_copy.is_some(), &busy) => Ok(vec![misfit?]),
+            (ended, _) = others => ended,
+        }
+    }
+
+    async fn follow(&self, scratch: &Path, keeps_log: bool, busy: &Mutex<()>) -> Result<Misfit> {
+        if self.copied().next().is_none() {
+            return pending().await;
+        }
+        let log = Log::new(self.copied().map(|(table, offset)| (table.target.clone(), table.link.clone(), offset)));
+        let connection = within(CHECK_PATIENCE, Follow::connect(&self.database, self.slot, &log)).await?;
+        self.tables.iter().for_each(|table| self.job.report(table.target.table, None));
+        let unready = self.copied().map(|(table, _)| &table.target).filter(|target| !target.relation.is_ready());
+        let unready = unready.map(|target| target.table).collect();
+        Follow { job: self.job, scratch, unready, keeps_log, busy }.run(connection, log).await
+    }
+
+    /// Tries until it has succeeded or never will, without troubling the tables that follow the log meanwhile.
+    async fn copy(&self, table: Option<&Table>) -> Option<Misfit> {
+        let Some(Table { target, link, .. }) = table else { return pending().await };
+        loop {
+            match copy(self.job, &self.database, self.slot, target.clone(), link).await {
+                Ok(copied) => return copied.err().map(|reason| Misfit(target.table, reason)),
+                Err(error) if error.state.as_str().starts_with(ACCESS_RULE_VIOLATION) => {
+                    return Some(Misfit(target.table, error.message));
+                }
+                Err(error) => self.job.report(target.table, Some(&error)),
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Its questions also show whether the database is there at all, which a quiet log doesn't.
+    async fn watch(&self, keeper: &mut Keeper) -> Result<Vec<Misfit>> {
+        loop {
+            sleep(CHECK_EVERY).await;
+            let misfits = within(CHECK_PATIENCE, self.misfits(keeper)).await?;
+            if !misfits.is_empty() {
+                return Ok(misfits);
+            }
+        }
+    }
+
+    /// Waits until the set of tables has changed. But a copy is broken off only if its own table is gone.
+    async fn outdated(&self, copying: Option<&Table>) -> Result<()> {
+        let (own, mut epoch): (BTreeSet<_>, _) = (self.tables.iter().map(|it| it.target.table).collect(), self.epoch);
+        loop {
+            self.job.inlet.catalog_changed(epoch).await;
+            let snapshot = self.job.inlet.snapshot().await?;
+            let now = followers(snapshot.catalog(), self.slot);
+            if copying.map_or(now != own, |table| !now.contains(&table.target.table)) {
+                return Ok(());
+            }
+            epoch = snapshot.epoch();
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What Seamline keeps in a database: one slot, and one publication of the same name.
+//!
+//! They are changed only over the connection that holds an advisory lock, which a newer session takes by ending the
+//! older one's connection. A session looks at the cluster only once it has the lock. So a worker that was paused, and
+//! wakes with old ideas, has no connection left to act on them with.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use seamline_core::Result;
+use tokio::time::sleep;
+
+use super::connection::{Connection, Purpose};
+use super::settings::Database;
+use super::shape::Shape;
+use super::wire::{self, Lsn, violation};
+
+const POLL: Duration = Duration::from_millis(20);
+
+/// The connection that holds a slot's lock.
+pub struct Keeper {
+    connection: Connection,
+    literal: String,
+    identifier: String,
+}
+
+impl Keeper {
+    pub async fn take_over(database: &Database, slot: &str) -> Result<Self> {
+        let (mut connection, literal) = (Connection::open(database, Purpose::Sql).await?, escape_literal(slot));
+        let key = format!("(hashtextextended({literal}, 0) & x'7fffffffffffffff'::int8)");
+        let holders = format!(
+            "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 1
+                AND (classid::int8 << 32 | objid::int8) = {key}"
+        );
+        while connection.column(&format!("SELECT pg_try_advisory_lock({key})")).await? != ["t"] {
+            connection.query(&holders).await?;
+            sleep(POLL).await;
+        }
+        Ok(Self { connection, literal, identifier: escape_identifier(slot) })
+    }
+
+    /// Ends the connections that still use the slot, or a temporary one for a copy.
+    pub async fn evict(&mut self) -> Result<()> {
+        let users = format!(
+            "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots
+                WHERE starts_with(slot_name, {}) AND active_pid IS NOT NULL",
+            self.literal
+        );
+        while !self.connection.query(&users).await?.is_empty() {
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Where the slot's log begins, unless it is gone.
+    pub async fn position(&mut self) -> Result<Option<Lsn>> {
+        let sql = format!(
+            "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = {}
+                AND confirmed_flush_lsn IS NOT NULL AND wal_status IS DISTINCT FROM 'lost'",
+            self.literal
+        );
+        self.connection.column(&sql).await?.first().map(|text| wire::lsn(text)).transpose()
+    }
+
+    pub async fn remove(&mut self) -> Result<()> {
+        let (literal, identifier) = (&self.literal, &self.identifier);
+        let slot =
+            format!("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {literal}");
+        self.connection.query(&slot).await?;
+        self.connection.query(&format!("DROP PUBLICATION IF EXISTS {identifier}")).await.map(drop)
+    }
+
+    /// The publication comes first, as the slot's log can't be read from a time before it.
+    pub async fn create(&mut self) -> Result<()> {
+        self.connection.query(&format!("CREATE PUBLICATION {}", self.identifier)).await?;
+        let slot = format!("SELECT pg_create_logical_replication_slot({}, 'pgoutput')", self.literal);
+        self.connection.query(&slot).await.map(drop)
+    }
+
+    /// The tables that are published, with all their changes.
+    pub async fn published(&mut self) -> Result<Vec<Shape>> {
+        shapes(&mut self.connection, &published(&self.literal)).await
+    }
+
+    /// Takes all other tables than these out of the publication.
+    pub async fn publish_only(&mut self, oids: &BTreeSet<u32>) -> Result<()> {
+        for other in self.published().await?.iter().filter(|shape| !oids.contains(&shape.oid)) {
+            let sql = format!("ALTER PUBLICATION {} DROP TABLE ONLY {}", self.identifier, other.name);
+            self.connection.query(&sql).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Adds a table to a slot's publication. That loses nobody anything, and so needs no lock.
+pub async fn publish(connection: &mut Connection, slot: &str, table: &Shape) -> Result<()> {
+    if !connection.column(&published(&escape_literal(slot))).await?.contains(&table.oid.to_string()) {
+        connection
+            .query(&format!("ALTER PUBLICATION {} ADD TABLE ONLY {}", escape_identifier(slot), table.name))
+            .await?;
+    }
+    Ok(())
+}
+
+/// The shapes of the tables whose OIDs this SQL lists.
+pub async fn shapes(connection: &mut Connection, oids: &str) -> Result<Vec<Shape>> {
+    let shapes = connection.column(&Shape::query(oids)).await?;
+    shapes.iter().map(|shape| serde_json::from_str(shape).map_err(|_| violation())).collect()
+}
+
+fn published(literal: &str) -> String {
+    format!(
+        "SELECT prrelid FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
+            WHERE pubname = {literal} AND pubinsert AND pubupdate AND pubdelete AND pubtruncate"
+    )
+}

@@ -1,0 +1,177 @@
+//! The messages that PostgreSQL sends: rows, and the log as `pgoutput` (version 1) writes it. Values are not copied.
+
+use seamline_core::{Error, Result, SqlState};
+
+/// A place in the log.
+pub type Lsn = u64;
+
+const PROTOCOL_VIOLATION: SqlState = SqlState::new("08P01");
+
+/// One message of a replication stream.
+pub enum Event<'a> {
+    /// Everything before this has been sent.
+    Passed(Lsn),
+    /// A transaction, and where the record of its commit starts.
+    Begin(Lsn),
+    /// And where that ends.
+    Commit(Lsn),
+    /// The columns that a table's rows have from now on.
+    Relation(u32, Layout),
+    /// An insert has only a new row, and a delete only an old one. An update may have no old one, if it keeps its key.
+    /// An old row has NULL in the columns outside the replica identity.
+    Change {
+        table: u32,
+        at: Lsn,
+        old: Option<Vec<Value<'a>>>,
+        new: Option<Vec<Value<'a>>>,
+    },
+    Truncate(Vec<u32>),
+    /// Nothing that a table needs.
+    Other,
+}
+
+pub struct Layout {
+    /// Whether the replica identity is `FULL`.
+    pub is_full: bool,
+    pub columns: Vec<Attribute>,
+}
+
+pub struct Attribute {
+    pub name: String,
+    pub in_identity: bool,
+    /// The type's OID and modifier.
+    pub ty: (u32, i32),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Value<'a> {
+    Null,
+    /// A large value that an update left as it was.
+    Unchanged,
+    Text(&'a str),
+}
+
+impl<'a> Event<'a> {
+    pub fn parse(message: &'a [u8]) -> Result<Self> {
+        let mut cursor = Cursor(message);
+        let (kind, at) = (cursor.byte()?, cursor.lsn()?);
+        match kind {
+            b'k' => Ok(Self::Passed(at)),
+            b'w' => cursor.take(16).and_then(|_| cursor.event(at)),
+            _ => Err(violation()),
+        }
+    }
+}
+
+/// The values of a `DataRow`.
+pub fn row(message: &[u8]) -> Result<Vec<Option<&str>>> {
+    let mut cursor = Cursor(message);
+    let value = |cursor: &mut _| match Cursor::word(cursor)? {
+        u32::MAX => Ok(None),
+        length => Cursor::text(cursor, length as usize).map(Some),
+    };
+    (0..cursor.count()?).map(|_| value(&mut cursor)).collect()
+}
+
+/// What an `ErrorResponse` says, under its own SQLSTATE.
+pub fn error(message: &[u8]) -> Error {
+    let field = |tag| message.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
+    let code = field(b'C').and_then(|code| str::from_utf8(code).ok()).filter(|it| it.len() == 5 && it.is_ascii());
+    let text = String::from_utf8_lossy(field(b'M').unwrap_or_default());
+    code.map_or(PROTOCOL_VIOLATION, SqlState::new).error(format!("PostgreSQL says: {text}"))
+}
+
+/// Reads a place as PostgreSQL prints it.
+pub fn lsn(text: &str) -> Result<Lsn> {
+    let half = |half| u32::from_str_radix(half, 16).map(u64::from).map_err(|_| violation());
+    let (high, low) = text.split_once('/').ok_or_else(violation)?;
+    Ok(half(high)? << 32 | half(low)?)
+}
+
+pub fn violation() -> Error {
+    PROTOCOL_VIOLATION.error("the server sent something that PostgreSQL's protocol doesn't allow here")
+}
+
+struct Cursor<'a>(&'a [u8]);
+
+impl<'a> Cursor<'a> {
+    fn event(&mut self, at: Lsn) -> Result<Event<'a>> {
+        Ok(match self.byte()? {
+            b'B' => Event::Begin(self.lsn()?),
+            b'C' => Event::Commit(self.take(9).and_then(|_| self.lsn())?),
+            b'R' => {
+                let (table, _schema, _name, identity) = (self.word()?, self.name()?, self.name()?, self.byte()?);
+                let columns = (0..self.count()?).map(|_| self.attribute()).collect::<Result<_>>()?;
+                Event::Relation(table, Layout { is_full: identity == b'f', columns })
+            }
+            b'I' | b'U' | b'D' => {
+                let (table, mut old, mut new) = (self.word()?, None, None);
+                while !self.0.is_empty() {
+                    match (self.byte()?, self.tuple()?) {
+                        (b'N', values) => new = Some(values),
+                        (_, values) => old = Some(values),
+                    }
+                }
+                Event::Change { table, at, old, new }
+            }
+            b'T' => {
+                let (count, _options) = (self.word()?, self.byte()?);
+                Event::Truncate((0..count).map(|_| self.word()).collect::<Result<_>>()?)
+            }
+            b'O' | b'Y' | b'M' => Event::Other,
+            _ => return Err(violation()),
+        })
+    }
+
+    fn attribute(&mut self) -> Result<Attribute> {
+        let (flags, name) = (self.byte()?, self.name()?.into());
+        Ok(Attribute { name, in_identity: flags & 1 == 1, ty: (self.word()?, self.word()? as i32) })
+    }
+
+    fn tuple(&mut self) -> Result<Vec<Value<'a>>> {
+        let count = self.count()?;
+        let mut values = Vec::with_capacity(count.into());
+        for _ in 0..count {
+            values.push(match self.byte()? {
+                b'n' => Value::Null,
+                b'u' => Value::Unchanged,
+                b't' => Value::Text(self.word().and_then(|length| self.text(length as usize))?),
+                _ => return Err(violation()),
+            });
+        }
+        Ok(values)
+    }
+
+    fn take(&mut self, count: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..count).ok_or_else(violation)
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        Ok(self.take(N)?.try_into().expect("as many as were asked for"))
+    }
+
+    fn byte(&mut self) -> Result<u8> {
+        self.array().map(u8::from_be_bytes)
+    }
+
+    fn count(&mut self) -> Result<u16> {
+        self.array().map(u16::from_be_bytes)
+    }
+
+    fn word(&mut self) -> Result<u32> {
+        self.array().map(u32::from_be_bytes)
+    }
+
+    fn lsn(&mut self) -> Result<Lsn> {
+        self.array().map(u64::from_be_bytes)
+    }
+
+    fn text(&mut self, length: usize) -> Result<&'a str> {
+        str::from_utf8(self.take(length)?).map_err(|_| violation())
+    }
+
+    fn name(&mut self) -> Result<&'a str> {
+        let name = self.text(self.0.iter().position(|&byte| byte == 0).ok_or_else(violation)?)?;
+        self.byte().map(|_| name)
+    }
+}

@@ -1,0 +1,73 @@
+//! `CREATE TABLE ... WITH (connector = ...)`, from the options until the table can be read.
+//!
+//! As with a view, the copy goes on whether or not anyone waits, and only an interrupt or its failure drops the table.
+
+use std::time::Duration;
+
+use seamline_connectors::Defined;
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::Command;
+use seamline_core::source::Secret;
+use seamline_core::{RelationId, Result, SqlState};
+use tokio::time::timeout;
+
+use super::create_view::{CANCEL_PATIENCE, persist};
+use super::{Interrupt, Session};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+impl Session {
+    pub(super) async fn create_source(
+        &mut self,
+        relation: Relation,
+        options: Vec<(String, Secret)>,
+        if_not_exists: bool,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        let name = relation.name.clone();
+        let Defined { relation, slot, notice } =
+            interrupt.guard(seamline_connectors::define(relation, options)).await?;
+        let is_ready = relation.is_ready();
+        let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists };
+        // This can't be interrupted: until it returns, there is no id to drop.
+        let Some(&table) = self.command(command, &Interrupt::default()).await?.first() else { return Ok(()) };
+        notice.into_iter().for_each(|notice| self.notice(notice));
+        if is_ready || self.settings.background_ddl() {
+            return Ok(());
+        }
+        let Err(cause) = interrupt.guard(self.until_copied(table, &name)).await else { return Ok(()) };
+        let cancel = async {
+            persist(|| self.cluster.command(Command::Cancel(table))).await?;
+            persist(|| self.cluster.snapshot()).await
+        };
+        let Ok(snapshot) = timeout(CANCEL_PATIENCE, cancel).await else {
+            let message = format!("{}, but the drop of table \"{name}\" is not confirmed", cause.message);
+            return Err(SqlState::OUTCOME_UNKNOWN.error(message));
+        };
+        if snapshot?.catalog().get(table).is_some() {
+            return Ok(());
+        }
+        self.transaction().applied -= 1;
+        Err(cause)
+    }
+
+    async fn until_copied(&self, id: RelationId, name: &str) -> Result<()> {
+        let mut told = None;
+        loop {
+            let snapshot = persist(|| self.cluster.snapshot()).await?;
+            let dropped = || SqlState::CANCELLED.error(format!("table \"{name}\" was dropped before it was copied"));
+            let (table, epoch) = (snapshot.catalog().get(id).ok_or_else(dropped)?.clone(), snapshot.epoch());
+            drop(snapshot);
+            if let Some(reason) = table.failure() {
+                return Err(SqlState::NOT_READY.error(format!("table \"{name}\" can't be copied: {reason}")));
+            } else if table.is_ready() {
+                return Ok(());
+            }
+            let _ = timeout(LOOK_EVERY, self.cluster.commit_after(epoch)).await;
+            let trouble = self.cluster.status().await.ok().and_then(|mut status| status.sources_down.remove(&id));
+            if let Some(reason) = trouble.filter(|reason| told.as_ref() != Some(reason)) {
+                self.notice(format!("waiting for the source of \"{name}\": {}", told.insert(reason)));
+            }
+        }
+    }
+}

@@ -1,0 +1,324 @@
+"""Tables that follow those of a real PostgreSQL."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+
+import psycopg
+import pytest
+
+from harness import Upstream, in_background, patiently, refused, until
+from harness.keys import Keys
+from harness.postgres import program
+
+BIG = "(SELECT string_agg(md5(({} + i)::text), '') FROM generate_series(1, 300) i)"
+
+PGBENCH = {
+    "accounts": "aid int PRIMARY KEY, abalance int",
+    "tellers": "tid int PRIMARY KEY, tbalance int",
+    "branches": "bid int PRIMARY KEY, bbalance int",
+    "history": "aid int, delta int, mtime timestamp",
+}
+
+
+@pytest.fixture
+def upstream():
+    with Upstream() as database:
+        yield database
+
+
+def mirror(cluster, upstream, name, columns, *filling):
+    """Creates a table on both sides, with `filling` run upstream in between."""
+    upstream.sql(f"CREATE TABLE {name} ({columns})", *filling)
+    cluster.sql(f"CREATE TABLE {name} ({columns}) {upstream.source(name)}")
+
+
+def catch_up(cluster, upstream):
+    """Waits until every table that runs holds all that has been committed upstream."""
+    [[now]] = upstream.sql("SELECT pg_current_wal_lsn() - '0/0'")
+    behind = f"""SELECT count(*) FROM seamline.sources s LEFT JOIN seamline.source_offsets o USING (table_name)
+        WHERE state <> 'stopped' AND (last_offset IS NULL OR last_offset < {now} OR state <> 'running')"""
+    until(lambda: patiently(cluster.value, behind) == 0, "the tables have caught up")
+
+
+def agree(cluster, upstream, *queries):
+    catch_up(cluster, upstream)
+    for query in queries:
+        ours, theirs = patiently(cluster.sql, query), upstream.sql(query)
+        assert sorted(repr(tuple(row)) for row in ours) == sorted(map(repr, theirs)), query
+
+
+def await_error(cluster, table, state):
+    query = f"SELECT error FROM seamline.sources WHERE table_name = '{table}' AND state = '{state}'"
+    return until(lambda: cluster.sql(query), f"{table} is {state}")[0].error
+
+
+def leftovers(upstream):
+    return upstream.sql("SELECT slot_name FROM pg_replication_slots UNION ALL SELECT pubname FROM pg_publication")
+
+
+@contextlib.contextmanager
+def pgbench(upstream):
+    load = subprocess.Popen([program("pgbench"), "-n", "-c4", "-R1500", "-T600", upstream.url])
+    try:
+        yield
+        assert load.poll() is None
+    finally:
+        load.kill()
+        load.wait()
+    until(lambda: not upstream.sql("SELECT 1 FROM pg_stat_activity WHERE application_name = 'pgbench'"), "it is gone")
+
+
+def test_balances_add_up_at_every_read_while_pgbench_writes_and_nodes_fail(cluster, upstream):
+    subprocess.run([program("pgbench"), "-i", "-q", upstream.url], check=True, capture_output=True)
+    sums = [f"SELECT coalesce(sum({name[0]}balance), 0) AS total FROM pgbench_{name}" for name in list(PGBENCH)[:3]]
+    sums.append("SELECT coalesce(sum(delta), 0) FROM pgbench_history")
+    seen, reading = set(), [True]
+
+    def read():
+        while reading:
+            with contextlib.suppress(psycopg.errors.CannotConnectNow):
+                totals = cluster.sql("SELECT total FROM totals")
+                assert len(totals) == 4 and len(set(totals)) == 1, totals
+                seen.add(totals[0])
+
+    def await_reads():
+        goal = len(seen) + 4
+        until(lambda: len(seen) >= goal or reader.done() and reader.result(), "the balances have moved on")
+
+    with pgbench(upstream):
+        for name, columns in PGBENCH.items():
+            cluster.sql(f"CREATE TABLE pgbench_{name} ({columns}) {upstream.source(f'pgbench_{name}')}")
+        cluster.sql("CREATE MATERIALIZED VIEW totals AS " + " UNION ALL ".join(sums))
+        reader = in_background(read)
+        await_reads()
+        for victim in cluster.workers[1:]:
+            cluster.stop(victim, signal.SIGKILL)
+            await_reads()
+            cluster.revive(victim)
+            with cluster.paused(victim):
+                until(lambda: victim.name not in cluster.shares(), "the others go on without it")
+                await_reads()
+            await_reads()
+        reading.clear()
+        reader.result()
+    names = {name: ", ".join(it.split()[0] for it in columns.split(",")) for name, columns in PGBENCH.items()}
+    agree(cluster, upstream, *(f"SELECT {columns} FROM pgbench_{name}" for name, columns in names.items()))
+
+
+def test_a_table_that_is_added_later_joins_without_gap_or_overlap_whenever_it_crashes(cluster, upstream):
+    """Neither has a key, so a row that came twice would stay twice."""
+    mirror(cluster, upstream, "a", "n int")
+    upstream.sql("CREATE TABLE b (n int)", "INSERT INTO b SELECT 0 FROM generate_series(1, 400000)")
+    writing = [True]
+
+    def write():
+        with upstream.connect() as connection:
+            while writing:
+                connection.execute("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); SELECT pg_sleep(0.001)")
+
+    def is_ready():
+        with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            query = "SELECT (SELECT sum(n) FROM a) AS a, sum(n) AS b, count(*) - sum(n) AS zeros FROM b"
+            [(in_a, in_b, zeros)] = patiently(cluster.sql, query)
+            assert (in_b, zeros) == (in_a, 400000)
+            return True
+
+    writer = in_background(write)
+    until(lambda: cluster.value("SELECT count(*) FROM a"), "there are writes")
+    # A copy that waits for this transaction is sure to be hit, once it has begun.
+    with upstream.connect() as laggard:
+        laggard.execute("BEGIN; SELECT txid_current()")
+        cluster.sql("SET background_ddl = true", f"CREATE TABLE b (n int) {upstream.source('b')}")
+        cluster.create_view("v", "SELECT count(*) - sum(n) AS zeros FROM b")
+        before = cluster.value("SELECT count(*) FROM a")
+        until(lambda: cluster.value("SELECT count(*) FROM a") > before + 100, "the other table goes on meanwhile")
+        with refused("55000", "still being copied"):
+            cluster.sql("SELECT * FROM b")
+        assert cluster.view("v").state == "queued"
+    crashes = 0
+    while not is_ready():
+        crashes += 1
+        for _ in range(crashes * random.randint(1, 4)):
+            patiently(cluster.sql, "FLUSH")
+            is_ready()
+        cluster.kill()
+        cluster.start()
+    writing.clear()
+    writer.result()
+    agree(cluster, upstream, "SELECT count(*) FROM a", "SELECT n, count(*) FROM b GROUP BY n")
+    cluster.await_ready("v")
+    assert cluster.value("SELECT zeros FROM v") == 400000
+
+
+def test_a_transaction_of_many_epochs_is_in_one_commit(launch, upstream):
+    cluster = launch(commit_every=1, memory="256MiB")
+    mirror(cluster, upstream, "a", "id int PRIMARY KEY, note text")
+    mirror(cluster, upstream, "b", "n int")
+    rows = "INSERT INTO a SELECT i, repeat(md5(i::text), 6) FROM generate_series(1, 500000) i"
+    writer = in_background(upstream.sql, f"INSERT INTO b VALUES (1); {rows}; INSERT INTO b VALUES (2)")
+    counts = "SELECT (SELECT count(*) FROM a) AS a, (SELECT count(*) FROM b) AS b"
+    assert until(lambda: [it for it in cluster.sql("FLUSH", counts) if it != (0, 0)], "it has come") == [(500000, 2)]
+    writer.result()
+    epochs = [it.epoch for it in cluster.sql("SELECT epoch FROM seamline.commits ORDER BY epoch")]
+    assert max(later - earlier for earlier, later in zip(epochs, epochs[1:])) > 4
+
+
+def test_unchanged_large_values_and_truncation(cluster, upstream):
+    filling = f"INSERT INTO t SELECT k, 0, {BIG.format('k')}, {BIG.format('-k')} FROM generate_series(1, 50) k"
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY, n int, a text NOT NULL, b text", filling)
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n, sum(length(a)) AS size FROM t")
+    for transactions in [
+        ["UPDATE t SET n = n + 1"],
+        ["UPDATE t SET n = 2; UPDATE t SET id = id + 100 WHERE id % 2 = 0; UPDATE t SET id = id + 100 WHERE id > 100"],
+        [f"UPDATE t SET b = {BIG.format('id * 7')} WHERE id < 9", "UPDATE t SET id = -id", "UPDATE t SET n = 3"],
+        ["UPDATE t SET id = 0 WHERE id = -1; UPDATE t SET id = -1 WHERE id = -3; UPDATE t SET id = -3 WHERE id = 0"],
+        [f"UPDATE t SET n = 4; TRUNCATE t; {filling}; DELETE FROM t WHERE id > 20; UPDATE t SET n = 5"],
+        ["ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET n = 6, id = id + 1000 * (id % 2)"],
+        ["TRUNCATE t"],
+    ]:
+        upstream.sql(*transactions)
+        agree(cluster, upstream, "SELECT * FROM t")
+        assert cluster.sql("SELECT * FROM v") == upstream.sql("SELECT count(*), sum(length(a)) FROM t")
+
+
+def test_a_table_without_a_key_keeps_its_equal_rows(cluster, upstream):
+    filling = ["ALTER TABLE t REPLICA IDENTITY FULL", "INSERT INTO t SELECT i % 3, NULL FROM generate_series(1, 30) i"]
+    mirror(cluster, upstream, "t", "n int, s text", *filling)
+    pairs = "SELECT a.n, count(*) FROM t a JOIN t b ON a.n = b.n GROUP BY a.n"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {pairs}")
+    one = "ctid = (SELECT min(ctid) FROM t WHERE n = {})"
+    upstream.sql(f"DELETE FROM t WHERE {one.format(0)}", f"UPDATE t SET s = {BIG.format(1)} WHERE {one.format(1)}")
+    upstream.sql("UPDATE t SET n = n + 1", "UPDATE t SET n = n", "DELETE FROM t WHERE n = 3")
+    agree(cluster, upstream, "SELECT * FROM t")
+    assert sorted(cluster.sql("SELECT * FROM v")) == sorted(upstream.sql(pairs))
+
+
+def test_every_type_arrives_as_it_is_and_a_value_that_does_not_fit_is_kept_aside(cluster, upstream):
+    columns = """id int, k text, f float8, r real, n numeric, d numeric(9, 2), y bytea, day date, at timestamptz,
+        span interval, doc jsonb, u uuid, list int[], flag boolean, PRIMARY KEY (k, id)"""
+    values = """E'é\\t\\\\N', 0.1::float8 + 0.2, 'NaN', 1e-30, 12.345, '\\x00ff', '2024-02-01', now(),
+        '-1 year 2 days -3 s', '{"b": [1], "a": null}', gen_random_uuid(), '{1,NULL}', true"""
+    mirror(cluster, upstream, "t", columns, f"INSERT INTO t VALUES (1, {values})")
+    upstream.sql(f"INSERT INTO t VALUES (2, {values})", "INSERT INTO t (id, k) VALUES (3, ''), (4, '')")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+    upstream.sql("UPDATE t SET day = 'infinity' WHERE id = 3", "UPDATE t SET flag = false WHERE id = 4")
+    agree(cluster, upstream, "SELECT * FROM t WHERE id <> 3")
+    assert cluster.sql("SELECT * FROM t WHERE id = 3") == []
+    [reject] = cluster.sql("SELECT * FROM t_rejected")
+    assert (reject.key, "infinity" in reject.reason) == (b'{"id":"3","k":""}', True)
+    upstream.sql("UPDATE t SET day = NULL WHERE id = 3")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_a_change_of_schema_stops_only_the_table_that_it_breaks(cluster, upstream):
+    changes = {
+        "retyped": ("ALTER TABLE {} ALTER n TYPE numeric(4, 0)", 'type of column "n"'),
+        "narrowed": ("ALTER TABLE {0} DROP n; INSERT INTO {0} VALUES (2)", "dropped or renamed"),
+        "replaced": ("ALTER TABLE {} DROP n, ADD n int", "dropped or renamed"),
+        "rekeyed": ("ALTER TABLE {0} DROP CONSTRAINT {0}_pkey", "has no key"),
+        "gone": ("DROP TABLE {}", "has been dropped"),
+    }
+    for name in ["sound", *changes]:
+        mirror(cluster, upstream, name, "id int PRIMARY KEY, n int", f"INSERT INTO {name} VALUES (1, 1)")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM sound JOIN narrowed USING (id, n)")
+    upstream.sql("ALTER TABLE sound ADD extra point", "ALTER TABLE sound RENAME TO moved")
+    for number, (name, (change, saying)) in enumerate(changes.items(), 2):
+        upstream.sql(f"{change.format(name)}; INSERT INTO moved VALUES ({number}, 0)")
+        assert saying in await_error(cluster, name, "stopped")
+        with refused("55000", saying):
+            cluster.sql(f"SELECT * FROM {name}")
+    with refused("55000", 'table "narrowed" has stopped'):
+        cluster.sql("SELECT * FROM v")
+    catch_up(cluster, upstream)
+    assert cluster.sql("SELECT * FROM sound ORDER BY id") == upstream.sql("SELECT id, n FROM moved ORDER BY id")
+
+
+def test_the_slot_moves_only_after_a_commit_and_goes_with_the_last_table(cluster, upstream):
+    mirror(cluster, upstream, "a", "n int")
+    mirror(cluster, upstream, "b", "n int")
+    until(lambda: len(leftovers(upstream)) == 2, "there is one slot and one publication")
+
+    cluster.sql("ALTER SYSTEM SET hold_commits = on")
+    [[written]] = upstream.sql("INSERT INTO a VALUES (1)", "SELECT pg_current_wal_lsn()")
+    has_passed = f"SELECT confirmed_flush_lsn >= '{written}' FROM pg_replication_slots"
+    upstream.administer("GRANT pg_read_all_stats TO app")
+    replies, reply = set(), f"SELECT reply_time FROM pg_stat_replication WHERE sent_lsn >= '{written}'"
+    until(lambda: replies.update(upstream.sql(reply)) or len(replies) > 4, "the server has had several replies since")
+    assert upstream.sql(has_passed) == [(False,)]
+    cluster.sql("ALTER SYSTEM SET hold_commits = off")
+    until(lambda: upstream.sql(has_passed) == [(True,)], "the slot has moved")
+
+    cluster.sql("DROP TABLE a")
+    until(lambda: upstream.sql("SELECT tablename FROM pg_publication_tables") == [("b",)], "it is no longer published")
+    upstream.crash()
+    assert "connect" in await_error(cluster, "b", "down")
+    upstream.start()
+    upstream.sql("INSERT INTO b VALUES (1)")
+    agree(cluster, upstream, "SELECT * FROM b")
+
+    # Not even if nobody can be told at the time.
+    upstream.crash()
+    cluster.sql("DROP TABLE b")
+    cluster.kill()
+    upstream.start()
+    assert len(leftovers(upstream)) == 2
+    cluster.start()
+    until(lambda: not leftovers(upstream), "the slot and the publication are gone")
+
+
+def test_a_lost_slot_stops_its_tables(cluster, upstream):
+    mirror(cluster, upstream, "t", "n int")
+    cluster.kill()
+    until(lambda: not upstream.sql("SELECT 1 FROM pg_replication_slots WHERE active"), "the slot is free")
+    upstream.sql("INSERT INTO t VALUES (1)")
+    upstream.sql("SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots")
+    cluster.start()
+    assert "no longer has the log" in await_error(cluster, "t", "stopped")
+    until(lambda: not leftovers(upstream), "a slot that nothing follows is gone")
+    cluster.sql("DROP TABLE t", f"CREATE TABLE t (n int) {upstream.source('t')}")
+    assert cluster.sql("SELECT * FROM t") == [(1,)]
+
+
+def test_what_is_refused_and_that_the_password_shows_nowhere(launch, upstream, tmp_path):
+    cluster = launch(environment={"SEAMLINE_LOG": "info,seamline=trace"})
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, f float8)", "CREATE VIEW v AS SELECT * FROM t")
+    columns, url, keys = "id int PRIMARY KEY", upstream.url, Keys(tmp_path)
+    create = "CREATE TABLE t ({}) WITH (connector = 'postgres', url = '{}', table = '{}'{})".format
+    for statement, saying in [
+        (create("id int", url, "t", ""), "has the key (id), but this table has no key"),
+        (create(f"{columns}, f int", url, "t", ""), "is double precision"),
+        (create(f"{columns}, g int", url, "t", ""), 'no column "g"'),
+        (create(columns, url, "v", ""), "not a plain"),
+        (create(columns, url, "none", ""), "no table"),
+        (create(columns, url.replace("%25", ""), "t", ""), "password authentication failed"),
+        (create(columns, url.replace("%2F", "/"), "t", ""), "the url must be"),
+        (create(columns, f"{url}?passfile=/etc/passwd", "t", ""), "only parameter"),
+        (create(columns, "postgresql://app@%2Ftmp/app", "t", ""), "the url must be"),
+        (create(columns, f"{url}?sslmode=require", "t", ""), "doesn't offer TLS"),
+    ]:
+        with refused("22023", saying) as caught:
+            cluster.sql(statement)
+        assert "hunter2" not in str(caught.value)
+    assert not leftovers(upstream)
+
+    for name, file in {"server.crt": keys.cert, "server.key": keys.key}.items():
+        copied = shutil.copy(file, upstream.folder / "data" / name)
+        os.chmod(copied, 0o600)
+        os.chown(copied, upstream.folder.stat().st_uid, -1)
+    upstream.administer("ALTER SYSTEM SET ssl = on")
+    upstream.crash()
+    upstream.start()
+    for options, saying in [("", "certificate"), (f", ssl_ca = '{keys.ca}'", "no authority")]:
+        with refused("22023", saying):
+            cluster.sql(create(columns, f"{url}?sslmode=verify-full", "t", options))
+    cluster.sql(create(columns, url, "t", ""), "DROP TABLE t")
+    cluster.sql(create(columns, f"{url}?sslmode=verify-full", "t", f", ssl_ca = '{keys.ca.read_text()}'"))
+    upstream.sql("INSERT INTO t VALUES (1)")
+    agree(cluster, upstream, "SELECT id FROM t")
+    assert "hunter2" not in str(cluster.sql("SELECT * FROM seamline.sources"))
+    assert cluster.logged("hunter2") == []

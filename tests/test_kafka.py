@@ -1,0 +1,208 @@
+"""Tables fed by Kafka topics."""
+
+import datetime
+import signal
+from decimal import Decimal
+
+import pytest
+
+from harness import patiently, refused, until
+from harness.kafka import Front, Mock, Tansu
+from harness.keys import Keys
+
+
+@pytest.fixture
+def mock():
+    with Mock() as broker:
+        yield broker
+
+
+@pytest.fixture
+def tansu(tmp_path):
+    with Tansu(tmp_path) as broker:
+        yield broker
+
+
+@pytest.fixture(params=["mock", "tansu"])
+def broker(request):
+    return request.getfixturevalue(request.param)
+
+
+def offsets(cluster):
+    return dict(patiently(cluster.sql, "SELECT producer, last_offset FROM seamline.source_offsets"))
+
+
+def await_offsets(cluster, expected):
+    until(lambda: offsets(cluster) == expected, f"the offsets are {expected}")
+
+
+def await_state(cluster, state):
+    query = f"SELECT error FROM seamline.sources WHERE state = '{state}'"
+    return until(lambda: cluster.sql(query), f"the source is {state}")[0].error
+
+
+def test_each_message_counts_once_through_crashes_and_the_group_hears_only_of_commits(cluster, broker):
+    broker.create("events", 4)
+    cluster.sql(f"CREATE TABLE t (part int, n int) {broker.source('events', format='json', group_id='g')}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT part, count(*) AS n, sum(n) AS total FROM t GROUP BY part")
+
+    def send(first, count):
+        for part in range(4):
+            broker.send("events", [{"part": part, "n": n} for n in range(first, first + count)], part)
+
+    def expect(count):
+        await_offsets(cluster, {f"events/{part}": count - 1 for part in range(4)})
+        assert cluster.sql("SELECT * FROM v ORDER BY 1") == [(part, count, sum(range(count))) for part in range(4)]
+        until(lambda: all(broker.committed("g", "events", it) == count for it in range(4)), "the group has heard")
+
+    send(0, 500)
+    expect(500)
+
+    cluster.sql("ALTER SYSTEM SET hold_commits = on")
+    send(500, 500)
+    for _ in range(30):
+        assert {broker.committed("g", "events", part) for part in range(4)} == {500}
+    victim = cluster.workers[1]
+    cluster.stop(victim, signal.SIGKILL)
+    expect(1000)
+
+    send(1000, 500)
+    cluster.revive(victim)
+    send(1500, 500)
+    cluster.kill()
+    cluster.start()
+    expect(2000)
+    assert cluster.value("SELECT count(*) FROM t_rejected") == 0
+    with refused("42809", "its source writes to it"):
+        cluster.sql("DELETE FROM t")
+
+
+def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, mock):
+    columns = "id bigint PRIMARY KEY, n numeric, s varchar(5) NOT NULL, at timestamp, d date, doc jsonb, tags text[]"
+    cluster.sql(f"CREATE TABLE t ({columns}) {mock.source('t', time_unit='ms')}")
+    bad = {
+        b"{": "invalid JSON",
+        b"[1]": "expected a JSON object",
+        b'{"id": 1, "s": "a",}': "invalid JSON",
+        b'{"id": 1, "s": "a"} {"id": 2}': "invalid JSON",
+        b"\xff\x00": "not UTF-8",
+        b'{"id": "x", "s": "a"}': 'column "id": invalid input',
+        b'{"id": 1e99, "s": "a"}': 'column "id"',
+        b'{"s": "a"}': 'column "id": it is missing',
+        b'{"id": 1, "s": null}': 'column "s": it is missing',
+        b'{"id": 1, "s": "too long"}': "too long",
+        b'{"id": 1, "s": "\\u0000"}': "0x00",
+        b'{"id": 1, "s": "a", "at": 1e400}': 'column "at"',
+        None: "has no value",
+    }
+    first = b'{"ID": 9007199254740993, "n": 0.12345678901234567890123, "s": "\\u00e9\\n", "at": 1500, "d": 1, "x": [{}]}'
+    last = {"id": "1", "s": 12, "at": "2024-01-02T03:04:05Z", "doc": {"a": [1, "b"]}, "tags": ['q"\\', None]}
+    mock.send("t", [first, {"id": 1, "s": "old"}, last, *bad])
+    await_offsets(cluster, {"t/0": len(bad) + 2})
+
+    moment, day = datetime.datetime(1970, 1, 1, 0, 0, 1, 500000), datetime.date(1970, 1, 2)
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [
+        (1, None, "12", datetime.datetime(2024, 1, 2, 3, 4, 5), None, {"a": [1, "b"]}, ['q"\\', None]),
+        (9007199254740993, Decimal("0.12345678901234567890123"), "é\n", moment, day, None, None),
+    ]
+    rejects = cluster.sql("SELECT * FROM t_rejected ORDER BY source_offset")
+    assert [(it.producer, it.source_offset, it.message) for it in rejects] == [("t/0", *it) for it in enumerate(bad, 3)]
+    assert [it.reason for it, words in zip(rejects, bad.values()) if words not in it.reason] == []
+
+    cluster.sql("DELETE FROM t_rejected")
+    with refused("2BP01"):
+        cluster.sql("DROP TABLE t_rejected")
+    cluster.sql("DROP TABLE t")
+    with refused("42P01"):
+        cluster.sql("SELECT * FROM t_rejected")
+
+
+def test_upserts_and_change_events(cluster, mock):
+    cluster.sql(f"CREATE TABLE u (id text PRIMARY KEY, v int NOT NULL) {mock.source('u', format='upsert-json')}")
+    puts = [({"id": "a"}, {"v": 1}), (b"b", {"v": 2}), ("c", {"id": "c", "v": 3}), (None, {"id": "d", "v": 4})]
+    mock.send("u", [*puts, ("a", None), ({"id": "b"}, {"v": 5}), ("never", None), (None, None)])
+
+    cluster.sql(f"CREATE TABLE d (id int PRIMARY KEY, at timestamp, b bytea) {mock.source('d', format='debezium-json')}")
+    events = [
+        {"op": "r", "before": None, "after": {"id": 1}},
+        {"schema": {"type": "struct"}, "payload": {"op": "c", "after": {"id": 2}}},
+        {"op": "u", "before": {"id": 2}, "after": {"id": 2, "at": 1, "b": "AP8="}},
+        {"op": "d", "before": {"id": 1, "at": "ignored"}, "after": None},
+        ({"id": 1}, None),
+        {"op": "t"},
+    ]
+    mock.send("d", events)
+
+    await_offsets(cluster, {"u/0": 7, "d/0": 5})
+    assert cluster.sql("SELECT * FROM u ORDER BY id") == [("b", 5), ("c", 3), ("d", 4)]
+    assert cluster.sql("SELECT * FROM d") == [(2, datetime.datetime(1970, 1, 1, microsecond=1), b"\0\xff")]
+    assert [cluster.value(f"SELECT source_offset FROM {table}_rejected") for table in "ud"] == [7, 5]
+
+
+def test_a_source_that_is_down_says_so_and_resumes(cluster, tansu):
+    cluster.sql(f"CREATE TABLE t (n int) {tansu.source('late')}")
+    assert "Unknown topic" in await_state(cluster, "down")
+    tansu.create("late", 5)
+    for partition in range(5):
+        tansu.send("late", [{"n": 1}], partition)
+    until(lambda: cluster.value("SELECT count(*) FROM t") == 5, "the new partitions are read")
+    await_state(cluster, "running")
+
+    with tansu.frozen():
+        await_state(cluster, "down")
+        assert cluster.value("SELECT count(*) FROM t") == 5
+    tansu.send("late", [{"n": 2}], 3)
+    until(lambda: cluster.value("SELECT sum(n) FROM t") == 7, "it has resumed")
+    await_state(cluster, "running")
+
+
+def test_messages_that_the_broker_deleted_unread_are_accounted_for(cluster, mock):
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    mock.send("t", [{"n": 0}])
+    await_offsets(cluster, {"t/0": 0})
+    cluster.kill()
+    with open("/dev/urandom", "rb") as noise:
+        for n in range(1, 41):
+            mock.send("t", [{"n": n, "padding": noise.read(300_000).hex()}])
+    cluster.start()
+
+    await_offsets(cluster, {"t/0": 40})
+    first = cluster.value("SELECT min(n) FROM t WHERE n > 0")
+    assert cluster.value("SELECT count(*) FROM t") == 42 - first
+    assert f"deleted the offsets 1 to {first - 1} " in cluster.value("SELECT reason FROM t_rejected")
+
+
+def test_tls_and_sasl_with_secrets_that_show_nowhere(launch, tmp_path):
+    cluster, keys = launch(environment={"SEAMLINE_LOG": "info,seamline=trace"}), Keys(tmp_path)
+    with Front(keys, "reader", "hunter2") as front, Tansu(tmp_path, front) as tansu:
+        tansu.create("t", 1)
+        tansu.send("t", [{"n": 1}])
+        login = {"security_protocol": "sasl_ssl", "sasl_username": "reader", "sasl_password": "hunter2"}
+        trusting = login | {"ssl_ca": keys.ca.read_text()}
+        tables = {"good": trusting, "wrong": trusting | {"sasl_password": "hunter22"}, "wary": login}
+        for name, options in tables.items():
+            cluster.sql(f"CREATE TABLE {name} (n int) {tansu.source('t', **options)}")
+
+        until(lambda: cluster.sql("SELECT * FROM good") == [(1,)], "the message has come")
+        for name, words in {"wrong": "SASL authentication", "wary": "certificate verify failed"}.items():
+            query = f"SELECT error FROM seamline.sources WHERE table_name = '{name}'"
+            until(lambda: words in (cluster.value(query) or ""), f"{name} is down")
+            assert cluster.sql(f"SELECT * FROM {name}") == []
+        assert "hunter2" not in str(cluster.sql("SELECT * FROM seamline.sources"))
+        assert cluster.logged("hunter2") == []
+
+
+def test_options_that_are_refused(cluster):
+    create = "CREATE TABLE t (n int) WITH (connector = 'kafka', brokers = '127.0.0.1:1', topic = 't', {})"
+    for options, state, saying in [
+        ("\"ssl.ca.location\" = '/etc/passwd'", "22023", "there is no option"),
+        ("\"plugin.library.paths\" = 'x'", "22023", "there is no option"),
+        ("security_protocol = 'ssl', ssl_key = '/etc/hunter2'", "22023", "ssl.key.pem"),
+        ("security_protocol = 'sasl_ssl', sasl_mechanism = 'GSSAPI'", "22023", "must be one of"),
+        ("sasl_password = 'hunter2'", "22023", "need a security_protocol"),
+        ("sasl_password 'hunter2'", "42601", "name = 'value'"),
+        ("format = 'upsert-json'", "22023", "PRIMARY KEY"),
+    ]:
+        with refused(state, saying) as caught:
+            cluster.sql(create.format(options))
+        assert "hunter2" not in str(caught.value)
