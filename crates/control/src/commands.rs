@@ -1,8 +1,9 @@
 //! What a command does to the catalog.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use seamline_core::catalog::{Definition, Relation};
+use seamline_core::catalog::{Definition, Kind, Noun, Relation};
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::source::{Slot, SourceState, rejects_of, rejects_table};
 use seamline_core::user::{Role, User, UserChange};
@@ -10,6 +11,10 @@ use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 const UNDEFINED_OBJECT: SqlState = SqlState::new("42704");
 const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
+
+const OBJECT_IN_USE: SqlState = SqlState::new("55006");
+const DUPLICATE_COLUMN: SqlState = SqlState::new("42701");
+const UNDEFINED_COLUMN: SqlState = SqlState::new("42703");
 
 type Decision = (Vec<Definition>, Outcome);
 
@@ -30,10 +35,30 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             Ok((Vec::from_iter(moves_on.then_some(Definition::SetSourceState(id, state))), Outcome::default()))
         }
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
-        Command::Drop { names, views, if_exists, cascade } => {
+        Command::Replace(view) => replace(catalog, view),
+        Command::Rename { name, noun, if_exists, column, to } => {
+            let found = catalog.find(&name).filter(|_| noun == Noun::Table).map(|(id, _)| Ok(id));
+            match found.unwrap_or_else(|| find(catalog, &name, noun)) {
+                Ok(id) => Ok((vec![rename(catalog, id, column, to)?], Outcome::default())),
+                Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => Ok(skipped(&error.message)),
+                Err(error) => Err(error),
+            }
+        }
+        Command::Together(commands) => {
+            let (mut catalog, (mut all, mut outcome)) = (catalog.clone(), Decision::default());
+            for command in commands {
+                let (definitions, own) = decide(&catalog, command)?;
+                definitions.iter().for_each(|definition| catalog.apply(definition));
+                all.extend(definitions);
+                outcome.relations.extend(own.relations);
+                outcome.notices.extend(own.notices);
+            }
+            Ok((all, outcome))
+        }
+        Command::Drop { names, noun, if_exists, cascade } => {
             let (mut named, mut notices) = (BTreeSet::new(), Vec::new());
             for name in names {
-                match find(catalog, &name, views) {
+                match find(catalog, &name, noun) {
                     Ok(id) => drop(named.insert(id)),
                     Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => {
                         notices.push(format!("{}, skipping", error.message));
@@ -47,23 +72,107 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let unfinished = catalog.get(id).is_some_and(|view| !view.is_ready());
             remove(catalog, unfinished.then_some(id).into_iter().collect(), true, Vec::new())
         }
-        Command::SetRateLimit(name, limit) => {
-            Ok((vec![Definition::SetRateLimit(find(catalog, &name, true)?, limit)], Outcome::default()))
-        }
+        Command::SetRateLimit(name, limit) => Ok((
+            vec![Definition::SetRateLimit(find(catalog, &name, Noun::MaterializedView)?, limit)],
+            Outcome::default(),
+        )),
         Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
         Command::User(name, change) => change_user(catalog, name, change),
     }
 }
 
-fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<Decision> {
-    if catalog.find(&relation.name).is_some() {
-        let taken = format!("relation \"{}\" already exists", relation.name);
-        let skipped = Outcome { relations: Vec::new(), notices: vec![format!("{taken}, skipping")] };
-        return if if_not_exists { Ok((Vec::new(), skipped)) } else { Err(SqlState::DUPLICATE_RELATION.error(taken)) };
+/// Puts each view that has become ready in the place of the one that it replaces. This follows from the catalog alone
+/// and is defined together with the readiness, so every commit has the old view or the new, and never neither.
+pub(crate) fn swaps(catalog: &Catalog) -> Vec<Definition> {
+    let ready = catalog.iter().filter(|(_, view)| view.is_ready());
+    let pairs = ready.filter_map(|(new, view)| Some((new, view.view()?.replaces?)));
+    let swap = |(new, old)| {
+        let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();
+        [Definition::Drop(old), Definition::Rename(new, name)]
+    };
+    pairs.flat_map(swap).collect()
+}
+
+/// The view that is being built to replace this one.
+fn successor(catalog: &Catalog, old: RelationId) -> Option<(RelationId, &Arc<Relation>)> {
+    catalog.iter().find(|(_, new)| new.view().is_some_and(|new| new.replaces == Some(old)))
+}
+
+fn skipped(reason: &str) -> Decision {
+    (Vec::new(), Outcome { relations: Vec::new(), notices: vec![format!("{reason}, skipping")] })
+}
+
+fn check_free(catalog: &Catalog, name: &str) -> Result<()> {
+    let taken = |_| Err(SqlState::DUPLICATE_RELATION.error(format!("relation \"{name}\" already exists")));
+    catalog.find(name).map_or(Ok(()), taken)
+}
+
+/// Refuses to `change` a relation if any of these `views` needs it.
+fn check_unneeded<'a>(id: RelationId, change: &str, views: impl Iterator<Item = &'a Relation>) -> Result<()> {
+    let names = Vec::from_iter(views.filter(|view| view.needs().any(|needed| needed == id)).map(|view| &*view.name));
+    let message = format!("cannot {change} because these views depend on it: {}", names.join(", "));
+    if names.is_empty() { Ok(()) } else { Err(SqlState::HAS_DEPENDENTS.error(message)) }
+}
+
+fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
+    if catalog.find(&view.name).is_none() {
+        return create(catalog, view, false);
     }
-    if relation.upstream().into_iter().any(|id| id > RelationId::OFFSETS && catalog.get(id).is_none()) {
-        let gone = format!("a relation that \"{}\" reads has just been dropped", relation.name);
-        return Err(SqlState::UNDEFINED_RELATION.error(gone));
+    let old = find(catalog, &view.name, view.noun())?;
+    check_settled(catalog.get(old).expect("just found"))?;
+    let others = catalog.iter().map(|(_, other)| &**other);
+    check_unneeded(old, &format!("replace {} {}", view.noun(), view.name), others.chain([&view]))?;
+    let doomed = if let Kind::View(new) = &mut view.kind {
+        new.replaces = Some(old);
+        // A name has at most 63 bytes.
+        view.name = format!("{}__{}", &view.name[..view.name.floor_char_boundary(50)], catalog.next_id().0);
+        successor(catalog, old).map(|(earlier, _)| earlier)
+    } else {
+        Some(old)
+    };
+    let (mut definitions, _) = remove(catalog, doomed.into_iter().collect(), false, Vec::new())?;
+    let mut after = catalog.clone();
+    definitions.iter().for_each(|definition| after.apply(definition));
+    let (created, outcome) = create(&after, view, false)?;
+    definitions.extend(created);
+    Ok((definitions, outcome))
+}
+
+/// Refuses a view that is yet to take another's place.
+fn check_settled(relation: &Relation) -> Result<()> {
+    match relation.view().and_then(|view| view.replaces) {
+        Some(_) => Err(OBJECT_IN_USE.error(format!("\"{}\" is being built to replace another view", relation.name))),
+        None => Ok(()),
+    }
+}
+
+fn rename(catalog: &Catalog, id: RelationId, column: Option<String>, to: String) -> Result<Definition> {
+    let relation = catalog.get(id).expect("just found");
+    check_settled(relation)?;
+    let Some(column) = column else { return check_free(catalog, &to).map(|()| Definition::Rename(id, to)) };
+    let (name, position) = (&relation.name, |name| relation.columns.iter().position(|own| own.name == name));
+    let index =
+        position(&*column).ok_or_else(|| UNDEFINED_COLUMN.error(format!("column \"{column}\" does not exist")))?;
+    if position(&*to).is_some() {
+        return Err(DUPLICATE_COLUMN.error(format!("column \"{to}\" of relation \"{name}\" already exists")));
+    } else if relation.source.is_some() {
+        return Err(SqlState::WRONG_KIND.error(format!("the columns of \"{name}\" are named by its source")));
+    }
+    check_unneeded(id, &format!("rename a column of {name}"), catalog.iter().map(|(_, view)| &**view))?;
+    Ok(Definition::RenameColumn(id, index, to))
+}
+
+fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<Decision> {
+    if let Err(taken) = check_free(catalog, &relation.name) {
+        return if if_not_exists { Ok(skipped(&taken.message)) } else { Err(taken) };
+    }
+    for id in relation.needs() {
+        let gone = || format!("a relation that \"{}\" reads has just been dropped", relation.name);
+        let needed = catalog.get(id).ok_or_else(|| SqlState::UNDEFINED_RELATION.error(gone()))?;
+        if let Some((_, new)) = successor(catalog, id) {
+            let advice = format!("wait until \"{}\" is ready, or drop that", new.name);
+            return Err(OBJECT_IN_USE.error(format!("\"{}\" is being replaced; {advice}", needed.name)));
+        }
     }
     let id = catalog.next_id();
     Ok((vec![Definition::Create(id, relation)], Outcome { relations: vec![id], notices: Vec::new() }))
@@ -110,14 +219,17 @@ fn remove(
     }
     // A view comes after all that it reads, so one pass finds views on views too.
     for (id, view) in catalog.iter() {
-        let Some(upstream) = view.upstream().into_iter().find(|upstream| doomed.contains(upstream)) else { continue };
+        if view.view().and_then(|view| view.replaces).is_some_and(|old| doomed.contains(&old)) {
+            doomed.insert(id);
+        }
+        let Some(upstream) = view.needs().find(|upstream| doomed.contains(upstream)) else { continue };
         if !doomed.insert(id) {
             continue;
         }
         if !cascade {
             return Err(depended_on(catalog.get(upstream).expect("a view's upstream"), view));
         }
-        notices.push(format!("drop cascades to materialized view {}", view.name));
+        notices.push(format!("drop cascades to {} {}", view.noun(), view.name));
     }
     let definitions = doomed.iter().rev().map(|&id| Definition::Drop(id)).collect();
     Ok((definitions, Outcome { relations: doomed.into_iter().collect(), notices }))
@@ -149,19 +261,14 @@ fn change_user(catalog: &Catalog, name: String, change: UserChange) -> Result<De
 }
 
 fn depended_on(upstream: &Relation, view: &Relation) -> Error {
-    let (kind, name, view) = (kind(upstream.view().is_some()), &upstream.name, &view.name);
-    let message = format!("cannot drop {kind} {name} because materialized view {view} depends on it; use CASCADE");
-    SqlState::HAS_DEPENDENTS.error(message)
+    let [upstream, view] = [upstream, view].map(|relation| format!("{} {}", relation.noun(), relation.name));
+    SqlState::HAS_DEPENDENTS.error(format!("cannot drop {upstream} because {view} depends on it; use CASCADE"))
 }
 
-fn find(catalog: &Catalog, name: &str, is_view: bool) -> Result<RelationId> {
+fn find(catalog: &Catalog, name: &str, noun: Noun) -> Result<RelationId> {
     match catalog.find(name) {
-        Some((id, relation)) if relation.view().is_some() == is_view => Ok(id),
-        Some(_) => Err(SqlState::WRONG_KIND.error(format!("\"{name}\" is not a {}", kind(is_view)))),
-        None => Err(SqlState::UNDEFINED_RELATION.error(format!("{} \"{name}\" does not exist", kind(is_view)))),
+        Some((id, relation)) if relation.noun() == noun => Ok(id),
+        Some(_) => Err(SqlState::WRONG_KIND.error(format!("\"{name}\" is not a {noun}"))),
+        None => Err(SqlState::UNDEFINED_RELATION.error(format!("{noun} \"{name}\" does not exist"))),
     }
-}
-
-fn kind(is_view: bool) -> &'static str {
-    if is_view { "materialized view" } else { "table" }
 }

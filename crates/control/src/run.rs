@@ -195,7 +195,10 @@ impl Run {
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
             self.pace.hurry(self.pace.sent());
-            definitions = builds::dequeue(&self.catalog, self.governor.has_slack());
+            definitions = commands::swaps(&self.catalog);
+            if definitions.is_empty() {
+                definitions = builds::dequeue(&self.catalog, self.governor.has_slack());
+            }
         }
     }
 

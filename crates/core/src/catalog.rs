@@ -4,6 +4,8 @@
 //! same order, so all agree on the catalog of every epoch.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -39,6 +41,8 @@ pub struct Column {
     pub sql_type: String,
     /// Whether writes must give it a value.
     pub not_null: bool,
+    /// The expression for its value where a write gives none, as SQL.
+    pub default: Option<String>,
 }
 
 /// A table or a view.
@@ -64,13 +68,58 @@ pub enum Kind {
     },
     /// From a query.
     View(View),
+    /// It has none. The SQL layer puts this query in place of its name, so the engine never hears of it.
+    PlainView(Sql),
+}
+
+/// What SQL calls a relation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Noun {
+    /// `TABLE`.
+    Table,
+    /// `MATERIALIZED VIEW`.
+    MaterializedView,
+    /// `VIEW`.
+    PlainView,
+}
+
+impl fmt::Display for Noun {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Table => "table",
+            Self::MaterializedView => "materialized view",
+            Self::PlainView => "view",
+        })
+    }
+}
+
+/// A query as the user wrote it. Its names stand for the relations that had them then, whatever is renamed since.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sql {
+    /// The text.
+    pub text: String,
+    /// The names in it, in order.
+    pub references: Vec<Reference>,
+}
+
+/// A relation's name in a query.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reference {
+    /// The relation.
+    pub relation: RelationId,
+    /// The name that it had.
+    pub name: String,
+    /// The bytes of the text that name it.
+    pub at: Range<usize>,
+    /// Whether the rest of the query calls it something else.
+    pub has_alias: bool,
 }
 
 /// A materialized view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     /// The query as the user wrote it.
-    pub sql: String,
+    pub sql: Sql,
     /// The query as it is run.
     pub plan: Arc<Plan>,
     /// How far it is built.
@@ -79,6 +128,16 @@ pub struct View {
     pub rate_limit: Option<u64>,
     /// Where its scans run.
     pub placement: Placement,
+    /// The view whose name it takes, and which is dropped, in the epoch in which it becomes ready.
+    pub replaces: Option<RelationId>,
+}
+
+impl View {
+    /// A view that is yet to be built, with no limit.
+    pub fn new(sql: Sql, plan: Plan) -> Self {
+        let (plan, placement) = (Arc::new(plan), Placement::default());
+        Self { sql, plan, state: ViewState::Queued, rate_limit: None, placement, replaces: None }
+    }
 }
 
 /// How far a view is built.
@@ -115,13 +174,28 @@ impl Relation {
     pub fn view(&self) -> Option<&View> {
         match &self.kind {
             Kind::View(view) => Some(view),
-            Kind::Table { .. } => None,
+            Kind::Table { .. } | Kind::PlainView(_) => None,
         }
     }
 
-    /// What SQL calls such a relation.
-    pub fn noun(&self) -> &'static str {
-        if self.view().is_some() { "materialized view" } else { "table" }
+    /// Its query, if it is a view of either kind.
+    pub fn sql(&self) -> Option<&Sql> {
+        if let Kind::PlainView(sql) | Kind::View(View { sql, .. }) = &self.kind { Some(sql) } else { None }
+    }
+
+    /// What SQL calls it.
+    pub fn noun(&self) -> Noun {
+        match self.kind {
+            Kind::Table { .. } => Noun::Table,
+            Kind::View(_) => Noun::MaterializedView,
+            Kind::PlainView(_) => Noun::PlainView,
+        }
+    }
+
+    /// The relations that must exist for as long as it does: those that it reads, and those that it names.
+    pub fn needs(&self) -> impl Iterator<Item = RelationId> {
+        let named = self.sql().into_iter().flat_map(|sql| &sql.references).map(|reference| reference.relation);
+        named.chain(self.upstream().into_iter().filter(|&id| id >= RelationId::FIRST_OF_USERS))
     }
 
     /// Whether it can be read, and backfilled from.
@@ -162,6 +236,10 @@ pub enum Definition {
     SetState(RelationId, ViewState),
     /// Sets or lifts a view's rate limit.
     SetRateLimit(RelationId, Option<u64>),
+    /// Gives a relation a name that is free. A view that was to replace another has then done so.
+    Rename(RelationId, String),
+    /// Gives the column at this index a new name.
+    RenameColumn(RelationId, usize, String),
     /// Moves a source on.
     SetSourceState(RelationId, SourceState),
     /// Adds, replaces or removes the slot with this name.
@@ -253,9 +331,16 @@ impl Catalog {
             Definition::Drop(id) => drop(self.relations.remove(id)),
             Definition::SetState(id, state) => self.view_mut(*id).state = state.clone(),
             Definition::SetRateLimit(id, limit) => self.view_mut(*id).rate_limit = *limit,
+            Definition::Rename(id, name) => {
+                let relation = self.relation_mut(*id);
+                relation.name.clone_from(name);
+                if let Kind::View(view) = &mut relation.kind {
+                    view.replaces = None;
+                }
+            }
+            Definition::RenameColumn(id, index, name) => self.relation_mut(*id).columns[*index].name.clone_from(name),
             Definition::SetSourceState(id, state) => {
-                let source = self.relations.get_mut(id).and_then(|table| Arc::make_mut(table).source.as_mut());
-                source.expect("a table with a source").state = state.clone();
+                self.relation_mut(*id).source.as_mut().expect("a table with a source").state = state.clone();
             }
             Definition::SetSlot(name, Some(slot)) => {
                 drop(Arc::make_mut(&mut self.slots).insert(name.clone(), slot.clone()))
@@ -283,9 +368,13 @@ impl Catalog {
         changed
     }
 
+    fn relation_mut(&mut self, id: RelationId) -> &mut Relation {
+        Arc::make_mut(self.relations.get_mut(&id).expect("a relation of this catalog"))
+    }
+
     fn view_mut(&mut self, id: RelationId) -> &mut View {
-        match self.relations.get_mut(&id).map(|relation| &mut Arc::make_mut(relation).kind) {
-            Some(Kind::View(view)) => view,
+        match &mut self.relation_mut(id).kind {
+            Kind::View(view) => view,
             _ => panic!("{id:?} is not a view"),
         }
     }

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Relation, ViewState};
+use crate::catalog::{Noun, Relation, ViewState};
 use crate::expr::Selection;
 use crate::source::{Slot, SourceState};
 use crate::user::{Role, UserChange};
@@ -122,12 +122,30 @@ pub enum Command {
     SetSourceState(RelationId, SourceState),
     /// Removes a slot that no table follows.
     ForgetSlot(String),
+    /// Adds a view, in place of any of the same name and kind, which nothing may depend on. A materialized one has a
+    /// name of its own until it is ready; only then does the old one go.
+    Replace(Relation),
+    /// Renames a relation, or a column of one that no view names.
+    Rename {
+        /// The relation's name.
+        name: String,
+        /// What it is. As in PostgreSQL, any relation passes for a table here.
+        noun: Noun,
+        /// Whether an unknown name is skipped instead of being an error.
+        if_exists: bool,
+        /// The column, if that is what is renamed.
+        column: Option<String>,
+        /// The new name.
+        to: String,
+    },
+    /// Carries out commands in order, all or none.
+    Together(Vec<Command>),
     /// Removes relations, all or none.
     Drop {
         /// Their names.
         names: Vec<String>,
-        /// Whether they are views or tables.
-        views: bool,
+        /// What they are.
+        noun: Noun,
         /// Whether an unknown name is skipped instead of being an error.
         if_exists: bool,
         /// Whether the views that read them go too.
@@ -153,9 +171,13 @@ impl Command {
         match self {
             Self::Flush => Role::Reader,
             Self::User(name, UserChange::Alter(None, _)) if name == user => Role::Reader,
-            Self::Create { relation, .. } if relation.view().is_some() => Role::Writer,
-            Self::Drop { views: true, .. } | Self::Cancel(_) | Self::SetRateLimit(..) => Role::Writer,
-            Self::Create { .. } | Self::Drop { .. } | Self::HoldCommits(_) | Self::User(..) => Role::Admin,
+            Self::Create { relation, .. } if relation.noun() != Noun::Table => Role::Writer,
+            Self::Drop { noun: Noun::Table, .. } | Self::Rename { noun: Noun::Table, .. } => Role::Admin,
+            Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
+            Self::Drop { .. } | Self::Rename { .. } | Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => {
+                Role::Writer
+            }
+            Self::Create { .. } | Self::HoldCommits(_) | Self::User(..) => Role::Admin,
             Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) | Self::HoldForSource(..) => {
                 Role::Admin
             }

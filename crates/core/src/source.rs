@@ -93,6 +93,7 @@ pub fn rejects_table(source: &str) -> Relation {
         data_type,
         sql_type: sql_type.into(),
         not_null: false,
+        default: None,
     };
     Relation {
         name: format!("{}{SUFFIX}", &source[..source.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())]),

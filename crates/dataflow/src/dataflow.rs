@@ -11,7 +11,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use arrow::array::TimestampMicrosecondArray;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
-use seamline_core::catalog::{Definition, Placement, ViewState};
+use seamline_core::catalog::{Definition, Kind, Placement, Relation, ViewState};
 use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
@@ -244,6 +244,8 @@ impl Dataflow {
     fn define(&mut self, definition: &Definition) {
         self.catalog.apply(definition);
         match *definition {
+            Definition::Create(_, Relation { kind: Kind::PlainView(_), .. }) => {}
+            Definition::Rename(..) | Definition::RenameColumn(..) => {}
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::Drop(id) => self.remove(id),
             Definition::SetSourceState(..) | Definition::SetSlot(..) | Definition::SetUser(..) => {}

@@ -26,7 +26,7 @@ marks! {
     ViewCreated StageEnded ViewReady ViewQueued ViewOfConstants ViewRaisedError UnfinishedViewRefused
     RecoveredMidBackfill RecoveredAfterScanEnded RecoveredWhileScanPaused PartitionMovedMidBackfill
     DoneAndUndoneOnOneWorker DroppedMidBackfill DroppedWithoutRecovery RemoteScanRunHere
-    StaticTableScannedOnce LongBacklogCommitted
+    StaticTableScannedOnce LongBacklogCommitted ViewReplaced ReplacementCancelled RecoveredMidReplacement
 
     BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 

@@ -19,6 +19,7 @@ mod statement;
 mod system;
 mod value;
 mod write;
+mod written;
 
 pub use claim::{Claim, limit_writes};
 pub use parse::parse;
@@ -26,4 +27,4 @@ pub use read::{Query, limit_reads};
 pub use scalar::SqlCompiler;
 pub use statement::{Context, Control, Description, Field, Parsed, Statement, TransactionMode};
 pub use value::{Element, Interval, Lists, Object, Type};
-pub use write::{CopyFormat, CopyIn, Mutation, Target};
+pub use write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};

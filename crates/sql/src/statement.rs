@@ -16,7 +16,7 @@ use crate::bind::{Binder, Parameter};
 use crate::parse::Syntax;
 use crate::read::Query;
 use crate::value::Type;
-use crate::write::{CopyIn, Mutation};
+use crate::write::{CopyIn, CopyStyle, Mutation};
 
 /// One statement, as syntax.
 #[derive(Clone)]
@@ -102,6 +102,8 @@ pub enum Statement {
     Mutation(Mutation),
     /// Take rows from the client.
     CopyIn(CopyIn),
+    /// Send the client these rows, as the data of a `COPY`.
+    CopyOut(Query, CopyStyle),
     /// Pass this to the coordinator.
     Command(Command),
     /// Create a table that a connector feeds.
@@ -113,21 +115,16 @@ pub enum Statement {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
-    /// Create a view, with the session's rate limit and placement.
-    CreateView {
-        /// The view.
-        relation: Relation,
-        /// Whether a name in use is skipped instead of being an error.
-        if_not_exists: bool,
-    },
+    /// Pass on this `Create` or `Replace` of a materialized view, with the session's rate limit and placement.
+    CreateView(Command),
 }
 
 impl Statement {
     /// The least role with which `user` may run it. There is no default, so that no new statement goes unguarded.
     pub fn role(&self, user: &str) -> Role {
         match self {
-            Self::Query(_) => Role::Reader,
-            Self::Mutation(_) | Self::CopyIn(_) | Self::CreateView { .. } => Role::Writer,
+            Self::Query(_) | Self::CopyOut(..) => Role::Reader,
+            Self::Mutation(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
             Self::CreateSource { .. } => Role::Admin,
             Self::Command(command) => command.role(user),
         }

@@ -25,6 +25,8 @@ pub struct Target {
     pub relation: Arc<Relation>,
     /// Indices into its columns.
     pub columns: Vec<usize>,
+    /// The values of those other columns that are not to be NULL.
+    pub(crate) defaults: Vec<(usize, Scalar)>,
 }
 
 impl Target {
@@ -32,8 +34,8 @@ impl Target {
     pub fn find(catalog: &Catalog, name: &str) -> Result<Self> {
         match catalog.find(name) {
             None => Err(SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"))),
-            Some((_, relation)) if relation.view().is_some() => {
-                Err(SqlState::WRONG_KIND.error(format!("cannot change materialized view \"{name}\"")))
+            Some((_, relation)) if relation.sql().is_some() => {
+                Err(SqlState::WRONG_KIND.error(format!("cannot change {} \"{name}\"", relation.noun())))
             }
             Some((_, relation)) if relation.source.is_some() => {
                 Err(SqlState::WRONG_KIND.error(format!("cannot change table \"{name}\", as its source writes to it")))
@@ -44,7 +46,7 @@ impl Target {
 
     /// All columns of a table.
     pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
-        Self { table, columns: (0..relation.columns.len()).collect(), relation }
+        Self { table, columns: (0..relation.columns.len()).collect(), relation, defaults: Vec::new() }
     }
 
     /// The type of each of `columns`.
@@ -52,13 +54,17 @@ impl Target {
         self.columns.iter().map(|&index| Type::of(&self.relation.columns[index])).collect()
     }
 
-    /// The write of one array for each of `columns`, with NULL in the others. `deletes` is empty, or says of each row
+    /// The write of one array for each of `columns`, with defaults in the others. `deletes` is empty, or says of each row
     /// whether it removes its key. An error comes with the index of its row.
     pub fn put(&self, arrays: Vec<ArrayRef>, deletes: Vec<bool>) -> Result<Put, (usize, Error)> {
         let rows = arrays.first().map_or(0, |array| array.len());
         let columns = self.relation.columns.iter().enumerate().map(|(index, column)| {
             let given = self.columns.iter().position(|&given| given == index);
-            let array = given.map_or_else(|| new_null_array(&column.data_type, rows), |given| arrays[given].clone());
+            let array = match (given, self.defaults.iter().find(|default| default.0 == index)) {
+                (Some(given), _) => arrays[given].clone(),
+                (None, Some((_, default))) => default.evaluate(&[], rows).map_err(|error| (0, error))?,
+                (None, None) => new_null_array(&column.data_type, rows),
+            };
             let (ty, is_key) = (Type::of(column), self.key().contains(&index));
             if column.not_null && array.null_count() > 0 {
                 let is_missing = |&row: &usize| array.is_null(row) && (is_key || deletes.get(row) != Some(&true));
@@ -77,7 +83,7 @@ impl Target {
     pub fn key(&self) -> &[usize] {
         match &self.relation.kind {
             Kind::Table { key } => key,
-            Kind::View(_) => &[],
+            _ => &[],
         }
     }
 
@@ -129,18 +135,25 @@ impl Mutation {
     }
 }
 
-/// `COPY ... FROM STDIN`, with each option given or defaulted.
+/// `COPY ... FROM STDIN`.
 #[derive(Clone, Debug)]
 pub struct CopyIn {
     /// Where the rows go.
     pub target: Target,
     /// How they are written.
+    pub style: CopyStyle,
+}
+
+/// The options of a `COPY`, each given or defaulted.
+#[derive(Clone, Debug)]
+pub struct CopyStyle {
+    /// The kind of records.
     pub format: CopyFormat,
     /// What separates values.
     pub delimiter: u8,
     /// What stands for NULL.
     pub null: String,
-    /// Whether the first line is skipped.
+    /// Whether the first line names the columns.
     pub header: bool,
     /// What surrounds a value in CSV.
     pub quote: u8,

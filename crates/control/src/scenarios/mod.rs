@@ -10,7 +10,7 @@ mod views;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::catalog::{Definition, Kind, Placement, Relation, View, ViewState};
+use seamline_core::catalog::{Definition, Kind, Noun, Placement, Relation, View, ViewState};
 use seamline_core::cluster::{Command, Status};
 use seamline_core::plan::Plan;
 use seamline_core::{Addresses, Barrier, BuildProgress, EpochReport, ObjectName, RelationId, Upload};
@@ -117,14 +117,14 @@ impl Story {
         let kind = upstream.map_or(Kind::Table { key: Vec::new() }, |id| {
             let plan = Arc::new(Plan::Scan { relation: RelationId(id), columns: Vec::new() });
             let (state, placement) = (ViewState::Queued, Placement::Owner);
-            Kind::View(View { sql: String::new(), plan, state, rate_limit: None, placement })
+            Kind::View(View { sql: Default::default(), plan, state, rate_limit: None, placement, replaces: None })
         });
         let relation = Relation { name: name.into(), columns: Vec::new(), kind, source: None };
         self.command(Command::Create { relation, if_not_exists: false })
     }
 
     fn drop_table(&mut self, name: &str, cascade: bool) -> &mut Self {
-        self.command(Command::Drop { names: vec![name.into()], views: false, if_exists: false, cascade })
+        self.command(Command::Drop { names: vec![name.into()], noun: Noun::Table, if_exists: false, cascade })
     }
 
     fn finish_stages(&mut self, name: &'static str, stages: u32) -> &mut Self {
@@ -264,6 +264,7 @@ impl Story {
                 Definition::SetUser(name, _) => format!(" user:{name}"),
                 Definition::Drop(id) => format!(" -{}", name(id)),
                 Definition::SetState(id, state) => format!(" {}:{}", name(id), describe(state)),
+                Definition::Rename(id, to) | Definition::RenameColumn(id, _, to) => format!(" {}>{to}", name(id)),
                 Definition::SetRateLimit(id, limit) => format!(" {}:{limit:?}", name(id)),
                 other => format!(" {other:?}"),
             };

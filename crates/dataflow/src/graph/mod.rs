@@ -106,6 +106,7 @@ impl Graphs {
                         Graph::of_table(types.chain([HIDDEN_KEY]).collect(), &[relation.columns.len()])
                     }
                     Kind::Table { key } => Graph::of_table(types.collect(), key),
+                    Kind::PlainView(_) => unreachable!("no plan reads a plain view"),
                     Kind::View(view) => lower::lower(id, &view.plan, &mut |upstream| self.get(catalog, upstream)),
                 }
             }

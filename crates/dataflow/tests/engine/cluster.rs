@@ -137,7 +137,14 @@ impl Cluster {
     }
 
     pub fn create_view(&mut self, plan: Plan, rate_limit: Option<u64>, placement: Placement) -> RelationId {
-        let view = View { sql: String::new(), plan: Arc::new(plan), state: ViewState::Queued, rate_limit, placement };
+        let view = View {
+            sql: Default::default(),
+            plan: Arc::new(plan),
+            state: ViewState::Queued,
+            rate_limit,
+            placement,
+            replaces: None,
+        };
         self.create(view.plan.width(), Kind::View(view))
     }
 
@@ -245,8 +252,13 @@ impl Cluster {
 
     fn create(&mut self, width: usize, kind: Kind) -> RelationId {
         let id = self.catalog.next_id();
-        let column =
-            Column { name: "c".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
+        let column = Column {
+            name: "c".into(),
+            data_type: DataType::Int64,
+            sql_type: "bigint".into(),
+            not_null: false,
+            default: None,
+        };
         self.define(Definition::Create(
             id,
             Relation { name: format!("r{}", id.0), columns: vec![column; width], kind, source: None },

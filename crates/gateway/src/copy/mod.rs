@@ -4,19 +4,26 @@
 //! that its rows are held in memory, as columns, under a [`Claim`](seamline_sql::Claim).
 
 mod records;
+mod unload;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use seamline_core::Error;
 use seamline_core::write::Put;
-use seamline_sql::{CopyFormat, CopyIn};
+use seamline_sql::{CopyFormat, CopyIn, CopyStyle};
 
 use self::records::{Fields, Next, malformed};
+pub use self::unload::Unloader;
 use crate::value::{self, Format};
 
 /// Input is turned into columns in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
 const BATCH_ROWS: usize = 8192;
+
+/// The format of each value in a `COPY`.
+pub fn format_of(style: &CopyStyle) -> Format {
+    if style.format == CopyFormat::Binary { Format::Binary } else { Format::Text }
+}
 
 /// An error, and where in the data it arose.
 #[derive(Debug)]
@@ -44,7 +51,7 @@ pub struct Loader {
 impl Loader {
     pub fn new(copy: CopyIn) -> Self {
         Self {
-            awaits_header: copy.header || copy.format == CopyFormat::Binary,
+            awaits_header: copy.style.header || copy.style.format == CopyFormat::Binary,
             copy,
             input: Vec::new(),
             convert_at: PIECE_BYTES,
@@ -53,10 +60,6 @@ impl Loader {
             batches: Vec::new(),
             bytes_held: 0,
         }
-    }
-
-    pub fn format(&self) -> Format {
-        if self.copy.format == CopyFormat::Binary { Format::Binary } else { Format::Text }
     }
 
     /// The memory that the rows so far take.
@@ -112,13 +115,13 @@ impl Loader {
 
     /// Moves whole records from `input` to `fields` and counts them in `rows`, up to any error.
     fn cut(&mut self, input: &mut &[u8], is_last: bool, fields: &mut Fields, rows: &mut usize) -> Result<(), Error> {
-        if self.awaits_header && self.copy.format == CopyFormat::Binary {
+        if self.awaits_header && self.copy.style.format == CopyFormat::Binary {
             let Some(len) = records::binary_header(input)? else { return Ok(()) };
             (*input, self.awaits_header) = (&input[len..], false);
         }
         let width = self.copy.target.columns.len();
         while *rows < BATCH_ROWS {
-            match records::next(&self.copy, input, is_last, fields)? {
+            match records::next(&self.copy.style, width, input, is_last, fields)? {
                 Next::Record(len) => *input = &input[len..],
                 Next::Partial => break,
                 Next::End => {
@@ -146,7 +149,7 @@ impl Loader {
         let (mut arrays, mut faults) = (Vec::new(), Vec::new());
         for (column, &ty) in types.iter().enumerate() {
             let values: Vec<_> = (0..rows).map(|row| fields.get(row * types.len() + column)).collect();
-            match value::read(ty, self.format(), &values) {
+            match value::read(ty, format_of(&self.copy.style), &values) {
                 Ok(array) => arrays.push(array),
                 Err((row, error)) => faults.push((row, column, error)),
             }

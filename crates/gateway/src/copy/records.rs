@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use bytes::Buf;
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::{CopyFormat, CopyIn};
+use seamline_sql::{CopyFormat, CopyStyle};
 
 const BAD_COPY_FORMAT: SqlState = SqlState::new("22P04");
-const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+pub const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 /// In the text formats, a line that ends the data.
-const END_MARKER: &[u8] = b"\\.";
+pub const END_MARKER: &[u8] = b"\\.";
 
 pub fn malformed(reason: impl std::fmt::Display) -> Error {
     BAD_COPY_FORMAT.error(reason)
@@ -58,25 +58,25 @@ pub fn binary_header(input: &[u8]) -> Result<Option<usize>> {
 }
 
 /// Reads one record, of which it keeps at most one field too many. `is_last` says that no more input will come.
-pub fn next(copy: &CopyIn, input: &[u8], is_last: bool, fields: &mut Fields) -> Result<Next> {
-    if copy.format == CopyFormat::Binary {
-        return binary_record(input, copy.target.columns.len(), fields);
+pub fn next(style: &CopyStyle, width: usize, input: &[u8], is_last: bool, fields: &mut Fields) -> Result<Next> {
+    if style.format == CopyFormat::Binary {
+        return binary_record(input, width, fields);
     }
-    let (line, len) = match line_end(copy, input) {
+    let (line, len) = match line_end(style, input) {
         Some(end) => (&input[..end], end + 1),
         None if is_last && !input.is_empty() => (input, input.len()),
         None => return Ok(Next::Partial),
     };
-    let line = without_return(copy, line);
+    let line = without_return(style, line);
     if line == END_MARKER {
         return Ok(Next::End);
     }
-    let field = if copy.format == CopyFormat::Csv { csv_field } else { text_field };
+    let field = if style.format == CopyFormat::Csv { csv_field } else { text_field };
     let mut at = 0;
-    for _ in 0..=copy.target.columns.len() {
+    for _ in 0..=width {
         let start = fields.bytes.len();
-        let end = at + field(copy, &line[at..], &mut fields.bytes)?;
-        fields.end_field(start, line[at..end] == *copy.null.as_bytes());
+        let end = at + field(style, &line[at..], &mut fields.bytes)?;
+        fields.end_field(start, line[at..end] == *style.null.as_bytes());
         if end == line.len() {
             break;
         }
@@ -86,15 +86,15 @@ pub fn next(copy: &CopyIn, input: &[u8], is_last: bool, fields: &mut Fields) -> 
 }
 
 /// The first newline that is neither quoted nor escaped.
-fn line_end(copy: &CopyIn, input: &[u8]) -> Option<usize> {
-    let is_csv = copy.format == CopyFormat::Csv;
+fn line_end(style: &CopyStyle, input: &[u8]) -> Option<usize> {
+    let is_csv = style.format == CopyFormat::Csv;
     let (mut at, mut quoted) = (0, false);
     while let Some(&byte) = input.get(at) {
         match byte {
             b'\n' if !quoted => return Some(at),
             b'\\' if !is_csv => at += 1,
-            _ if quoted && byte == copy.escape && byte != copy.quote => at += 1,
-            _ if is_csv && byte == copy.quote => quoted = !quoted,
+            _ if quoted && byte == style.escape && byte != style.quote => at += 1,
+            _ if is_csv && byte == style.quote => quoted = !quoted,
             _ => {}
         }
         at += 1;
@@ -102,17 +102,17 @@ fn line_end(copy: &CopyIn, input: &[u8]) -> Option<usize> {
     None
 }
 
-fn without_return<'a>(copy: &CopyIn, line: &'a [u8]) -> &'a [u8] {
+fn without_return<'a>(style: &CopyStyle, line: &'a [u8]) -> &'a [u8] {
     let Some(rest) = line.strip_suffix(b"\r") else { return line };
-    let escaped = copy.format == CopyFormat::Text && rest.iter().rev().take_while(|&&b| b == b'\\').count() % 2 == 1;
+    let escaped = style.format == CopyFormat::Text && rest.iter().rev().take_while(|&&b| b == b'\\').count() % 2 == 1;
     if escaped { line } else { rest }
 }
 
 /// Appends the first field's value, and returns its length in `line`.
-fn text_field(copy: &CopyIn, line: &[u8], out: &mut Vec<u8>) -> Result<usize> {
+fn text_field(style: &CopyStyle, line: &[u8], out: &mut Vec<u8>) -> Result<usize> {
     let mut at = 0;
     loop {
-        let plain = line[at..].iter().take_while(|&&b| b != copy.delimiter && b != b'\\' && b != b'\r').count();
+        let plain = line[at..].iter().take_while(|&&b| b != style.delimiter && b != b'\\' && b != b'\r').count();
         out.extend_from_slice(&line[at..at + plain]);
         at += plain;
         match line[at..] {
@@ -145,19 +145,19 @@ fn unescape(escape: &[u8]) -> (u8, usize) {
 }
 
 /// Appends the first field's value, and returns its length in `line`.
-fn csv_field(copy: &CopyIn, line: &[u8], out: &mut Vec<u8>) -> Result<usize> {
+fn csv_field(style: &CopyStyle, line: &[u8], out: &mut Vec<u8>) -> Result<usize> {
     let (mut at, mut quoted) = (0, false);
     loop {
         match line[at..] {
             [] if quoted => return Err(malformed("unterminated CSV quoted field")),
             [] => return Ok(at),
-            [byte, ..] if !quoted && byte == copy.delimiter => return Ok(at),
+            [byte, ..] if !quoted && byte == style.delimiter => return Ok(at),
             [b'\r', ..] if !quoted => return Err(malformed("unquoted carriage return found in data")),
-            [byte, next, ..] if quoted && byte == copy.escape && (next == copy.quote || next == copy.escape) => {
+            [byte, next, ..] if quoted && byte == style.escape && (next == style.quote || next == style.escape) => {
                 out.push(next);
                 at += 1;
             }
-            [byte, ..] if byte == copy.quote => quoted = !quoted,
+            [byte, ..] if byte == style.quote => quoted = !quoted,
             [byte, ..] => out.push(byte),
         }
         at += 1;

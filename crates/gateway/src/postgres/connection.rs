@@ -24,7 +24,7 @@ use super::cancel::Registration;
 use super::extended::Prepared;
 use super::results;
 use super::wire::{Failure, Wire, violation};
-use crate::copy::Loader;
+use crate::copy::{Loader, format_of};
 use crate::gateway::Gateway;
 use crate::guard::{compute, panicked};
 use crate::login::Login;
@@ -213,6 +213,10 @@ impl<'a> Connection<'a> {
         match response {
             Response::Done(tag) => self.complete(tag),
             Response::Rows(rows) => return Ok(Some(rows)),
+            Response::CopyOut(mut rows, style) => {
+                let sent = results::copy(self.wire, &mut rows, style, interrupt).await?;
+                self.complete(counted("COPY", sent as u64));
+            }
             Response::CopyIn(copy) => self.copy_in(copy, interrupt).await?,
         }
         Ok(None)
@@ -254,9 +258,8 @@ impl<'a> Connection<'a> {
     }
 
     async fn copy_in(&mut self, copy: CopyIn, interrupt: &Interrupt) -> Result<(), Failure> {
-        let columns = copy.target.columns.len();
+        let (columns, format) = (copy.target.columns.len(), format_of(&copy.style));
         let (mut loader, mut claim) = (Loader::new(copy), Claim::default());
-        let format = loader.format();
         self.wire.send(CopyInResponse::new(format as i8, columns as i16, vec![format as i16; columns]));
         self.wire.flush().await?;
         loop {

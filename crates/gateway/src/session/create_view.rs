@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use seamline_core::catalog::{Kind, Relation, ViewState};
+use seamline_core::catalog::{Kind, ViewState};
 use seamline_core::cluster::{Command, ViewStatus};
 use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
@@ -20,19 +20,17 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const CANCEL_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Session {
-    pub(super) async fn create_view(
-        &mut self,
-        mut relation: Relation,
-        if_not_exists: bool,
-        interrupt: &Interrupt,
-    ) -> Result<()> {
+    pub(super) async fn create_view(&mut self, mut command: Command, interrupt: &Interrupt) -> Result<()> {
+        let (Command::Create { relation, .. } | Command::Replace(relation)) = &mut command else {
+            unreachable!("a command that creates a view")
+        };
         if let Kind::View(view) = &mut relation.kind {
             view.rate_limit = self.settings.backfill_rate_limit();
             view.placement = self.settings.backfill_placement();
         }
         let name = relation.name.clone();
         // This can't be interrupted: until it returns, there is no id to drop.
-        let created = self.command(Command::Create { relation, if_not_exists }, &Interrupt::default()).await?;
+        let created = self.command(command, &Interrupt::default()).await?;
         let Some(&view) = created.first() else { return Ok(()) };
         let wait = async {
             if self.settings.background_ddl() {

@@ -18,7 +18,7 @@ use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result, SqlState};
-use seamline_sql::{Claim, Context, Control, CopyIn, Description, Parsed, Statement, Type};
+use seamline_sql::{Claim, Context, Control, CopyIn, CopyStyle, Description, Parsed, Query, Statement, Type};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -46,6 +46,7 @@ pub enum Response {
     Rows(Rows),
     /// The client is to send rows, for [`Session::write`].
     CopyIn(CopyIn),
+    CopyOut(Rows, CopyStyle),
 }
 
 /// Something that the client should hear at once, though the statement goes on.
@@ -110,11 +111,9 @@ impl Session {
         let (statement, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
         self.recent = None;
         match statement {
-            Statement::Query(query) => {
-                let fields = query.fields().to_vec();
-                let batches = interrupt.guard(self.evaluate(query.run(self.cluster.clone(), snapshot))).await?;
-                let expires = self.transaction().pin.as_ref().map(|pin| pin.expires);
-                return Ok(Response::Rows(Rows::new(fields, batches, expires)));
+            Statement::Query(query) => return Ok(Response::Rows(self.read(query, snapshot, interrupt).await?)),
+            Statement::CopyOut(query, style) => {
+                return Ok(Response::CopyOut(self.read(query, snapshot, interrupt).await?, style));
             }
             Statement::Mutation(mutation) => {
                 let (write, _claim) =
@@ -131,12 +130,19 @@ impl Session {
                 drop(snapshot);
                 self.create_source(relation, options, if_not_exists, interrupt).await?;
             }
-            Statement::CreateView { relation, if_not_exists } => {
+            Statement::CreateView(command) => {
                 drop(snapshot);
-                self.create_view(relation, if_not_exists, interrupt).await?;
+                self.create_view(command, interrupt).await?;
             }
         }
         Ok(Response::Done(tag.into()))
+    }
+
+    async fn read(&mut self, query: Query, snapshot: Arc<dyn Snapshot>, interrupt: &Interrupt) -> Result<Rows> {
+        let fields = query.fields().to_vec();
+        let batches = interrupt.guard(self.evaluate(query.run(self.cluster.clone(), snapshot))).await?;
+        let expires = self.transaction().pin.as_ref().map(|pin| pin.expires);
+        Ok(Rows::new(fields, batches, expires))
     }
 
     /// The rows of an `INSERT` that reads nothing, for [`Self::write`].
@@ -222,7 +228,7 @@ impl Session {
         let (snapshot, tag, parsed) = (self.snapshot().await?, parsed.tag(), parsed.clone());
         let statement = self.in_context(&*snapshot, move |context| parsed.plan(context, &parameters)).await?;
         self.login.require(snapshot.catalog(), statement.role(self.login.name()))?;
-        if !matches!(statement, Statement::Query(_) | Statement::Command(Command::Flush)) {
+        if !matches!(statement, Statement::Query(_) | Statement::CopyOut(..) | Statement::Command(Command::Flush)) {
             self.transaction().allow_write(tag)?;
         }
         Ok((statement, snapshot))

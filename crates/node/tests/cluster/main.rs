@@ -6,6 +6,7 @@ mod scanners;
 use std::time::Duration;
 
 use seamline_core::SqlState;
+use seamline_core::catalog::Noun;
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::write::Write;
 use seamline_store::log::CommitLog;
@@ -64,7 +65,9 @@ async fn nothing_is_acknowledged_or_read_before_its_commit() {
 async fn a_batch_for_a_table_that_has_been_dropped_is_not_acknowledged() {
     let (_rig, a, _b) = Rig::start().await;
     let mut stream = a.produce(TABLE, "p").await.unwrap();
-    a.command(Command::Drop { names: vec!["t".into()], views: false, if_exists: false, cascade: false }).await.unwrap();
+    a.command(Command::Drop { names: vec!["t".into()], noun: Noun::Table, if_exists: false, cascade: false })
+        .await
+        .unwrap();
     assert_eq!(stream.send(1, row(1)).await.unwrap().await.unwrap_err().state, SqlState::UNDEFINED_RELATION);
 }
 
@@ -171,7 +174,9 @@ async fn garbage_waits_for_a_snapshot_and_then_goes() {
     let (rig, a, b) = Rig::start().await;
     a.write(Write::Put(row(1))).await.unwrap();
     let pinned = b.snapshot().await.unwrap();
-    a.command(Command::Drop { names: vec!["t".into()], views: false, if_exists: false, cascade: false }).await.unwrap();
+    a.command(Command::Drop { names: vec!["t".into()], noun: Noun::Table, if_exists: false, cascade: false })
+        .await
+        .unwrap();
     sleep(MINUTE).await;
     let while_pinned = rig.bucket.list().await.unwrap();
     assert_eq!(rows_at(&*pinned).await, [1]);

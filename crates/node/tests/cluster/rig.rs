@@ -86,8 +86,13 @@ impl Rig {
         let leader = rig.coordinator("leader");
         tokio::spawn(async move { leader.run().await });
         let (a, b) = (rig.worker("a"), rig.worker("b"));
-        let column =
-            Column { name: "n".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
+        let column = Column {
+            name: "n".into(),
+            data_type: DataType::Int64,
+            sql_type: "bigint".into(),
+            not_null: false,
+            default: None,
+        };
         let relation =
             Relation { name: "t".into(), columns: vec![column], kind: Kind::Table { key: Vec::new() }, source: None };
         a.command(Command::Create { relation, if_not_exists: false }).await.unwrap();

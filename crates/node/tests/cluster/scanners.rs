@@ -19,7 +19,8 @@ async fn copy_slowly(worker: &Worker) -> RelationId {
     let columns = worker.snapshot().await.unwrap().catalog().get(TABLE).unwrap().columns.clone();
     let plan = Arc::new(Plan::Scan { relation: TABLE, columns: vec![0] });
     let (state, placement) = (ViewState::Queued, Placement::Owner);
-    let kind = Kind::View(View { sql: String::new(), plan, state, rate_limit: Some(10), placement });
+    let kind =
+        Kind::View(View { sql: Default::default(), plan, state, rate_limit: Some(10), placement, replaces: None });
     let relation = Relation { name: "copy".into(), columns, kind, source: None };
     worker.command(Command::Create { relation, if_not_exists: false }).await.unwrap().relations[0]
 }

@@ -173,6 +173,12 @@ fn compare_views(last: &Committed, next: &Committed) {
         let has_scanned = last.scans.iter().all(|scan| scan.view != relation.name || scan.done);
         Mark::RecoveredAfterScanEnded.hit_if(is_scanning && has_recovered && has_scanned);
     }
+    for (old, relation) in last.catalog.iter().filter(|(_, relation)| relation.name == "replaced") {
+        let (new, successor) = next.catalog.find(&relation.name).expect("a view that is only ever replaced");
+        assert!(new == old || successor.is_ready() && next.catalog.get(old).is_none(), "a swap is not whole");
+        Mark::ViewReplaced.hit_if(new != old);
+        Mark::RecoveredMidReplacement.hit_if(has_recovered && last.unfinished().any(|(_, it)| it.replaces.is_some()));
+    }
     for (id, relation) in next.catalog.iter() {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         let was_ready = before.is_some_and(|before| before.is_ready());
@@ -180,6 +186,7 @@ fn compare_views(last: &Committed, next: &Committed) {
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
         let has_cause = is_too_costly(view) || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
+        assert!(!relation.is_ready() || view.replaces.is_none(), "{} is ready, but not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
         Mark::ViewCreated.hit_if(before.is_none());
         Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));

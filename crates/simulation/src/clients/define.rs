@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use seamline_core::catalog::{Column, Kind, Placement, Relation, View, ViewState};
+use seamline_core::catalog::{Column, Kind, Noun, Placement, Relation, View, ViewState};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_model::{Planner, SHAPES, recompute};
@@ -14,6 +14,7 @@ use crate::audit::ledger::{Life, Table};
 use crate::dice;
 use crate::marks::Mark;
 
+const REPLACED: &str = "replaced";
 const MAX_VIEWS: usize = 4;
 /// Larger views are neither made nor built on, so that checking stays quick.
 const MAX_ROWS: usize = 80;
@@ -55,10 +56,32 @@ impl Session {
         outcome.map(drop)
     }
 
+    /// Gives one view a new query, and sometimes thinks better of it. The ledger lacks that view, so no other task
+    /// drops it or builds on it, and the audit can insist that it is never missing.
+    pub(super) async fn replace_view(&self) -> Result<()> {
+        let Some(view) = self.random_view(self.id_of(Table::Static)?) else { return Ok(()) };
+        let latest = self.world.audit().latest().expect("a commit");
+        if view.plan.upstream().iter().any(|&id| latest.catalog.get(id).is_some_and(|it| it.view().is_some())) {
+            return Ok(());
+        }
+        tracing::info!("replacing {REPLACED}: {view:?}");
+        let created = self.worker.command(Command::Replace(relation(REPLACED.into(), Kind::View(view)))).await?;
+        let Some((old, _)) = latest.catalog.find(REPLACED).filter(|_| dice::chance(0.3)) else { return Ok(()) };
+        sleep(dice::millis(0..2_000)).await;
+        if !self.worker.command(Command::Cancel(created.relations[0])).await?.relations.is_empty() {
+            let latest = self.world.audit().latest().expect("a commit");
+            let (kept, _) = latest.catalog.find(REPLACED).expect("a view whose replacement was cancelled");
+            assert_ne!(kept, created.relations[0], "a cancelled replacement has taken over");
+            Mark::ReplacementCancelled.hit_if(kept == old);
+        }
+        Ok(())
+    }
+
     /// Drops or cancels a view, with those that read it.
     pub(super) async fn drop_view(&self) -> Result<()> {
         let Some((id, name)) = self.random_victim() else { return Ok(()) };
-        let drop = Command::Drop { names: vec![name.clone()], views: true, if_exists: true, cascade: true };
+        let drop =
+            Command::Drop { names: vec![name.clone()], noun: Noun::MaterializedView, if_exists: true, cascade: true };
         let is_cancel = dice::chance(0.4);
         tracing::info!("dropping {name}");
         let outcome = self.worker.command(if is_cancel { Command::Cancel(id) } else { drop }).await?;
@@ -117,10 +140,14 @@ impl Session {
     fn random_view(&self, unchanging: RelationId) -> Option<View> {
         let is_loaded = self.is_loaded(unchanging);
         let audit = self.world.audit();
-        let latest = audit.latest().filter(|latest| latest.catalog.iter().count() < Table::ALL.len() + MAX_VIEWS)?;
+        let latest = audit.latest().filter(|latest| {
+            latest.catalog.iter().filter(|(_, it)| is_entered(it)).count() < Table::ALL.len() + MAX_VIEWS
+        })?;
         let is_small = |id| latest.rows[&id].as_ref().map_or(0, Vec::len) <= MAX_ROWS;
         let usable = latest.catalog.iter().filter(|(id, relation)| {
-            audit.ledger.relations[&relation.name] == Life::Alive && is_small(*id) && (*id != unchanging || is_loaded)
+            audit.ledger.relations.get(&relation.name) == Some(&Life::Alive)
+                && is_small(*id)
+                && (*id != unchanging || is_loaded)
         });
         let mut relations: Vec<_> = usable.map(|(id, _)| (id, 3)).collect();
         if is_loaded && dice::chance(0.15) {
@@ -135,21 +162,39 @@ impl Session {
             return None;
         }
         let (rate_limit, placement) = (dice::pick(&RATE_LIMITS), dice::pick(&[Placement::Owner, Placement::Other]));
-        Some(View { sql: String::new(), plan: Arc::new(plan), state: ViewState::Queued, rate_limit, placement })
+        Some(View {
+            sql: Default::default(),
+            plan: Arc::new(plan),
+            state: ViewState::Queued,
+            rate_limit,
+            placement,
+            replaces: None,
+        })
     }
 
     /// Dooms a view, and all that may read it.
     fn random_victim(&self) -> Option<(RelationId, String)> {
         let mut audit = self.world.audit();
         let latest = audit.latest()?;
-        let views = Vec::from_iter(latest.catalog.iter().filter(|(_, relation)| relation.view().is_some()));
+        let views = Vec::from_iter(latest.catalog.iter().filter(|(_, it)| it.view().is_some() && is_entered(it)));
         let (id, victim) = (!views.is_empty()).then(|| dice::pick(&views))?;
         audit.ledger.doom(&victim.name);
         Some((id, victim.name.clone()))
     }
 }
 
+/// Whether it is in the ledger.
+fn is_entered(relation: &Relation) -> bool {
+    !relation.name.starts_with(REPLACED)
+}
+
 fn relation(name: String, kind: Kind) -> Relation {
-    let column = Column { name: "c".into(), data_type: DataType::Int64, sql_type: "bigint".into(), not_null: false };
+    let column = Column {
+        name: "c".into(),
+        data_type: DataType::Int64,
+        sql_type: "bigint".into(),
+        not_null: false,
+        default: None,
+    };
     Relation { name, columns: vec![column; 3], kind, source: None }
 }

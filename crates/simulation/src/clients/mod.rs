@@ -20,6 +20,7 @@ use crate::world::{Name, World};
 pub enum Task {
     CreateTables,
     CreateView,
+    ReplaceView,
     DropView,
     SetRateLimit,
     HoldCommits,
@@ -49,6 +50,7 @@ impl Session {
         let outcome = match task {
             Task::CreateTables => self.create_tables().await,
             Task::CreateView => self.create_view().await,
+            Task::ReplaceView => self.replace_view().await,
             Task::DropView => self.drop_view().await,
             Task::SetRateLimit => self.set_rate_limit().await,
             Task::HoldCommits => self.hold_commits().await,

@@ -1,20 +1,25 @@
-//! `CREATE TABLE` and `CREATE MATERIALIZED VIEW`. A constraint that would not be enforced is refused.
-
-use std::sync::Arc;
+//! Tables and views, as they are defined and shown. A constraint that would not be enforced is refused.
 
 use datafusion::sql::sqlparser::ast::{
-    self, ColumnDef, ColumnOption, Expr, Ident, ObjectName, PrimaryKeyConstraint, TableConstraint,
+    self, ColumnDef, ColumnOption, Expr, ObjectName, PrimaryKeyConstraint, TableConstraint,
 };
-use seamline_core::Result;
-use seamline_core::catalog::{Column, Kind, Placement, Relation, View, ViewState};
+use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql, View};
+use seamline_core::cluster::Command;
+use seamline_core::{RelationId, Result, SqlState};
 
 use super::expr::sql_type;
+use super::query::Table;
 use super::{Binder, MAX_COLUMNS};
 use crate::error::{
     DUPLICATE_COLUMN, INVALID_TABLE_DEFINITION, SYNTAX_ERROR, TOO_MANY_COLUMNS, UNDEFINED_COLUMN, refuse, unsupported,
 };
-use crate::parse::fold;
+use crate::parse::{NewView, fold, offset, reparse};
+use crate::read::Query;
+use crate::rel::Rel;
+use crate::scalar::Scalar;
+use crate::statement::Statement;
 use crate::value::Type;
+use crate::written;
 
 fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> {
     let mut columns: Vec<Column> = Vec::new();
@@ -24,7 +29,13 @@ fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> 
         } else if columns.len() == MAX_COLUMNS {
             return Err(TOO_MANY_COLUMNS.error(format!("tables can have at most {MAX_COLUMNS} columns")));
         }
-        columns.push(Column { name, data_type: ty.data_type(), sql_type: ty.to_string(), not_null: false });
+        columns.push(Column {
+            name,
+            data_type: ty.data_type(),
+            sql_type: ty.to_string(),
+            not_null: false,
+            default: None,
+        });
     }
     refuse([(columns.is_empty(), "a relation without columns")])?;
     Ok(columns)
@@ -66,7 +77,10 @@ impl Binder<'_> {
                     ColumnOption::NotNull => columns[index].not_null = true,
                     ColumnOption::PrimaryKey(key) => keys.push(check_plain(key).map(|()| vec![index])?),
                     ColumnOption::Default(Expr::Value(literal)) if literal.value == ast::Value::Null => {}
-                    ColumnOption::Default(_) => return Err(unsupported("DEFAULT")),
+                    ColumnOption::Default(default) => {
+                        columns[index].default = Some(default.to_string());
+                        self.default(&columns[index])?;
+                    }
                     ColumnOption::ForeignKey(_) => return Err(unsupported("REFERENCES (a FOREIGN KEY)")),
                     ColumnOption::Check(_) => return Err(unsupported("CHECK")),
                     ColumnOption::Generated { .. } => return Err(unsupported("GENERATED")),
@@ -107,25 +121,62 @@ impl Binder<'_> {
         Ok(Relation { name, columns, kind: Kind::Table { key }, source: None })
     }
 
-    pub(super) fn create_view(
-        &mut self,
-        name: &ObjectName,
-        names: &[Ident],
-        query: &ast::Query,
-        sql: &str,
-    ) -> Result<Relation> {
-        self.in_view = true;
-        let (name, table) = (self.own_name(name)?, self.query(query)?);
-        let query =
-            self.finish(table.renamed(names).map_err(|_| SYNTAX_ERROR.error("too many column names were specified"))?);
-        let plan = Arc::new(query.rel.to_plan()?);
-        let view =
-            View { sql: sql.into(), plan, state: ViewState::Queued, rate_limit: None, placement: Placement::default() };
-        Ok(Relation {
-            name,
-            columns: columns(query.fields.into_iter().map(|field| (field.name, field.ty)))?,
-            kind: Kind::View(view),
-            source: None,
-        })
+    pub(super) fn create_view(&mut self, view: &NewView) -> Result<Statement> {
+        (self.in_view, self.references) = (view.noun == Noun::MaterializedView, Some(Vec::new()));
+        let (name, table) = (self.own_name(&view.name)?, self.query(&view.query)?);
+        let table =
+            table.renamed(&view.columns).map_err(|_| SYNTAX_ERROR.error("too many column names were specified"))?;
+        let (query, mut references) = (self.finish(table), self.references.take().unwrap_or_default());
+        references.iter_mut().for_each(|it| it.at = it.at.start - view.at.start..it.at.end - view.at.start);
+        // Some expressions are bound twice.
+        references.sort_by_key(|reference| reference.at.start);
+        references.dedup();
+        let sql = Sql { text: self.text[view.at.clone()].into(), references };
+        let kind = if self.in_view { Kind::View(View::new(sql, query.rel.to_plan()?)) } else { Kind::PlainView(sql) };
+        let columns = columns(query.fields.into_iter().map(|field| (field.name, field.ty)))?;
+        let (relation, if_not_exists) = (Relation { name, columns, kind, source: None }, view.if_not_exists);
+        let command =
+            if view.replace { Command::Replace(relation) } else { Command::Create { relation, if_not_exists } };
+        Ok(if self.in_view { Statement::CreateView(command) } else { Statement::Command(command) })
+    }
+
+    /// Notes that the view being defined, if any, names a relation here.
+    pub(super) fn refer(&mut self, relation: RelationId, written: &ObjectName, has_alias: bool) {
+        let parts = Vec::from_iter(written.0.iter().filter_map(|part| part.as_ident()));
+        if let Some((references, (first, last))) = self.references.as_mut().zip(parts.first().zip(parts.last())) {
+            let at = offset(self.text, first.span.start)..offset(self.text, last.span.end);
+            references.push(Reference { relation, name: fold(last), at, has_alias });
+        }
+    }
+
+    /// The query of a plain view, with the view's names for its columns.
+    pub(super) fn expand(&mut self, view: &Relation, sql: &Sql) -> Result<Table> {
+        let text = written::query(sql, self.context.catalog);
+        let query = reparse(&text, |parser| parser.parse_query())?;
+        let mut table = self.apart(&text, |binder| binder.query(&query))?;
+        for (output, column) in table.columns.iter_mut().zip(&view.columns) {
+            (output.name, output.untyped) = (column.name.clone(), None);
+        }
+        Ok(table)
+    }
+
+    fn existing(&self, name: &ObjectName) -> Result<&Relation> {
+        let name = self.own_name(name)?;
+        let missing = || SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"));
+        Ok(self.context.catalog.find(&name).ok_or_else(missing)?.1)
+    }
+
+    pub(super) fn show_create(&mut self, name: &ObjectName) -> Result<Query> {
+        let statement = Scalar::literal(Type::Text, written::statement(self.existing(name)?, self.context.catalog));
+        let table = self.table(Rel::unit(), vec![("create_statement".into(), statement.into())])?;
+        Ok(self.finish(table))
+    }
+
+    /// A view is never stale, so all that is left to do is to commit what has arrived.
+    pub(super) fn refresh(&self, name: &ObjectName) -> Result<Command> {
+        match self.existing(name)? {
+            view if view.view().is_some() => Ok(Command::Flush),
+            other => Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a materialized view", other.name))),
+        }
     }
 }

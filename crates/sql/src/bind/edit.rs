@@ -1,4 +1,4 @@
-//! `INSERT`, `UPDATE`, `DELETE` and `COPY`.
+//! `INSERT`, `UPDATE` and `DELETE`.
 //!
 //! What an edit does to a row is worked out by that row's owner, from that row alone. So it can hold no subquery.
 
@@ -6,9 +6,10 @@ use datafusion::sql::sqlparser::ast::{
     self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
     SetExpr, TableFactor, TableObject, TableWithJoins,
 };
+use seamline_core::Result;
+use seamline_core::catalog::Column;
 use seamline_core::expr::{self, Selection};
 use seamline_core::write::{Action, ConflictUpdate, Edit};
-use seamline_core::{Result, SqlState};
 
 use super::coerce::Value;
 use super::query::Table;
@@ -16,11 +17,11 @@ use super::{Binder, Clause, Name};
 use crate::error::{
     DUPLICATE_COLUMN, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, UNDEFINED_COLUMN, UNDEFINED_OBJECT, refuse, unsupported,
 };
-use crate::parse::fold;
+use crate::parse::{fold, reparse};
 use crate::rel::Rel;
 use crate::scalar::{Function, Scalar, Var};
-use crate::value::{Type, parse_boolean};
-use crate::write::{Change, CopyFormat, CopyIn, Mutation, OnConflict, Target};
+use crate::value::Type;
+use crate::write::{Change, Mutation, OnConflict, Target};
 
 fn only_ident(name: &ObjectName) -> Result<&Ident> {
     match name.0.as_slice() {
@@ -31,7 +32,7 @@ fn only_ident(name: &ObjectName) -> Result<&Ident> {
 
 impl Binder<'_> {
     /// The table with this name, and these of its columns or else all.
-    fn target<'n>(&self, name: &ObjectName, columns: impl IntoIterator<Item = &'n Ident>) -> Result<Target> {
+    pub(super) fn target<'n>(&self, name: &ObjectName, columns: impl IntoIterator<Item = &'n Ident>) -> Result<Target> {
         let at = self.qualified(name)?.2;
         let mut target =
             Target::find(self.context.catalog, &self.own_name(name)?).map_err(|error| self.at(at, error))?;
@@ -63,14 +64,42 @@ impl Binder<'_> {
         target.relation.columns.iter().position(|own| own.name == name).ok_or_else(missing)
     }
 
-    /// Values as one of the table's columns holds them.
-    fn stored(&mut self, target: &Target, index: usize, values: Vec<Value>) -> Result<Vec<Scalar>> {
-        let column = &target.relation.columns[index];
+    /// A value as the column holds it.
+    fn stored(&mut self, column: &Column, value: Value) -> Result<Scalar> {
         let ty = Type::of(column);
         let mismatch = |given| {
             format!("column \"{}\" is of type {} but expression is of type {given}", column.name, ty.unbounded())
         };
-        values.into_iter().map(|value| self.assign(value, ty, mismatch)).collect()
+        self.assign(value, ty, mismatch)
+    }
+
+    /// An expression, or the word `DEFAULT`, as the column holds it.
+    fn given(&mut self, column: &Column, expr: &Expr) -> Result<Scalar> {
+        if matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && fold(word) == "default") {
+            return self.default(column);
+        }
+        let value = self.expr(expr)?;
+        self.stored(column, value)
+    }
+
+    pub(super) fn default(&mut self, column: &Column) -> Result<Scalar> {
+        let Some(text) = &column.default else { return Ok(Scalar::null(Type::of(column))) };
+        let expr = reparse(text, |parser| parser.parse_expr())?;
+        self.apart(text, |binder| {
+            let value = binder.within(Clause::Row("DEFAULT expressions"), |binder| binder.expr(&expr))?;
+            refuse([(!binder.scope().subqueries.is_empty(), "a subquery in a DEFAULT")])?;
+            binder.stored(column, value)
+        })
+    }
+
+    /// Gives a target the defaults of the columns that it leaves out.
+    pub(super) fn add_defaults(&mut self, target: &mut Target) -> Result<()> {
+        for (index, column) in target.relation.columns.iter().enumerate() {
+            if column.default.is_some() && !target.columns.contains(&index) {
+                target.defaults.push((index, self.default(column)?));
+            }
+        }
+        Ok(())
     }
 
     /// Brings a row of the table into scope.
@@ -103,6 +132,7 @@ impl Binder<'_> {
             return Err(SYNTAX_ERROR.error("INSERT has more target columns than expressions"));
         }
         target.columns.truncate(table.columns.len());
+        self.add_defaults(&mut target)?;
         let on_conflict = match &insert.on {
             None => OnConflict::Replace,
             Some(OnInsert::OnConflict(clause)) => {
@@ -117,19 +147,18 @@ impl Binder<'_> {
 
     /// The rows of an `INSERT`, with the types of the target's first columns.
     fn inserted(&mut self, target: &Target, source: Option<&ast::Query>) -> Result<Table> {
-        let convert = |binder: &mut Self, place: usize, values| {
-            let index = target
-                .columns
-                .get(place)
-                .ok_or_else(|| SYNTAX_ERROR.error("INSERT has more expressions than target columns"))?;
-            binder.stored(target, *index, values)
+        let column = |place: usize| {
+            let column = target.columns.get(place).map(|&index| &target.relation.columns[index]);
+            column.ok_or_else(|| SYNTAX_ERROR.error("INSERT has more expressions than target columns"))
         };
-        let (rel, values) = match source {
-            None => (Rel::unit(), vec![Value::Null]),
+        let (rel, values): (_, Vec<Value>) = match source {
+            None => (Rel::unit(), vec![self.default(column(0)?)?.into()]),
             Some(ast::Query { body, with: None, order_by: None, limit_clause: None, fetch: None, .. })
                 if let SetExpr::Values(values) = &**body =>
             {
-                return self.values(values, convert);
+                return self.values(values, |binder, place, exprs| {
+                    exprs.into_iter().map(|expr| binder.given(column(place)?, expr)).collect()
+                });
             }
             Some(query) => {
                 let Table { rel, columns } = self.query(query)?;
@@ -140,7 +169,7 @@ impl Binder<'_> {
         let values = values
             .into_iter()
             .enumerate()
-            .map(|(place, value)| Ok((String::new(), convert(self, place, vec![value])?.remove(0).into())));
+            .map(|(place, value)| Ok((String::new(), self.stored(column(place)?, value)?.into())));
         let values = values.collect::<Result<_>>()?;
         self.table(rel, values)
     }
@@ -246,8 +275,7 @@ impl Binder<'_> {
         let mut new = vec![None; target.relation.columns.len()];
         for (name, value) in pairs {
             let index = self.column_of(target, only_ident(name)?)?;
-            let value = self.of_one_row("UPDATE", |binder| binder.expr_or_default(value))?;
-            let mut value = self.stored(target, index, vec![value])?.remove(0);
+            let mut value = self.of_one_row("UPDATE", |binder| binder.given(&target.relation.columns[index], value))?;
             if target.key().contains(&index) {
                 value = value.key();
             }
@@ -263,64 +291,5 @@ impl Binder<'_> {
             }
         }
         Ok(new.into_iter().zip(row).map(|(new, &old)| new.unwrap_or(old.into()).encode(row)).collect())
-    }
-
-    pub(super) fn copy(
-        &mut self,
-        table: &ObjectName,
-        columns: &[Ident],
-        options: &[(String, Option<String>)],
-    ) -> Result<CopyIn> {
-        let invalid = |message: String| SqlState::INVALID_ARGUMENT.error(message);
-        for (place, (name, value)) in options.iter().enumerate() {
-            let is_utf8 = value.as_ref().is_some_and(|value| value.replace('-', "").eq_ignore_ascii_case("utf8"));
-            match name.as_str() {
-                _ if options[..place].iter().any(|other| other.0 == *name) => {
-                    return Err(SYNTAX_ERROR.error("conflicting or redundant options"));
-                }
-                "format" | "delimiter" | "null" | "header" | "quote" | "escape" | "freeze" => {}
-                "encoding" => refuse([(!is_utf8, "an encoding other than UTF8")])?,
-                _ => return Err(SYNTAX_ERROR.error(format!("option \"{name}\" not recognized"))),
-            }
-        }
-        let option = |name: &str| {
-            options.iter().find(|option| option.0 == name).map(|option| option.1.as_deref().unwrap_or("true"))
-        };
-        let byte = |name: &str, default: u8| match option(name).map(str::as_bytes) {
-            None => Ok(default),
-            Some(&[byte]) if !b"\r\n".contains(&byte) => Ok(byte),
-            Some(_) => Err(SqlState::NOT_SUPPORTED.error(format!("COPY {name} must be a single one-byte character"))),
-        };
-        let format = match option("format").unwrap_or("text") {
-            "text" => CopyFormat::Text,
-            "csv" => CopyFormat::Csv,
-            "binary" => CopyFormat::Binary,
-            other => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
-        };
-        let is_csv = format == CopyFormat::Csv;
-        refuse([
-            (!is_csv && option("quote").or(option("escape")).is_some(), "QUOTE or ESCAPE outside CSV"),
-            (
-                format == CopyFormat::Binary && option("delimiter").or(option("null")).or(option("header")).is_some(),
-                "an option of binary COPY",
-            ),
-            (option("header") == Some("match"), "HEADER MATCH"),
-        ])?;
-        let header =
-            option("header").map_or(Ok(false), parse_boolean).map_err(|error| SYNTAX_ERROR.error(error.message))?;
-        let (delimiter, quote) = (byte("delimiter", if is_csv { b',' } else { b'\t' })?, byte("quote", b'"')?);
-        if if is_csv { delimiter == quote } else { b"\\.".contains(&delimiter) || delimiter.is_ascii_alphanumeric() } {
-            return Err(invalid(format!("COPY delimiter cannot be \"{}\"", char::from(delimiter))));
-        }
-        let null = option("null").unwrap_or(if is_csv { "" } else { "\\N" }).into();
-        Ok(CopyIn {
-            target: self.target(table, columns)?,
-            format,
-            delimiter,
-            null,
-            header,
-            quote,
-            escape: byte("escape", quote)?,
-        })
     }
 }

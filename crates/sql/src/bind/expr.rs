@@ -11,9 +11,7 @@ use super::coerce::Value;
 use super::operator::as_comparison;
 use super::signature::undefined;
 use super::{Binder, Parameter, bounded_value};
-use crate::error::{
-    AMBIGUOUS_COLUMN, SYNTAX_ERROR, UNDEFINED_COLUMN, UNDEFINED_PARAMETER, unmaintainable, unsupported,
-};
+use crate::error::{AMBIGUOUS_COLUMN, SYNTAX_ERROR, UNDEFINED_COLUMN, UNDEFINED_PARAMETER, unsupported};
 use crate::parse::{fold, is_reserved};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::{Numeric, Type};
@@ -74,7 +72,7 @@ impl Binder<'_> {
                 Value::Quoted(text.clone(), at)
             }
             DollarQuotedString(quoted) => Value::Quoted(quoted.value.clone(), at),
-            Placeholder(_) if self.in_view => return Err(unmaintainable("a parameter")),
+            Placeholder(_) if self.references.is_some() => return Err(unsupported("a parameter in a view")),
             Placeholder(name) => {
                 let number = name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok()).map(usize::from);
                 let Some(number) =

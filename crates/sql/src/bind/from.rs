@@ -130,7 +130,7 @@ impl Binder<'_> {
                 ])?;
                 let table = match args {
                     Some(args) => self.table_function(name, &args.args, alias, earlier)?,
-                    None => self.relation(name)?,
+                    None => self.relation(name, alias.is_some())?,
                 };
                 (table, Some(self.qualified(name)?.1), alias)
             }
@@ -165,7 +165,7 @@ impl Binder<'_> {
         Ok(Joined { rel, names: names.collect() })
     }
 
-    fn relation(&mut self, written: &ObjectName) -> Result<Table> {
+    fn relation(&mut self, written: &ObjectName, has_alias: bool) -> Result<Table> {
         let (schema, name, at) = self.qualified(written)?;
         if let Some(cte) = self.ctes.iter_mut().rev().find(|cte| written.0.len() == 1 && cte.name == name) {
             // Each reference computes it anew.
@@ -179,6 +179,10 @@ impl Binder<'_> {
         }
         match (schema.as_deref(), self.context.catalog.find(&name)) {
             (None, Some((id, relation))) => {
+                self.refer(id, written, has_alias);
+                if let Kind::PlainView(sql) = &relation.kind {
+                    return self.expand(relation, sql);
+                }
                 let columns = relation.columns.iter().map(|column| (column.name.as_str(), Type::of(column)));
                 let table = self.scan(Source::Relation(id, relation.clone()), columns);
                 if let Kind::Table { key } = &relation.kind

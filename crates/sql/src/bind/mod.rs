@@ -7,6 +7,7 @@
 mod aggregate;
 mod array;
 mod coerce;
+mod copy;
 mod define;
 mod edit;
 mod expr;
@@ -24,6 +25,7 @@ use std::time::SystemTime;
 
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::Command;
 use seamline_core::{Error, Result, SqlState};
 
@@ -37,6 +39,7 @@ use crate::rel::{Aggregate, Rel, Window};
 use crate::scalar::{Id, Ids, Scalar, Var};
 use crate::statement::{Context, Field, Statement};
 use crate::value::Type;
+use crate::write::CopyIn;
 
 /// Bounds on what is built, which keep every later pass within its stack and quick.
 const MAX_DEPTH: usize = 200;
@@ -64,6 +67,8 @@ pub struct Binder<'a> {
     scopes: Vec<Scope>,
     ctes: Vec<Cte>,
     depth: usize,
+    /// The relations named so far, if a view is being defined.
+    references: Option<Vec<Reference>>,
 }
 
 /// A query named by `WITH`.
@@ -110,7 +115,19 @@ enum Clause {
 impl<'a> Binder<'a> {
     pub fn new(context: &'a Context<'a>, text: &'a str, parameters: Vec<Parameter>, describing: bool) -> Self {
         let (ids, scopes, ctes) = (Ids::default(), vec![Scope::default()], Vec::new());
-        Self { context, text, parameters, describing, in_view: false, now: context.now, ids, scopes, ctes, depth: 0 }
+        Self {
+            context,
+            text,
+            parameters,
+            describing,
+            in_view: false,
+            now: context.now,
+            ids,
+            scopes,
+            ctes,
+            depth: 0,
+            references: None,
+        }
     }
 
     pub fn parameter_types(&self) -> Vec<Type> {
@@ -129,7 +146,15 @@ impl<'a> Binder<'a> {
             Syntax::Insert(insert) => Statement::Mutation(self.insert(insert)?),
             Syntax::Update(update) => Statement::Mutation(self.update(update)?),
             Syntax::Delete(delete) => Statement::Mutation(self.delete(delete)?),
-            Syntax::Copy { table, columns, options } => Statement::CopyIn(self.copy(table, columns, options)?),
+            Syntax::Copy { table, columns, options } => {
+                let (style, mut target) = (copy::style(options)?, self.target(table, columns)?);
+                self.add_defaults(&mut target)?;
+                Statement::CopyIn(CopyIn { target, style })
+            }
+            Syntax::CopyOut(query, options) => {
+                let table = self.query(query)?;
+                Statement::CopyOut(self.finish(table), copy::style(options)?)
+            }
             Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {
                 let relation = self.create_table(name, columns, constraints)?;
                 match (*if_not_exists, source.clone()) {
@@ -139,13 +164,24 @@ impl<'a> Binder<'a> {
                     (if_not_exists, options) => Statement::CreateSource { relation, options, if_not_exists },
                 }
             }
-            Syntax::CreateView { name, if_not_exists, columns, query, sql } => Statement::CreateView {
-                relation: self.create_view(name, columns, query, sql)?,
-                if_not_exists: *if_not_exists,
-            },
-            Syntax::Drop { names, views, if_exists, cascade } => {
+            Syntax::CreateView(view) => self.create_view(view)?,
+            Syntax::ShowCreate(name) => Statement::Query(self.show_create(name)?),
+            Syntax::Refresh(name) => Statement::Command(self.refresh(name)?),
+            &Syntax::Rename { ref name, noun, if_exists, ref column, ref to } => {
+                let (name, column, to) = (self.own_name(name)?, column.clone(), to.clone());
+                // So that renaming a view takes no more of a role as `ALTER TABLE`, which is how tools write it.
+                let own = self.context.catalog.find(&name).filter(|_| noun == Noun::Table);
+                Statement::Command(Command::Rename {
+                    noun: own.map_or(noun, |(_, own)| own.noun()),
+                    name,
+                    if_exists,
+                    column,
+                    to,
+                })
+            }
+            Syntax::Drop { names, noun, if_exists, cascade } => {
                 let names = names.iter().map(|name| self.own_name(name)).collect::<Result<_>>()?;
-                Statement::Command(Command::Drop { names, views: *views, if_exists: *if_exists, cascade: *cascade })
+                Statement::Command(Command::Drop { names, noun: *noun, if_exists: *if_exists, cascade: *cascade })
             }
             Syntax::SetRateLimit(name, limit) => {
                 Statement::Command(Command::SetRateLimit(self.own_name(name)?, *limit))
@@ -179,6 +215,15 @@ impl<'a> Binder<'a> {
         Ok(bound)
     }
 
+    /// Binds SQL that is stored as `text`. It sees nothing of the statement around it.
+    fn apart<T>(&mut self, text: &str, bind: impl FnOnce(&mut Binder) -> Result<T>) -> Result<T> {
+        let (ids, own) = (std::mem::take(&mut self.ids), Binder::new(self.context, text, Vec::new(), false));
+        let mut binder = Binder { ids, in_view: self.in_view, now: self.now, depth: self.depth, ..own };
+        let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
+        self.ids = binder.ids;
+        bound
+    }
+
     /// Binds something one level further into the syntax.
     #[recursive::recursive]
     fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -206,6 +251,9 @@ impl<'a> Binder<'a> {
             }
             [name] => Ok((None, fold(name), at)),
             [schema, name] => Ok((Some(fold(schema)).filter(|schema| schema != "public"), fold(name), at)),
+            [database, schema, name] if fold(database) == "seamline" => {
+                Ok((Some(fold(schema)).filter(|schema| schema != "public"), fold(name), at))
+            }
             _ => Err(self.at(at, unsupported(format!("the cross-database reference {name}")))),
         }
     }

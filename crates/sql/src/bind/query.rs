@@ -187,7 +187,9 @@ impl Binder<'_> {
         let mut table = match first {
             SetExpr::Select(select) => self.select(select, &[])?.0,
             SetExpr::Query(query) => self.query(query)?,
-            SetExpr::Values(values) => self.values(values, |binder, _, column| binder.unify(column, "VALUES"))?,
+            SetExpr::Values(values) => self.values(values, |binder, _, column| {
+                binder.exprs(column).and_then(|column| binder.unify(column, "VALUES"))
+            })?,
             _ => return Err(unsupported("a statement that changes rows, within or after WITH,")),
         };
         for (operator, quantifier, right) in steps.into_iter().rev() {
@@ -201,11 +203,11 @@ impl Binder<'_> {
         Ok(table)
     }
 
-    /// `convert` is given each column's index and values. `DEFAULT` is NULL, as no column has another.
+    /// `convert` is given each column's index and expressions.
     pub(super) fn values(
         &mut self,
         values: &ast::Values,
-        convert: impl Fn(&mut Self, usize, Vec<Value>) -> Result<Vec<Scalar>>,
+        convert: impl Fn(&mut Self, usize, Vec<&Expr>) -> Result<Vec<Scalar>>,
     ) -> Result<Table> {
         let width = values.rows[0].len();
         if width == 0 || values.rows.iter().any(|row| row.len() != width) {
@@ -214,9 +216,7 @@ impl Binder<'_> {
         self.scoped(Clause::Row("VALUES"), |binder| {
             let (mut columns, mut rows) = (Vec::new(), vec![Vec::new(); values.rows.len()]);
             for index in 0..width {
-                let column =
-                    values.rows.iter().map(|row| binder.expr_or_default(&row[index])).collect::<Result<_>>()?;
-                let column = convert(binder, index, column)?;
+                let column = convert(binder, index, values.rows.iter().map(|row| &row[index]).collect())?;
                 columns.push(Output {
                     name: format!("column{}", index + 1),
                     var: binder.ids.var(column[0].ty),
@@ -234,15 +234,6 @@ impl Binder<'_> {
             let mut rows: Vec<_> = rows.collect::<Result<_>>()?;
             Ok(Table { rel: if rows.len() == 1 { rows.remove(0) } else { Rel::Union(vars, rows) }, columns })
         })
-    }
-
-    pub(super) fn expr_or_default(&mut self, expr: &Expr) -> Result<Value> {
-        match expr {
-            Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") => {
-                Ok(Value::Null)
-            }
-            _ => self.expr(expr),
-        }
     }
 
     fn set_operation(&mut self, left: Table, operator: &SetOperator, all: bool, right: Table) -> Result<Table> {

@@ -1,21 +1,25 @@
 //! Text to syntax. `sqlparser` reads queries, edits and column lists; the statements around them are read here, so that
 //! a clause that we don't honour can't slip by in a field that we didn't look at.
 
+mod control;
+mod define;
 mod tokens;
 mod user;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Ident, ObjectName, TableConstraint};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
+use seamline_core::catalog::Noun;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::{Error, Result, SqlState};
 
 use crate::error::{SYNTAX_ERROR, locate, too_complex, unsupported};
-use crate::statement::{Control, Parsed, TransactionMode};
+use crate::statement::{Control, Parsed};
 use crate::value::parse_boolean;
 
 const MAX_RECURSION: usize = 200;
@@ -49,28 +53,51 @@ pub enum Syntax {
         constraints: Vec<TableConstraint>,
         source: Vec<(String, Secret)>,
     },
-    CreateView {
+    CopyOut(Box<ast::Query>, Vec<(String, Option<String>)>),
+    CreateView(NewView),
+    Rename {
         name: ObjectName,
-        if_not_exists: bool,
-        columns: Vec<Ident>,
-        query: Box<ast::Query>,
-        sql: String,
+        noun: Noun,
+        if_exists: bool,
+        column: Option<String>,
+        to: String,
     },
+    Refresh(ObjectName),
+    ShowCreate(ObjectName),
     Drop {
         names: Vec<ObjectName>,
-        views: bool,
+        noun: Noun,
         if_exists: bool,
         cascade: bool,
     },
     SetRateLimit(ObjectName, Option<u64>),
 }
 
+pub struct NewView {
+    pub name: ObjectName,
+    pub noun: Noun,
+    pub if_not_exists: bool,
+    pub replace: bool,
+    pub columns: Vec<Ident>,
+    pub query: Box<ast::Query>,
+    /// Where the query is in the text.
+    pub at: Range<usize>,
+}
+
+/// Reads a query or an expression that was stored as text.
+pub fn reparse<T>(text: &str, part: impl FnOnce(&mut Parser) -> Result<T, ParserError>) -> Result<T> {
+    Reader::new(text)?.with(part)
+}
+
+/// The byte at a place in a text, which is its end if there is no such place.
+pub fn offset(text: &str, at: Location) -> usize {
+    let position = locate(SYNTAX_ERROR.error(""), text, at).position;
+    position.and_then(|position| text.char_indices().nth(position as usize - 1)).map_or(text.len(), |(at, _)| at)
+}
+
 /// Splits a text into statements and parses them all.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
-    let dialect = PostgreSqlDialect {};
-    let tokens = tokens::tokenize(text)?;
-    let parser = Parser::new(&dialect).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens);
-    let (mut reader, shared, mut statements) = (Reader { parser, text }, Arc::<str>::from(text), Vec::new());
+    let (mut reader, shared, mut statements) = (Reader::new(text)?, Arc::<str>::from(text), Vec::new());
     loop {
         while reader.parser.consume_token(&Token::SemiColon) {}
         if reader.at_end() {
@@ -100,7 +127,15 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
+    fn new(text: &'a str) -> Result<Self> {
+        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_RECURSION);
+        Ok(Self { parser: parser.with_tokens_with_locations(tokens::tokenize(text)?), text })
+    }
+
     fn statement(&mut self) -> Result<(&'static str, Syntax)> {
+        if ["table", "view", "materialized view"].iter().any(|noun| self.eat(&format!("show create {noun}"))) {
+            return Ok(("SHOW", Syntax::ShowCreate(self.name()?)));
+        }
         if let Some((tag, control)) = self.control()? {
             return Ok((tag, Syntax::Control(control)));
         }
@@ -118,10 +153,23 @@ impl<'a> Reader<'a> {
             _ if self.eat("copy") => ("COPY", self.copy()?),
             _ if self.eat("flush") => ("FLUSH", Syntax::Command(Command::Flush)),
             _ if self.eat("create table") => ("CREATE TABLE", self.create_table()?),
-            _ if self.eat("create materialized view") => ("CREATE MATERIALIZED VIEW", self.create_view()?),
-            _ if self.eat("drop table") => ("DROP TABLE", self.drop(false)?),
-            _ if self.eat("drop materialized view") => ("DROP MATERIALIZED VIEW", self.drop(true)?),
-            _ if self.eat("alter materialized view") => ("ALTER MATERIALIZED VIEW", self.alter_view()?),
+            _ if let Some(replace) = self.eat_create("materialized view") => {
+                ("CREATE MATERIALIZED VIEW", self.create_view(Noun::MaterializedView, replace)?)
+            }
+            _ if let Some(replace) = self.eat_create("view") => {
+                ("CREATE VIEW", self.create_view(Noun::PlainView, replace)?)
+            }
+            _ if self.eat("drop table") => ("DROP TABLE", self.drop(Noun::Table)?),
+            _ if self.eat("drop view") => ("DROP VIEW", self.drop(Noun::PlainView)?),
+            _ if self.eat("drop materialized view") => ("DROP MATERIALIZED VIEW", self.drop(Noun::MaterializedView)?),
+            _ if self.eat("alter table") => ("ALTER TABLE", self.alter(Noun::Table)?),
+            _ if self.eat("alter view") => ("ALTER VIEW", self.alter(Noun::PlainView)?),
+            _ if self.eat("alter materialized view") => {
+                ("ALTER MATERIALIZED VIEW", self.alter(Noun::MaterializedView)?)
+            }
+            _ if self.eat("refresh materialized view concurrently") || self.eat("refresh materialized view") => {
+                ("REFRESH MATERIALIZED VIEW", Syntax::Refresh(self.name()?))
+            }
             _ if self.eat("create user") => ("CREATE ROLE", self.create_user()?),
             _ if self.eat("alter user") => ("ALTER ROLE", self.alter_user()?),
             _ if self.eat("drop user") => ("DROP ROLE", self.drop_user()?),
@@ -143,76 +191,6 @@ impl<'a> Reader<'a> {
             }
             _ => return Err(self.unexpected()),
         })
-    }
-
-    fn control(&mut self) -> Result<Option<(&'static str, Control)>> {
-        let ends = [("commit", "COMMIT"), ("end", "COMMIT"), ("rollback", "ROLLBACK"), ("abort", "ROLLBACK")];
-        if let Some((_, tag)) = ends.into_iter().find(|(word, _)| self.eat(word)) {
-            let _ = self.eat("work") || self.eat("transaction");
-            self.eat("and no chain");
-            self.no_more(tag)?;
-            return Ok(Some((tag, if tag == "COMMIT" { Control::Commit } else { Control::Rollback })));
-        }
-        Ok(Some(if self.eat("begin work") || self.eat("begin transaction") || self.eat("begin") {
-            ("BEGIN", Control::Begin(self.transaction_mode()))
-        } else if self.eat("start transaction") {
-            ("START TRANSACTION", Control::Begin(self.transaction_mode()))
-        } else if self.eat("set transaction") {
-            ("SET", Control::SetTransaction { mode: self.transaction_mode(), session: false })
-        } else if self.eat("set session characteristics as transaction") {
-            ("SET", Control::SetTransaction { mode: self.transaction_mode(), session: true })
-        } else if self.eat("set") {
-            let local = !self.eat("session") && self.eat("local");
-            ("SET", Control::Set { name: self.setting()?, value: self.assigned()?, local })
-        } else if self.eat("reset all") {
-            ("RESET", Control::ResetAll)
-        } else if self.eat("reset") {
-            ("RESET", Control::Set { name: self.setting()?, value: None, local: false })
-        } else if self.eat("show") {
-            ("SHOW", Control::Show(self.setting()?))
-        } else if self.eat("deallocate prepare all") || self.eat("deallocate all") {
-            ("DEALLOCATE ALL", Control::Deallocate(None))
-        } else if self.eat("deallocate prepare") || self.eat("deallocate") {
-            ("DEALLOCATE", Control::Deallocate(Some(fold(&self.with(Parser::parse_identifier)?))))
-        } else if self.eat("discard all") {
-            ("DISCARD ALL", Control::DiscardAll)
-        } else {
-            return Ok(None);
-        }))
-    }
-
-    fn transaction_mode(&mut self) -> TransactionMode {
-        let mut mode = TransactionMode::default();
-        loop {
-            if self.eat("read only") {
-                mode.read_only = Some(true);
-            } else if self.eat("read write") {
-                mode.read_only = Some(false);
-            } else if self.eat("isolation level serializable") || self.eat("isolation level repeatable read") {
-                mode.repeatable = Some(true);
-            } else if self.eat("isolation level read committed") || self.eat("isolation level read uncommitted") {
-                mode.repeatable = Some(false);
-            } else if !(self.eat("deferrable")
-                || self.eat("not deferrable")
-                || self.parser.consume_token(&Token::Comma))
-            {
-                return mode;
-            }
-        }
-    }
-
-    fn setting(&mut self) -> Result<String> {
-        let phrases = [
-            ("time zone", "timezone"),
-            ("names", "client_encoding"),
-            ("schema", "search_path"),
-            ("transaction isolation level", "transaction_isolation"),
-            ("session authorization", "session_authorization"),
-        ];
-        match phrases.into_iter().find(|(phrase, _)| self.eat(phrase)) {
-            Some((_, name)) => Ok(name.into()),
-            None => Ok(self.name()?.to_string().replace('"', "").to_ascii_lowercase()),
-        }
     }
 
     /// What a setting is set to, or `None` for `DEFAULT`.
@@ -240,88 +218,31 @@ impl<'a> Reader<'a> {
         Ok(format!("{sign}{value}"))
     }
 
-    fn create_table(&mut self) -> Result<Syntax> {
-        let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
-        if self.parser.peek_token_ref().token != Token::LParen {
-            self.no_more("CREATE TABLE")?;
-            return Err(self.unexpected());
-        }
-        let (columns, constraints) = self.with(Parser::parse_columns)?;
-        let source = if self.eat("with") { self.source_options()? } else { Vec::new() };
-        self.no_more("CREATE TABLE")?;
-        Ok(Syntax::CreateTable { name, if_not_exists, columns, constraints, source })
-    }
-
-    /// `(name = 'value', ...)`. An error doesn't quote what it found, which may be a password.
-    fn source_options(&mut self) -> Result<Vec<(String, Secret)>> {
-        let mut options = Vec::new();
-        let mut read = || {
-            self.parser.expect_token(&Token::LParen).ok()?;
-            while options.is_empty() || self.parser.consume_token(&Token::Comma) {
-                let name = fold(&self.parser.parse_identifier().ok()?);
-                self.parser.expect_token(&Token::Eq).ok()?;
-                options.push((name, Secret(self.value().ok()?)));
-            }
-            self.parser.expect_token(&Token::RParen).ok()
-        };
-        read().ok_or_else(|| SYNTAX_ERROR.error("syntax error in the options: write WITH (name = 'value', ...)"))?;
-        match options.iter().any(|(name, _)| name == "connector") {
-            true => Ok(options),
-            false => Err(unsupported("CREATE TABLE ... WITH, other than for a connector,")),
-        }
-    }
-
-    fn create_view(&mut self) -> Result<Syntax> {
-        let (if_not_exists, name, columns) = (self.eat("if not exists"), self.name()?, self.column_list()?);
-        if !self.eat("as") {
-            if matches!(self.word(0).as_deref(), Some("with" | "using" | "tablespace")) {
-                self.no_more("CREATE MATERIALIZED VIEW")?;
-            }
-            return Err(self.unexpected());
-        }
-        let start = self.parser.peek_token_ref().span.start;
-        let query = self.with(Parser::parse_query)?;
-        let sql = self.text[self.offset(start)..self.offset(self.parser.peek_token_ref().span.start)].trim_end().into();
-        if self.eat("with no data") {
-            return Err(unsupported("WITH NO DATA"));
-        }
-        self.eat("with data");
-        Ok(Syntax::CreateView { name, if_not_exists, columns, query, sql })
-    }
-
-    fn drop(&mut self, views: bool) -> Result<Syntax> {
-        let if_exists = self.eat("if exists");
-        let names = self.with(|parser| parser.parse_comma_separated(|parser| parser.parse_object_name(false)))?;
-        Ok(Syntax::Drop { names, views, if_exists, cascade: !self.eat("restrict") && self.eat("cascade") })
-    }
-
-    fn alter_view(&mut self) -> Result<Syntax> {
-        let name = self.name()?;
-        if self.eat("reset backfill_rate_limit") {
-            return Ok(Syntax::SetRateLimit(name, None));
-        } else if !self.eat("set backfill_rate_limit") {
-            return Err(unsupported("ALTER MATERIALIZED VIEW other than SET backfill_rate_limit"));
-        }
-        let invalid = |value: &str| {
-            SqlState::INVALID_ARGUMENT
-                .error(format!("invalid value for parameter \"backfill_rate_limit\": \"{value}\""))
-        };
-        let limit = self.assigned()?.map(|value| value.parse().map_err(|_| invalid(&value))).transpose()?;
-        Ok(Syntax::SetRateLimit(name, limit))
-    }
-
     fn copy(&mut self) -> Result<Syntax> {
-        if self.parser.peek_token_ref().token == Token::LParen {
-            return Err(unsupported("COPY TO"));
+        let query = if self.parser.consume_token(&Token::LParen) {
+            self.with(|parser| {
+                parser.parse_query().and_then(|query| parser.expect_token(&Token::RParen).and(Ok(query)))
+            })?
+        } else {
+            let (table, columns) = (self.name()?, self.column_list()?);
+            if self.eat("from stdin") {
+                return Ok(Syntax::Copy { table, columns, options: self.copy_options()? });
+            }
+            let list = if columns.is_empty() {
+                "*".into()
+            } else {
+                Vec::from_iter(columns.iter().map(Ident::to_string)).join(", ")
+            };
+            reparse(&format!("SELECT {list} FROM {table}"), |parser| parser.parse_query())?
+        };
+        match self.word(0).as_deref() {
+            _ if self.eat("to stdout") => Ok(Syntax::CopyOut(query, self.copy_options()?)),
+            Some("to" | "from") => Err(unsupported("COPY with a file or a program (psql's \\copy takes a file)")),
+            _ => Err(self.unexpected()),
         }
-        let (table, columns) = (self.name()?, self.column_list()?);
-        if !self.eat("from stdin") {
-            return Err(match self.word(0).as_deref() {
-                Some("to") => unsupported("COPY TO"),
-                Some("from") => unsupported("COPY from anything but STDIN (psql's \\copy reads a file)"),
-                _ => self.unexpected(),
-            });
-        }
+    }
+
+    fn copy_options(&mut self) -> Result<Vec<(String, Option<String>)>> {
         self.eat("with");
         let (listed, mut options) = (self.parser.consume_token(&Token::LParen), Vec::new());
         while !(self.at_end() || listed && self.parser.consume_token(&Token::RParen)) {
@@ -344,7 +265,7 @@ impl<'a> Reader<'a> {
             let _ = self.parser.consume_token(&Token::Comma);
         }
         self.no_more("COPY")?;
-        Ok(Syntax::Copy { table, columns, options })
+        Ok(options)
     }
 
     fn name(&mut self) -> Result<ObjectName> {
@@ -370,6 +291,12 @@ impl<'a> Reader<'a> {
         found
     }
 
+    /// Takes `CREATE [OR REPLACE]` and these words, and says which it was.
+    fn eat_create(&mut self, noun: &str) -> Option<bool> {
+        let replace = self.eat(&format!("create or replace {noun}"));
+        (replace || self.eat(&format!("create {noun}"))).then_some(replace)
+    }
+
     fn at_end(&self) -> bool {
         matches!(self.parser.peek_token_ref().token, Token::EOF | Token::SemiColon)
     }
@@ -377,14 +304,6 @@ impl<'a> Reader<'a> {
     /// Refuses a further clause of this statement.
     fn no_more(&self, statement: &str) -> Result<()> {
         self.word(0).map_or(Ok(()), |word| Err(unsupported(format!("{statement} ... {}", word.to_ascii_uppercase()))))
-    }
-
-    /// The byte at a place in the text, which is its end if there is no such place.
-    fn offset(&self, at: Location) -> usize {
-        let position = locate(SYNTAX_ERROR.error(""), self.text, at).position;
-        position
-            .and_then(|position| self.text.char_indices().nth(position as usize - 1))
-            .map_or(self.text.len(), |(at, _)| at)
     }
 
     fn unexpected(&self) -> Error {

@@ -116,7 +116,7 @@ impl Rel {
         match self {
             Self::Scan(Source::Relation(_, relation), columns) => match &relation.kind {
                 Kind::Table { key } => !key.is_empty() && key.iter().all(|&index| has(&columns[index].0)),
-                Kind::View(_) => false,
+                _ => false,
             },
             Self::Filter(input, _) | Self::Window(input, _) | Self::Sort { input, .. } => input.is_unique(values),
             Self::Join { left, kind: JoinKind::Mark(_) | JoinKind::Compare(_), .. } => left.is_unique(values),

@@ -56,10 +56,9 @@ async fn execute(memory: &mut Memory, sql: &str) -> Result<Answer> {
                 }
             }
             Statement::Mutation(mutation) => memory.apply(mutation.into_write(cluster.clone(), cluster).await?.0)?,
-            Statement::Command(Command::Create { relation, .. }) | Statement::CreateView { relation, .. } => {
-                memory.create(relation)
-            }
-            Statement::Command(_) | Statement::CopyIn(_) | Statement::CreateSource { .. } => {}
+            Statement::Command(Command::Create { relation, .. })
+            | Statement::CreateView(Command::Create { relation, .. }) => memory.create(relation),
+            _ => {}
         }
     }
     Ok(answer)

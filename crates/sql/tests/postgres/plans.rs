@@ -25,7 +25,10 @@ fn plan(memory: &Memory, sql: &str) -> Statement {
 async fn a_view_reads_only_what_it_needs_and_probes_the_side_with_the_key() {
     let sql = "CREATE MATERIALIZED VIEW v AS
                SELECT region, sum(price) FROM customers c, orders o WHERE c.id = o.customer GROUP BY 1";
-    let Statement::CreateView { relation, .. } = plan(&tables().await, sql) else { panic!() };
+    let Statement::CreateView(seamline_core::cluster::Command::Create { relation, .. }) = plan(&tables().await, sql)
+    else {
+        panic!()
+    };
     let scan = |id, columns: &[usize]| Box::new(Plan::Scan { relation: RelationId(id), columns: columns.into() });
     let join = Plan::Join {
         left: scan(2, &[1, 2]),

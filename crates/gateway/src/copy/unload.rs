@@ -1,0 +1,76 @@
+//! `COPY ... TO STDOUT`: rows as the records that `COPY ... FROM` reads back.
+
+use arrow::array::RecordBatch;
+use bytes::{BufMut, BytesMut};
+use seamline_sql::{CopyFormat, CopyStyle, Field};
+
+use super::records::{END_MARKER, SIGNATURE};
+use crate::value::{self, Format};
+
+/// Writes the records of one `COPY`.
+pub struct Unloader {
+    style: CopyStyle,
+    fields: Vec<Field>,
+    scratch: String,
+}
+
+impl Unloader {
+    pub fn new(style: CopyStyle, fields: Vec<Field>) -> Self {
+        Self { style, fields, scratch: String::new() }
+    }
+
+    /// What comes before the first record.
+    pub fn header(&self, out: &mut BytesMut) {
+        if self.style.format == CopyFormat::Binary {
+            out.put_slice(SIGNATURE);
+            out.put_bytes(0, 8);
+        } else if self.style.header {
+            self.fields.iter().enumerate().for_each(|(column, field)| self.field(column, Some(&field.name), out));
+            out.put_u8(b'\n');
+        }
+    }
+
+    /// What comes after the last.
+    pub fn trailer(&self, out: &mut BytesMut) {
+        if self.style.format == CopyFormat::Binary {
+            out.put_i16(-1);
+        }
+    }
+
+    pub fn record(&mut self, batch: &RecordBatch, row: usize, out: &mut BytesMut) {
+        if self.style.format == CopyFormat::Binary {
+            out.put_i16(self.fields.len() as i16);
+            for (field, values) in self.fields.iter().zip(batch.columns()) {
+                value::write_sized(field.ty, Format::Binary, values, row, &mut self.scratch, out);
+            }
+            return;
+        }
+        for (column, values) in batch.columns().iter().enumerate() {
+            self.scratch.clear();
+            let is_valid = values.is_valid(row).then(|| self.fields[column].ty.print(values, row, &mut self.scratch));
+            self.field(column, is_valid.map(|()| &*self.scratch), out);
+        }
+        out.put_u8(b'\n');
+    }
+
+    fn field(&self, column: usize, text: Option<&str>, out: &mut BytesMut) {
+        let CopyStyle { format, delimiter, ref null, quote, escape, .. } = self.style;
+        out.extend((column > 0).then_some(delimiter));
+        let Some(text) = text else { return out.put_slice(null.as_bytes()) };
+        if format == CopyFormat::Text {
+            return text.bytes().for_each(|byte| match byte {
+                8..=13 => out.put_slice(&[b'\\', b"btnvfr"[usize::from(byte - 8)]]),
+                _ if byte == b'\\' || byte == delimiter => out.put_slice(&[b'\\', byte]),
+                _ => out.put_u8(byte),
+            });
+        }
+        let would_end = self.fields.len() == 1 && text.as_bytes() == END_MARKER;
+        if !(text == null || would_end || text.bytes().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(&byte))) {
+            return out.put_slice(text.as_bytes());
+        }
+        out.put_u8(quote);
+        text.bytes()
+            .for_each(|byte| out.extend((byte == quote || byte == escape).then_some(escape).into_iter().chain([byte])));
+        out.put_u8(quote);
+    }
+}

@@ -1,0 +1,80 @@
+//! The statements that concern the session alone.
+
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use seamline_core::Result;
+
+use super::{Reader, fold};
+use crate::statement::{Control, TransactionMode};
+
+impl Reader<'_> {
+    pub(super) fn control(&mut self) -> Result<Option<(&'static str, Control)>> {
+        let ends = [("commit", "COMMIT"), ("end", "COMMIT"), ("rollback", "ROLLBACK"), ("abort", "ROLLBACK")];
+        if let Some((_, tag)) = ends.into_iter().find(|(word, _)| self.eat(word)) {
+            let _ = self.eat("work") || self.eat("transaction");
+            self.eat("and no chain");
+            self.no_more(tag)?;
+            return Ok(Some((tag, if tag == "COMMIT" { Control::Commit } else { Control::Rollback })));
+        }
+        Ok(Some(if self.eat("begin work") || self.eat("begin transaction") || self.eat("begin") {
+            ("BEGIN", Control::Begin(self.transaction_mode()))
+        } else if self.eat("start transaction") {
+            ("START TRANSACTION", Control::Begin(self.transaction_mode()))
+        } else if self.eat("set transaction") {
+            ("SET", Control::SetTransaction { mode: self.transaction_mode(), session: false })
+        } else if self.eat("set session characteristics as transaction") {
+            ("SET", Control::SetTransaction { mode: self.transaction_mode(), session: true })
+        } else if self.eat("set") {
+            let local = !self.eat("session") && self.eat("local");
+            ("SET", Control::Set { name: self.setting()?, value: self.assigned()?, local })
+        } else if self.eat("reset all") {
+            ("RESET", Control::ResetAll)
+        } else if self.eat("reset") {
+            ("RESET", Control::Set { name: self.setting()?, value: None, local: false })
+        } else if self.eat("show") {
+            ("SHOW", Control::Show(self.setting()?))
+        } else if self.eat("deallocate prepare all") || self.eat("deallocate all") {
+            ("DEALLOCATE ALL", Control::Deallocate(None))
+        } else if self.eat("deallocate prepare") || self.eat("deallocate") {
+            ("DEALLOCATE", Control::Deallocate(Some(fold(&self.with(Parser::parse_identifier)?))))
+        } else if self.eat("discard all") {
+            ("DISCARD ALL", Control::DiscardAll)
+        } else {
+            return Ok(None);
+        }))
+    }
+
+    fn transaction_mode(&mut self) -> TransactionMode {
+        let mut mode = TransactionMode::default();
+        loop {
+            if self.eat("read only") {
+                mode.read_only = Some(true);
+            } else if self.eat("read write") {
+                mode.read_only = Some(false);
+            } else if self.eat("isolation level serializable") || self.eat("isolation level repeatable read") {
+                mode.repeatable = Some(true);
+            } else if self.eat("isolation level read committed") || self.eat("isolation level read uncommitted") {
+                mode.repeatable = Some(false);
+            } else if !(self.eat("deferrable")
+                || self.eat("not deferrable")
+                || self.parser.consume_token(&Token::Comma))
+            {
+                return mode;
+            }
+        }
+    }
+
+    fn setting(&mut self) -> Result<String> {
+        let phrases = [
+            ("time zone", "timezone"),
+            ("names", "client_encoding"),
+            ("schema", "search_path"),
+            ("transaction isolation level", "transaction_isolation"),
+            ("session authorization", "session_authorization"),
+        ];
+        match phrases.into_iter().find(|(phrase, _)| self.eat(phrase)) {
+            Some((_, name)) => Ok(name.into()),
+            None => Ok(self.name()?.to_string().replace('"', "").to_ascii_lowercase()),
+        }
+    }
+}

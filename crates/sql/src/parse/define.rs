@@ -1,0 +1,97 @@
+//! `CREATE`, `ALTER` and `DROP` of tables and views.
+
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use seamline_core::catalog::Noun;
+use seamline_core::source::Secret;
+use seamline_core::{Result, SqlState};
+
+use super::{NewView, Reader, Syntax, fold, offset};
+use crate::error::{SYNTAX_ERROR, unsupported};
+
+impl Reader<'_> {
+    pub(super) fn create_table(&mut self) -> Result<Syntax> {
+        let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
+        if self.parser.peek_token_ref().token != Token::LParen {
+            self.no_more("CREATE TABLE")?;
+            return Err(self.unexpected());
+        }
+        let (columns, constraints) = self.with(Parser::parse_columns)?;
+        let source = if self.eat("with") { self.source_options()? } else { Vec::new() };
+        self.no_more("CREATE TABLE")?;
+        Ok(Syntax::CreateTable { name, if_not_exists, columns, constraints, source })
+    }
+
+    /// `(name = 'value', ...)`. An error doesn't quote what it found, which may be a password.
+    fn source_options(&mut self) -> Result<Vec<(String, Secret)>> {
+        let mut options = Vec::new();
+        let mut read = || {
+            self.parser.expect_token(&Token::LParen).ok()?;
+            while options.is_empty() || self.parser.consume_token(&Token::Comma) {
+                let name = fold(&self.parser.parse_identifier().ok()?);
+                self.parser.expect_token(&Token::Eq).ok()?;
+                options.push((name, Secret(self.value().ok()?)));
+            }
+            self.parser.expect_token(&Token::RParen).ok()
+        };
+        read().ok_or_else(|| SYNTAX_ERROR.error("syntax error in the options: write WITH (name = 'value', ...)"))?;
+        match options.iter().any(|(name, _)| name == "connector") {
+            true => Ok(options),
+            false => Err(unsupported("CREATE TABLE ... WITH, other than for a connector,")),
+        }
+    }
+
+    pub(super) fn create_view(&mut self, noun: Noun, replace: bool) -> Result<Syntax> {
+        let (if_not_exists, name, columns) = (!replace && self.eat("if not exists"), self.name()?, self.column_list()?);
+        if !self.eat("as") {
+            if matches!(self.word(0).as_deref(), Some("with" | "using" | "tablespace")) {
+                self.no_more("CREATE VIEW")?;
+            }
+            return Err(self.unexpected());
+        }
+        let start = offset(self.text, self.parser.peek_token_ref().span.start);
+        let query = self.with(Parser::parse_query)?;
+        let at = start..offset(self.text, self.parser.get_current_token().span.end);
+        if self.eat("with no data") {
+            return Err(unsupported("WITH NO DATA"));
+        }
+        self.eat("with data");
+        Ok(Syntax::CreateView(NewView { name, noun, if_not_exists, replace, columns, query, at }))
+    }
+
+    pub(super) fn drop(&mut self, noun: Noun) -> Result<Syntax> {
+        let if_exists = self.eat("if exists");
+        let names = self.with(|parser| parser.parse_comma_separated(|parser| parser.parse_object_name(false)))?;
+        Ok(Syntax::Drop { names, noun, if_exists, cascade: !self.eat("restrict") && self.eat("cascade") })
+    }
+
+    pub(super) fn alter(&mut self, noun: Noun) -> Result<Syntax> {
+        let (if_exists, name) = (self.eat("if exists"), self.name()?);
+        if self.eat("rename to") {
+            return Ok(Syntax::Rename { name, noun, if_exists, column: None, to: self.identifier()? });
+        } else if self.word(1).as_deref() != Some("constraint") && (self.eat("rename column") || self.eat("rename")) {
+            let column = Some(self.identifier()?);
+            self.with(|parser| parser.expect_keyword(Keyword::TO))?;
+            return Ok(Syntax::Rename { name, noun, if_exists, column, to: self.identifier()? });
+        } else if self.eat("reset backfill_rate_limit") {
+            return Ok(Syntax::SetRateLimit(name, None));
+        } else if !self.eat("set backfill_rate_limit") {
+            self.no_more(&format!("ALTER {}", noun.to_string().to_uppercase()))?;
+            return Err(self.unexpected());
+        }
+        let invalid = |value: &str| {
+            SqlState::INVALID_ARGUMENT
+                .error(format!("invalid value for parameter \"backfill_rate_limit\": \"{value}\""))
+        };
+        let limit = self.assigned()?.map(|value| value.parse().map_err(|_| invalid(&value))).transpose()?;
+        Ok(Syntax::SetRateLimit(name, limit))
+    }
+
+    fn identifier(&mut self) -> Result<String> {
+        match &self.parser.peek_token_ref().token {
+            Token::Word(word) if !word.value.is_empty() => Ok(fold(&self.with(Parser::parse_identifier)?)),
+            _ => Err(self.unexpected()),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+"""Around views: plain views, renaming, replacing, defaults, `SHOW CREATE` and `COPY TO`."""
+
+import pytest
+
+from harness import in_background, patiently, refused, until
+
+EVERYTHING = """CREATE TABLE t (k int PRIMARY KEY, s text DEFAULT 'none', u uuid, d jsonb, ns bigint[], ws text[])"""
+ROWS = r"""INSERT INTO t VALUES
+    (1, E'a\tb\\c,"d"\n;', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '{"a": [1.50, "é"]}', '{1,NULL}', '{"x y",""}'),
+    (2, '', NULL, 'null', '{}', NULL), (3, NULL, NULL, NULL, NULL, NULL), (4, '\.', NULL, NULL, NULL, '{NULL}')"""
+
+
+def copied(connection, statement):
+    with connection.cursor().copy(statement) as copy:
+        return [bytes(message) for message in copy]
+
+
+@pytest.mark.parametrize(
+    "options", ["", "(HEADER, DELIMITER ';', NULL 'no')", "CSV HEADER", "(FORMAT csv, ESCAPE '\\')", "BINARY"]
+)
+def test_copy_to_writes_what_postgres_writes_and_copy_from_reads_it(oracle, options):
+    oracle.run(EVERYTHING, ROWS)
+    with oracle.cluster.connect() as connection:
+        for source in ["(SELECT * FROM t ORDER BY k)", "(SELECT s FROM t ORDER BY k)", "(SELECT 1 WHERE false)"]:
+            statement = f"COPY {source} TO STDOUT {options}"
+            assert copied(connection, statement) == copied(oracle.postgres, statement)
+        data = copied(connection, f"COPY t TO STDOUT {options}")
+        connection.execute("DELETE FROM t")
+        with connection.cursor().copy(f"COPY t FROM STDIN {options}") as copy:
+            copy.write(b"".join(data))
+    oracle.check("t")
+
+
+def test_copy_fills_in_defaults_and_a_failing_copy_to_leaves_the_connection_usable(cluster):
+    with cluster.connect() as connection:
+        connection.execute(EVERYTHING)
+        with connection.cursor().copy("COPY t (k) FROM STDIN") as copy:
+            copy.write("0\n")
+        with refused("22012"):
+            copied(connection, "COPY (SELECT 1 / k FROM t) TO STDOUT")
+        assert copied(connection, "COPY t (s, k) TO STDOUT") == [b"none\t0\n"]
+
+
+def test_views_follow_what_they_read_through_renames(oracle):
+    oracle.run(
+        "CREATE TABLE a (k int PRIMARY KEY, n int)",
+        "CREATE TABLE b (k int PRIMARY KEY, n int)",
+        "INSERT INTO a VALUES (1, 10), (2, 20)",
+        "INSERT INTO b VALUES (1, 1)",
+        "CREATE VIEW joined AS WITH c AS (SELECT * FROM b x) SELECT a.k, a.n - c.n AS n FROM a JOIN c USING (k)",
+    )
+    oracle.create_views({"total": "SELECT sum(n) FROM joined"})
+    oracle.run("ALTER TABLE a RENAME TO c", "ALTER TABLE b RENAME TO a", 'ALTER VIEW joined RENAME TO "Odd name"')
+    oracle.run("INSERT INTO a VALUES (2, 5)", 'SELECT * FROM "Odd name"', "CREATE TABLE spare (k int)")
+    oracle.check_at_rest("total")
+    for statement in [
+        "SELECT * FROM joined",
+        "ALTER TABLE a RENAME TO c",
+        "ALTER VIEW a RENAME TO z",
+        "ALTER TABLE IF EXISTS z RENAME TO y",
+        "ALTER TABLE spare RENAME k TO j",
+        "ALTER TABLE spare RENAME COLUMN k TO i",
+        "SELECT * FROM spare",
+        "DROP TABLE c",
+        'DROP VIEW "Odd name"',
+        "DROP VIEW a",
+        "CREATE OR REPLACE VIEW one AS SELECT 1 AS n",
+        "CREATE OR REPLACE VIEW one AS SELECT 2 AS n",
+        "SELECT * FROM one",
+        "DROP TABLE c CASCADE",
+        "SELECT * FROM total",
+    ]:
+        oracle.same(statement)
+
+
+def test_show_create_gives_statements_that_make_the_same_again(cluster):
+    names = {"TABLE": '"Order"', "VIEW": "cheap", "MATERIALIZED VIEW": "counted"}
+    cluster.sql(
+        'CREATE TABLE old ("select" int, price numeric(6,2) DEFAULT 1.5 NOT NULL, PRIMARY KEY ("select"))',
+        "CREATE VIEW cheap (k) AS SELECT old.select FROM old WHERE price < 2",
+        "CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM cheap",
+        'ALTER TABLE old RENAME TO "Order"',
+    )
+    with refused("2BP01", "cheap, counted"):
+        cluster.sql('ALTER TABLE "Order" RENAME price TO cost')
+    show = lambda: [cluster.value(f"SHOW CREATE {noun} {name}") for noun, name in names.items()]  # noqa: E731
+    before = show()
+    cluster.sql('DROP TABLE "Order" CASCADE', *before, 'INSERT INTO "Order" VALUES (1)')
+    assert show() == before
+    assert cluster.value("SELECT count FROM counted") == 1
+
+
+@pytest.fixture
+def replaced(cluster):
+    """A view `v` that counts 1,000 rows."""
+    cluster.sql(
+        "CREATE TABLE t (k int PRIMARY KEY)",
+        "INSERT INTO t SELECT generate_series(1, 1000)",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t",
+    )
+    return "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT sum(k) AS n FROM t"
+
+
+def successor(cluster):
+    names = lambda: cluster.sql("SELECT name FROM seamline.views WHERE name LIKE 'v\\_\\_%'")  # noqa: E731
+    until(names, "the new view is listed")
+    return names()[0][0]
+
+
+def test_a_replaced_view_is_read_without_a_gap_though_the_cluster_crashes_meanwhile(cluster, replaced):
+    cluster.sql("SET background_ddl = on", "SET backfill_rate_limit = 0", replaced)
+    with refused("55006", "being replaced"):
+        cluster.sql("CREATE VIEW w AS SELECT * FROM v")
+    cluster.kill()
+    cluster.start()
+    seen = [patiently(cluster.value, "SELECT n FROM v")]
+    cluster.set_rate(1000, successor(cluster))
+    until(lambda: seen.append(cluster.value("SELECT n FROM v", len(seen))) or seen[-5:] == [500_500] * 5, "the swap")
+    assert seen[0] == 1000 and seen == sorted(seen) and set(seen) == {1000, 500_500}
+    assert cluster.sql("SELECT name, state FROM seamline.views") == [("v", "ready")]
+
+
+def test_a_replacement_that_is_cancelled_or_refused_keeps_the_old_view(cluster, replaced):
+    with cluster.connect() as connection:
+        connection.execute("SET backfill_rate_limit = 0")
+        replacing = in_background(connection.execute, replaced)
+        successor(cluster)
+        connection.cancel()
+        with refused("57014"):
+            replacing.result()
+    cluster.sql("CREATE VIEW plain AS SELECT * FROM v", "CREATE MATERIALIZED VIEW kept AS SELECT * FROM v")
+    with refused("2BP01", "plain, kept"):
+        cluster.sql(replaced)
+    with refused("42809"):
+        cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW t AS SELECT 1")
+    assert cluster.value("SELECT n FROM v") == 1000
+    cluster.sql("DROP VIEW plain", "DROP MATERIALIZED VIEW kept", replaced)
+    assert cluster.value("SELECT n FROM v") == 500_500
+    cluster.sql("SET background_ddl = on", "SET backfill_rate_limit = 0", replaced, "DROP MATERIALIZED VIEW v")
+    assert cluster.sql("SELECT name FROM seamline.views") == []
