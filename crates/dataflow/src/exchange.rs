@@ -101,6 +101,8 @@ pub struct Frame {
     pub(crate) edits: Vec<Edit>,
     /// The rows that the sender's part of an edit would write, or why it fails.
     pub(crate) vote: Option<Result<u64>>,
+    /// Whether the sender knows of work for a later round.
+    goes_on: bool,
 }
 
 /// The workers of one generation.
@@ -125,9 +127,12 @@ impl Exchange {
         (0..self.workers).map(|_| Frame::default()).collect()
     }
 
-    /// Sends rows to their owners, and returns those that belong here.
-    pub async fn route(&self, pieces: Vec<Piece>) -> Result<Vec<Piece>> {
-        Ok(self.peers.exchange(self.deal(pieces)).await?.into_iter().flat_map(|frame| frame.pieces).collect())
+    /// Sends rows to their owners. Returns those that belong here, and whether any worker says that the epoch `goes_on`.
+    pub async fn route(&self, pieces: Vec<Piece>, goes_on: bool) -> Result<(Vec<Piece>, bool)> {
+        let frames = self.deal(pieces).into_iter().map(|frame| Frame { goes_on, ..frame }).collect();
+        let frames = self.peers.exchange(frames).await?;
+        let goes_on = frames.iter().any(|frame| frame.goes_on);
+        Ok((frames.into_iter().flat_map(|frame| frame.pieces).collect(), goes_on))
     }
 
     /// Routes rows along with a vote. Every worker gets the same verdict: the first error, or else the sum.

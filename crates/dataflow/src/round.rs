@@ -2,7 +2,7 @@
 //!
 //! Flows are run in rounds, by their depth. In a round, each flow whose inputs are now whole is updated, and their output
 //! is exchanged. No arrangement is touched until all rounds are over, so every operator sees its inputs as they were,
-//! beside their changes.
+//! beside their changes. If nothing that a flow reads has changed on any worker, the first round is the last.
 //!
 //! An unfinished view does no work here. What its steps have produced in the background is only carried along.
 
@@ -56,8 +56,11 @@ impl Rounds<'_> {
             for (flow, update) in Vec::from_iter(due.filter_map(|flow| Some((flow, self.update(flow, &delta)?)))) {
                 emitted.extend(update.await.inspect_err(|_| *failed = Some(flow.errors.id.relation))?);
             }
+            let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
+            let goes_on = !cargo.is_empty() || changed.any(|id| read.contains(id));
+            let (pieces, goes_on) = self.exchange.route(emitted, goes_on).await?;
             let mut arrived = BTreeMap::<_, Arrived>::new();
-            for piece in self.exchange.route(emitted).await? {
+            for piece in pieces {
                 arrived.entry(piece.id).or_default().add(piece);
             }
             // A backfill's bulk goes in as it came: no flow is waiting to read it, so its merge is left to the flush.
@@ -70,6 +73,9 @@ impl Rounds<'_> {
             for (id, changes, block) in try_join_all(merging).await? {
                 delta.entry(id).or_default().push(changes);
                 appends.push((id, block));
+            }
+            if !goes_on {
+                break;
             }
         }
         appends.extend(try_join_all(packing).await?);

@@ -44,6 +44,8 @@ pub struct Probes {
     pub observer: Option<Observer>,
     /// Gives each queue whose writers wait for room a single slot, which brings out deadlocks.
     pub one_slot_queues: bool,
+    /// Has frames go by way of relays even in a small cluster. All nodes must agree on it.
+    pub relays_among_few: bool,
 }
 
 /// See [`Probes::observer`].

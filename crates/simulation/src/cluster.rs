@@ -158,8 +158,11 @@ impl Cluster {
         let (world, shape, process) = (self.world, &self.shape, Process::start(self.world, name));
         let observer: Observer =
             Arc::new(|generation, epoch, dataflow| world.audit().step_taken(generation, epoch, dataflow));
-        let environment =
-            process.environment(Probes { observer: Some(observer), one_slot_queues: shape.one_slot_queues });
+        let environment = process.environment(Probes {
+            observer: Some(observer),
+            one_slot_queues: shape.one_slot_queues,
+            relays_among_few: shape.settings.partitions.is_multiple_of(3),
+        });
         let (mut worker, mut main) = (None, None);
         if !COORDINATORS.contains(&name) {
             let host = Host {

@@ -1,17 +1,27 @@
-//! The links on which the members of one generation exchange frames: one for each pair, whatever the number of views.
+//! The links on which the members of one generation exchange frames: one for each pair of neighbours in the
+//! [`Grid`], whatever the number of views. A relay passes frames on as bytes, and never looks into them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::try_join_all;
-use seamline_core::{Result, SqlState, WorkerIndex};
+use seamline_core::{Error, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Frame, Peers};
+use serde::de::{DeserializeOwned, Error as _};
+use serde::ser::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::grid::Grid;
 use super::{Seat, recovering};
 use crate::Environment;
 use crate::network::{Link, Purpose};
+
+/// Up to so many workers send each other their frames directly.
+const ONE_ROW: usize = 16;
 
 /// Hands the links that other members have dialed to [`Mesh::connect`].
 pub(super) struct Arrivals(mpsc::UnboundedSender<(WorkerIndex, Link)>);
@@ -28,38 +38,99 @@ impl Arrivals {
     }
 }
 
-/// A link to each member but this one.
-pub(super) struct Mesh(Vec<Option<Arc<Mutex<Link>>>>);
+/// A member's links to its neighbours.
+pub(super) struct Mesh {
+    me: WorkerIndex,
+    grid: Grid,
+    links: BTreeMap<WorkerIndex, Arc<Mutex<Link>>>,
+}
 
 impl Mesh {
-    /// Dials the members after this one, and waits for those before it. If one of those fails, the leader will know.
+    /// Dials the neighbours after this one, and waits for those before it. If one of those fails, the leader will know.
     pub(super) async fn connect(seat: &Seat, environment: &Environment, mut arriving: Arriving) -> Result<Self> {
-        let dial = |member| seat.dial(environment, member, Purpose::Exchange(seat.terms.generation, seat.me));
-        let dialed = try_join_all((seat.me + 1..seat.terms.workers.len()).map(dial)).await?;
-        let mut links: Vec<_> = (0..=seat.me).map(|_| None).chain(dialed.into_iter().map(Some)).collect();
-        for _ in 0..seat.me {
-            let (from, link) = arriving.recv().await.ok_or_else(recovering)?;
-            links[from] = Some(link);
+        let one_row = if environment.probes.relays_among_few { 1 } else { ONE_ROW };
+        let (me, grid) = (seat.me, Grid::new(seat.terms.workers.len(), one_row));
+        let (before, after): (Vec<_>, Vec<_>) = grid.neighbours_of(me).into_iter().partition(|&other| other < me);
+        let dial = |&member| seat.dial(environment, member, Purpose::Exchange(seat.terms.generation, me));
+        let dialed = try_join_all(after.iter().map(dial)).await?;
+        let mut links: Vec<_> = after.into_iter().zip(dialed).collect();
+        for _ in before {
+            links.push(arriving.recv().await.ok_or_else(recovering)?);
         }
-        Ok(Self(links.into_iter().map(|link| link.map(|link| Arc::new(Mutex::new(link)))).collect()))
+        let links = links.into_iter().map(|(member, link)| (member, Arc::new(Mutex::new(link)))).collect();
+        Ok(Self { me, grid, links })
+    }
+
+    /// Sends each neighbour its message, if it has one, and returns one from each of `senders`. What this worker sends
+    /// itself goes through `own`.
+    async fn swap<S: Serialize + Send + 'static, R: DeserializeOwned + Send + 'static>(
+        &self,
+        mut messages: BTreeMap<WorkerIndex, S>,
+        senders: BTreeSet<WorkerIndex>,
+        own: fn(S) -> Result<R>,
+    ) -> Result<BTreeMap<WorkerIndex, R>> {
+        let to_itself = messages.remove(&self.me).expect("a message to itself");
+        let mut swaps = Vec::new();
+        for (&member, link) in &self.links {
+            let (link, message, is_sender) = (link.clone(), messages.remove(&member), senders.contains(&member));
+            if message.is_none() && !is_sender {
+                continue;
+            }
+            // A task for each, so that all of the caller's threads encode and decode.
+            swaps.push(AbortOnDropHandle::new(tokio::spawn(async move {
+                let Link { sender, receiver } = &mut *link.lock().await;
+                if let Some(sending) = message.map(|message| sender.send(&message)) {
+                    sending.await?;
+                }
+                Ok::<_, Error>(if is_sender { Some((member, receiver.recv().await?)) } else { None })
+            })));
+        }
+        let from_itself = (self.me, own(to_itself)?);
+        let swaps =
+            swaps.into_iter().map(|swap| async { swap.await.map_err(|error| SqlState::INTERNAL.error(error))? });
+        Ok(try_join_all(swaps).await?.into_iter().flatten().chain([from_itself]).collect())
     }
 }
 
 #[async_trait]
 impl Peers for Mesh {
     async fn exchange(&self, frames: Vec<Frame>) -> Result<Vec<Frame>> {
-        let swaps = frames.into_iter().zip(self.0.iter().cloned()).map(|(frame, link)| async {
-            let Some(link) = link else { return Ok(frame) };
-            // A task for each peer, so that all of the caller's threads encode and decode.
-            let swap = AbortOnDropHandle::new(tokio::spawn(async move {
-                let Link { sender, receiver } = &mut *link.lock().await;
-                let sending = sender.send(&frame);
-                drop(frame);
-                sending.await?;
-                receiver.recv().await
-            }));
-            swap.await.map_err(|error| SqlState::INTERNAL.error(error))?
-        });
-        try_join_all(swaps).await
+        let (me, grid, frames) = (self.me, self.grid, frames.into_iter().enumerate());
+        if grid.is_one_row() {
+            return Ok(self.swap(frames.collect(), grid.senders_to(me), Ok).await?.into_values().collect());
+        }
+        let mut by_relay = BTreeMap::<_, Vec<_>>::new();
+        frames.for_each(|(to, frame)| by_relay.entry(grid.relay(me, to)).or_default().push((to, Wrapped(frame))));
+        let mut by_receiver = BTreeMap::<_, Vec<_>>::new();
+        for (from, frames) in self.swap::<_, Vec<(_, Bytes)>>(by_relay, grid.senders_to(me), recode).await? {
+            frames.into_iter().for_each(|(to, frame)| by_receiver.entry(to).or_default().push((from, frame)));
+        }
+        let arrived = self.swap::<_, Vec<(WorkerIndex, Wrapped)>>(by_receiver, grid.column_of(me), recode).await?;
+        let mut frames: Vec<_> = arrived.into_values().flatten().collect();
+        assert_eq!(frames.len(), grid.workers, "a frame was lost on its way");
+        frames.sort_unstable_by_key(|(from, _)| *from);
+        Ok(frames.into_iter().map(|(_, Wrapped(frame))| frame).collect())
+    }
+}
+
+/// A message as it would have arrived.
+fn recode<S: Serialize, R: DeserializeOwned>(message: S) -> Result<R> {
+    postcard::to_stdvec(&message)
+        .and_then(|bytes| postcard::from_bytes(&bytes))
+        .map_err(|it| SqlState::INTERNAL.error(it))
+}
+
+/// A frame that is sent as a byte string, which is all that a relay takes it for.
+struct Wrapped(Frame);
+
+impl Serialize for Wrapped {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&postcard::to_stdvec(&self.0).map_err(S::Error::custom)?)
+    }
+}
+
+impl<'de> Deserialize<'de> for Wrapped {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        postcard::from_bytes(<&[u8]>::deserialize(deserializer)?).map(Self).map_err(D::Error::custom)
     }
 }

@@ -8,6 +8,7 @@
 mod calls;
 mod exchange;
 mod follow;
+mod grid;
 mod inbox;
 mod inlet;
 mod producers;
