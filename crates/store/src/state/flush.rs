@@ -56,8 +56,10 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
                 .flush_speed
                 .store(if last == 0 { speed } else { speed.min(last.saturating_mul(2)) }, Ordering::Relaxed);
         }
+        tracing::debug!(bytes = all_bytes, took = ?began.elapsed(), "flushed");
         if let Some(checkpoint) = checkpoint {
             write_manifest(&shared, checkpoint).await?;
+            tracing::debug!(took = ?began.elapsed(), "and wrote a manifest");
         }
         shared.stored.send_replace(());
     }
