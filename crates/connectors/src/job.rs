@@ -91,7 +91,7 @@ pub fn panicked() -> Error {
 /// A table's last offsets, by producer.
 pub async fn offsets(snapshot: &dyn Snapshot, table: RelationId) -> Result<BTreeMap<String, u64>> {
     let pin = Pin { column: 0, values: batch_of(vec![Arc::new(Int64Array::from(vec![i64::from(table.0)]))], 1) };
-    let selection = Selection { filter: None, pins: vec![pin] };
+    let selection = Selection { pins: vec![pin], ..Selection::default() };
     let streams = snapshot.read(Read { relation: RelationId::OFFSETS, selection, columns: vec![0, 1, 2] }).await?;
     let batches: Vec<RecordBatch> = stream::iter(streams).flatten().try_collect().await?;
     let mut offsets = BTreeMap::new();

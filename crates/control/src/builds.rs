@@ -3,7 +3,7 @@
 //! Each step follows from the catalog and from one epoch's reports, and workers repeat their reports every epoch. So
 //! a recovery has nothing to rebuild: forgetting what is remembered here could only delay a refusal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::catalog::{Definition, View, ViewState};
@@ -11,6 +11,7 @@ use seamline_core::cluster::ViewStatus;
 use seamline_core::{BuildProgress, Catalog, EpochReport, RelationId};
 
 use crate::admission::{self, Admission, Lap, Load};
+use crate::indexes;
 
 /// How far back a backfill's speed is measured.
 const RECENT: Duration = Duration::from_secs(5);
@@ -19,24 +20,30 @@ const RECENT: Duration = Duration::from_secs(5);
 pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
     let next = |(id, view): (RelationId, &View)| {
         let upstream: Vec<_> = view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).collect();
-        let state = match upstream.iter().find(|upstream| upstream.failure().is_some()) {
-            Some(failed) => ViewState::Failed(format!("it reads \"{}\", which has failed", failed.name)),
-            None if has_slack && upstream.iter().all(|upstream| upstream.is_ready()) => {
-                ViewState::Backfilling { stage: 0 }
+        match upstream.iter().find(|upstream| upstream.failure().is_some()) {
+            Some(failed) => {
+                let reason = format!("it reads \"{}\", which has failed", failed.name);
+                vec![Definition::SetState(id, ViewState::Failed(reason))]
             }
-            None => return None,
-        };
-        Some(Definition::SetState(id, state))
+            None if has_slack && upstream.iter().all(|upstream| upstream.is_ready()) => {
+                indexes::start(catalog, id, view)
+            }
+            None => Vec::new(),
+        }
     };
-    views(catalog).filter(|(_, view)| view.state == ViewState::Queued).filter_map(next).collect()
+    catalog.views().filter(|(_, view)| view.state == ViewState::Queued).flat_map(next).collect()
 }
 
 /// Sends ready views whose upkeep met damage back to the queue, with all that are built on them. If one meets damage
-/// again while it is built, that lies upstream, and it fails.
+/// again while it is built, that lies upstream, and it fails. The damage may lie in an index, so those that such a view
+/// shares go back too, with their other readers.
 pub(crate) fn mend(catalog: &Catalog, damaged: &BTreeMap<RelationId, String>) -> Vec<Definition> {
     let mut states = BTreeMap::new();
-    for (id, view) in views(catalog).filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
-        let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream));
+    let harmed = catalog.views().filter(|(id, _)| damaged.contains_key(id));
+    let suspects: BTreeSet<_> = harmed.flat_map(|(id, view)| view.shared().chain([id])).collect();
+    for (id, view) in catalog.views().filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
+        let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
+            || view.shared().chain([id]).any(|index| suspects.contains(&index));
         match (damaged.get(&id), &view.state) {
             (Some(reason), ViewState::Backfilling { .. }) => states.insert(id, ViewState::Failed(reason.clone())),
             (None, _) if !is_reached => None,
@@ -50,10 +57,6 @@ pub(crate) fn mend(catalog: &Catalog, damaged: &BTreeMap<RelationId, String>) ->
 pub(crate) fn backfilling(catalog: &Catalog, id: RelationId) -> Option<(&View, u32)> {
     let view = catalog.get(id)?.view()?;
     if let ViewState::Backfilling { stage } = view.state { Some((view, stage)) } else { None }
-}
-
-fn views(catalog: &Catalog) -> impl Iterator<Item = (RelationId, &View)> {
-    catalog.iter().filter_map(|(id, relation)| Some((id, relation.view()?)))
 }
 
 /// What is known of the views that are backfilling.
@@ -178,6 +181,10 @@ impl Builds {
             let (name, throttled_by) = (name.clone(), throttled_by.map(String::from));
             ViewStatus { id, name, state, rows_scanned, rows_total, eta_seconds, throttled_by }
         };
-        present.iter().filter_map(|(id, relation)| Some(status(id, &relation.name, relation.view()?))).collect()
+        present
+            .iter()
+            .filter(|(_, relation)| relation.is_named())
+            .filter_map(|(id, relation)| Some(status(id, &relation.name, relation.view()?)))
+            .collect()
     }
 }

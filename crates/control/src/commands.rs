@@ -66,16 +66,21 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
                     Err(error) => return Err(error),
                 }
             }
-            remove(catalog, named, cascade, notices)
+            if noun != Noun::Index {
+                return remove(catalog, named, cascade, notices);
+            }
+            // Without a name, an index stays for just as long as views read it.
+            let unnamed = named.iter().map(|&index| Definition::Rename(index, String::new())).collect();
+            Ok((unnamed, Outcome { relations: named.into_iter().collect(), notices }))
         }
         Command::Cancel(id) => {
             let unfinished = catalog.get(id).is_some_and(|view| !view.is_ready());
             remove(catalog, unfinished.then_some(id).into_iter().collect(), true, Vec::new())
         }
-        Command::SetRateLimit(name, limit) => Ok((
-            vec![Definition::SetRateLimit(find(catalog, &name, Noun::MaterializedView)?, limit)],
-            Outcome::default(),
-        )),
+        Command::SetRateLimit(name, limit) => {
+            let id = find(catalog, &name, Noun::Index).or_else(|_| find(catalog, &name, Noun::MaterializedView))?;
+            Ok((vec![Definition::SetRateLimit(id, limit)], Outcome::default()))
+        }
         Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
         Command::User(name, change) => change_user(catalog, name, change),
     }
@@ -120,7 +125,7 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
     }
     let old = find(catalog, &view.name, view.noun())?;
     check_settled(catalog.get(old).expect("just found"))?;
-    let others = catalog.iter().map(|(_, other)| &**other);
+    let others = catalog.iter().map(|(_, other)| &**other).filter(|other| other.is_named());
     check_unneeded(old, &format!("replace {} {}", view.noun(), view.name), others.chain([&view]))?;
     let doomed = if let Kind::View(new) = &mut view.kind {
         new.replaces = Some(old);
@@ -158,7 +163,8 @@ fn rename(catalog: &Catalog, id: RelationId, column: Option<String>, to: String)
     } else if relation.source.is_some() {
         return Err(SqlState::WRONG_KIND.error(format!("the columns of \"{name}\" are named by its source")));
     }
-    check_unneeded(id, &format!("rename a column of {name}"), catalog.iter().map(|(_, view)| &**view))?;
+    let views = catalog.iter().map(|(_, view)| &**view).filter(|view| view.index().is_none());
+    check_unneeded(id, &format!("rename a column of {name}"), views)?;
     Ok(Definition::RenameColumn(id, index, to))
 }
 
@@ -219,7 +225,8 @@ fn remove(
     }
     // A view comes after all that it reads, so one pass finds views on views too.
     for (id, view) in catalog.iter() {
-        if view.view().and_then(|view| view.replaces).is_some_and(|old| doomed.contains(&old)) {
+        let owner = view.view().and_then(|view| view.replaces).or(view.index().map(|index| index.on));
+        if owner.is_some_and(|owner| doomed.contains(&owner)) {
             doomed.insert(id);
         }
         let Some(upstream) = view.needs().find(|upstream| doomed.contains(upstream)) else { continue };

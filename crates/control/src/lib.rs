@@ -6,6 +6,8 @@
 
 pub mod message;
 
+pub mod indexes;
+
 mod admission;
 mod balance;
 mod builds;

@@ -20,7 +20,7 @@ use crate::governor::Governor;
 use crate::message::{FromLeader, Start, Ticket};
 use crate::pace::{Beat, Pace};
 use crate::roster::Roster;
-use crate::{Action, Holdings, LinkId, Now, Proposal, Settings, commands};
+use crate::{Action, Holdings, LinkId, Now, Proposal, Settings, commands, indexes};
 
 /// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
 /// one before.
@@ -195,7 +195,7 @@ impl Run {
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
             self.pace.hurry(self.pace.sent());
-            definitions = commands::swaps(&self.catalog);
+            definitions = [commands::swaps(&self.catalog), indexes::sweep(&self.catalog)].concat();
             if definitions.is_empty() {
                 definitions = builds::dequeue(&self.catalog, self.governor.has_slack());
             }
@@ -240,7 +240,8 @@ impl Run {
             self.governor.observe(lap, waiting.unwrap_or_default(), &reports);
         }
 
-        let steps = builds.observe(lap, &self.catalog, &reports, self.protection);
+        let steps = builds.observe(lap, &self.catalog, &reports, self.protection).into_iter();
+        let steps = Vec::from_iter(steps.flat_map(|step| indexes::with_second_try(&self.catalog, step)));
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if steps.iter().any(is_final) {
@@ -336,6 +337,9 @@ impl Run {
         };
         let barrier =
             Barrier { epoch, at: now.wall, commit, intake, definitions: take(&mut self.definitions), allowance };
+        if !barrier.definitions.is_empty() || epoch == self.terms.epoch().next() {
+            self.define(indexes::settle(&self.catalog));
+        }
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
+use crate::index::{Index, Supply, Want};
 use crate::plan::Plan;
 use crate::source::{Slot, Source, SourceState};
 use crate::user::User;
@@ -48,7 +49,7 @@ pub struct Column {
 /// A table or a view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relation {
-    /// Its name, which no other relation has.
+    /// Its name, which no other relation has. An index that is only there for the views that read it has an empty one.
     pub name: String,
     /// Its columns.
     pub columns: Vec<Column>,
@@ -81,6 +82,8 @@ pub enum Noun {
     MaterializedView,
     /// `VIEW`.
     PlainView,
+    /// `INDEX`.
+    Index,
 }
 
 impl fmt::Display for Noun {
@@ -89,6 +92,7 @@ impl fmt::Display for Noun {
             Self::Table => "table",
             Self::MaterializedView => "materialized view",
             Self::PlainView => "view",
+            Self::Index => "index",
         })
     }
 }
@@ -130,13 +134,31 @@ pub struct View {
     pub placement: Placement,
     /// The view whose name it takes, and which is dropped, in the epoch in which it becomes ready.
     pub replaces: Option<RelationId>,
+    /// Its shape, if it is an index.
+    pub index: Option<Index>,
+    /// The indexes that it could use, as the engine numbers them. The worker that passes on its creation lists them.
+    pub wants: Vec<Want>,
 }
 
 impl View {
     /// A view that is yet to be built, with no limit.
     pub fn new(sql: Sql, plan: Plan) -> Self {
         let (plan, placement) = (Arc::new(plan), Placement::default());
-        Self { sql, plan, state: ViewState::Queued, rate_limit: None, placement, replaces: None }
+        Self {
+            sql,
+            plan,
+            state: ViewState::Queued,
+            rate_limit: None,
+            placement,
+            replaces: None,
+            index: None,
+            wants: Vec::new(),
+        }
+    }
+
+    /// The catalog's indexes that it reads.
+    pub fn shared(&self) -> impl Iterator<Item = RelationId> {
+        self.wants.iter().filter_map(|want| if let Supply::Shared(index) = want.supply { Some(index) } else { None })
     }
 }
 
@@ -170,6 +192,23 @@ pub enum Placement {
 }
 
 impl Relation {
+    /// An index on `upstream` that is yet to be built.
+    pub fn of_index(name: String, index: Index, upstream: &Self) -> Self {
+        let columns = index.columns().into_iter().map(|column| upstream.columns[column].clone()).collect();
+        let view = View::new(Sql::default(), Plan::Scan { relation: index.on, columns: index.columns() });
+        Self { name, columns, kind: Kind::View(View { index: Some(index), ..view }), source: None }
+    }
+
+    /// The index that it is, if it is one.
+    pub fn index(&self) -> Option<&Index> {
+        self.view()?.index.as_ref()
+    }
+
+    /// Whether users know of it.
+    pub fn is_named(&self) -> bool {
+        !self.name.is_empty()
+    }
+
     /// The view that it is, if it is one.
     pub fn view(&self) -> Option<&View> {
         match &self.kind {
@@ -187,6 +226,7 @@ impl Relation {
     pub fn noun(&self) -> Noun {
         match self.kind {
             Kind::Table { .. } => Noun::Table,
+            Kind::View(View { index: Some(_), .. }) => Noun::Index,
             Kind::View(_) => Noun::MaterializedView,
             Kind::PlainView(_) => Noun::PlainView,
         }
@@ -236,6 +276,10 @@ pub enum Definition {
     SetState(RelationId, ViewState),
     /// Sets or lifts a view's rate limit.
     SetRateLimit(RelationId, Option<u64>),
+    /// Has a view meet the want at this place in another way. One that is backfilling can't.
+    Supply(RelationId, usize, Supply),
+    /// Turns a ready view's own index, for the want at this place, into one that it shares, under [`Catalog::next_id`].
+    Publish(RelationId, usize),
     /// Gives a relation a name that is free. A view that was to replace another has then done so.
     Rename(RelationId, String),
     /// Gives the column at this index a new name.
@@ -294,7 +338,20 @@ impl Catalog {
         self.iter().find(|(_, relation)| relation.name == name)
     }
 
-    /// All relations, each after those that it reads.
+    /// What to call a relation, even if it has no name.
+    pub fn describe(&self, relation: &Relation) -> String {
+        let Some(index) = relation.index().filter(|_| !relation.is_named()) else { return relation.name.clone() };
+        let on = &self.relations[&index.on];
+        let key = Vec::from_iter(index.key.iter().map(|&column| &*on.columns[column].name));
+        format!("{} by ({})", on.name, key.join(", "))
+    }
+
+    /// The materialized views and the indexes.
+    pub fn views(&self) -> impl Iterator<Item = (RelationId, &View)> {
+        self.iter().filter_map(|(id, relation)| Some((id, relation.view()?)))
+    }
+
+    /// All relations, each after its upstream.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
         self.relations.iter().map(|(id, relation)| (*id, relation))
     }
@@ -329,7 +386,23 @@ impl Catalog {
                 self.next_id = RelationId(id.0 + 1);
             }
             Definition::Drop(id) => drop(self.relations.remove(id)),
-            Definition::SetState(id, state) => self.view_mut(*id).state = state.clone(),
+            Definition::SetState(id, state) => {
+                let view = self.view_mut(*id);
+                view.state = state.clone();
+                if matches!(state, ViewState::Queued | ViewState::Failed(_)) {
+                    let wants = view.wants.iter_mut().filter(|want| want.supply != Supply::Private);
+                    wants.for_each(|want| want.supply = Supply::Open);
+                }
+            }
+            Definition::Supply(id, want, supply) => self.view_mut(*id).wants[*want].supply = supply.clone(),
+            Definition::Publish(view, want) => {
+                let id = self.next_id;
+                let supply = std::mem::replace(&mut self.view_mut(*view).wants[*want].supply, Supply::Shared(id));
+                let Supply::Own(index) = supply else { panic!("{view:?} has no index to give") };
+                let upstream = self.relations[&index.on].clone();
+                self.apply(&Definition::Create(id, Relation::of_index(String::new(), index, &upstream)));
+                self.view_mut(id).state = ViewState::Ready { rows_scanned: 0 };
+            }
             Definition::SetRateLimit(id, limit) => self.view_mut(*id).rate_limit = *limit,
             Definition::Rename(id, name) => {
                 let relation = self.relation_mut(*id);

@@ -62,8 +62,19 @@ pub trait Snapshot: Send + Sync {
     /// Fails with `NOT_READY` for an unfinished view, and with its query's error for a view that has one.
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
 
+    /// How something is or would be run, in lines for people to read.
+    fn explain(&self, subject: Subject) -> Vec<String>;
+
     /// What each relation that has anything in the store has there.
     async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>>;
+}
+
+/// What [`Snapshot::explain`] is asked about.
+pub enum Subject {
+    /// A materialized view or an index. It needn't be in the catalog, though all that it reads is.
+    View(Relation),
+    /// A read.
+    Read(Read),
 }
 
 /// A row of `seamline.storage`.

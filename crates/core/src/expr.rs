@@ -80,9 +80,22 @@ pub struct Selection {
     pub filter: Option<Expr>,
     /// Facts that `filter` implies. If they pin the relation's key, rows are looked up instead of scanned.
     pub pins: Vec<Pin>,
+    /// More such facts, each of one value that its column is not below. They may narrow a scan to a range of keys.
+    pub floors: Vec<Pin>,
+    /// The same, of values that columns are not above.
+    pub ceilings: Vec<Pin>,
 }
 
-/// A column that can only have one of a few values.
+impl Selection {
+    /// The same rows, where their columns have moved to other places.
+    pub fn moved(&self, place: impl Fn(usize) -> usize) -> Self {
+        let moved = |pins: &[Pin]| pins.iter().map(|pin| Pin { column: place(pin.column), ..pin.clone() }).collect();
+        let (pins, floors, ceilings) = (moved(&self.pins), moved(&self.floors), moved(&self.ceilings));
+        Self { filter: self.filter.as_ref().map(|filter| filter.moved(&place)), pins, floors, ceilings }
+    }
+}
+
+/// A column, and a few values: as a rule, the only ones that it can have.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pin {
     /// The column.

@@ -9,6 +9,7 @@
 pub mod catalog;
 pub mod cluster;
 pub mod expr;
+pub mod index;
 pub mod ipc;
 pub mod plan;
 pub mod source;

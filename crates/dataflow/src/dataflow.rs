@@ -248,6 +248,12 @@ impl Dataflow {
             Definition::Rename(..) | Definition::RenameColumn(..) => {}
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::Drop(id) => self.remove(id),
+            Definition::Supply(view, want, _) => self.resupply(view, want, None),
+            Definition::Publish(view, want) => {
+                let index = RelationId(self.catalog.next_id().0 - 1);
+                self.follow_catalog(index);
+                self.resupply(view, want, Some(rows_of(index)));
+            }
             Definition::SetSourceState(..) | Definition::SetSlot(..) | Definition::SetUser(..) => {}
             Definition::SetRateLimit(id, limit) => {
                 let pace = self.pace(limit);
@@ -277,6 +283,15 @@ impl Dataflow {
         let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
         assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
         (build.stage, build.is_joining) = (stage.unwrap_or(build.stage), stage.is_none());
+    }
+
+    /// Has a view meet a want as the catalog now says. What it kept for that goes to `heir`, or else is dropped.
+    fn resupply(&mut self, id: RelationId, want: usize, heir: Option<ArrangementId>) {
+        self.graphs.forget(id);
+        let Some(view) = self.views.get_mut(&id) else { return };
+        assert!(view.build.is_none(), "a view's inputs changed under its backfill");
+        self.state.hand_over(view.graph.wants[want].1, heir);
+        view.graph = self.graphs.get(&self.catalog, id);
     }
 
     /// Has the state keep what the backfills have yet to see, at the end of `epoch`.

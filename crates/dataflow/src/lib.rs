@@ -9,8 +9,10 @@
 //!
 //! The network is passed in, as [`Peers`] and [`Caller`].
 
+pub mod explain;
 pub mod offsets;
 
+mod access;
 mod backfill;
 mod dataflow;
 mod exchange;
@@ -33,6 +35,7 @@ mod write;
 
 pub use dataflow::{Assignment, Dataflow, Sealed};
 pub use exchange::{Frame, Peers};
+pub use graph::list_wants;
 pub use host::{Host, Tuning};
 pub use pages::Pages;
 pub use read::{read, storage, try_put};

@@ -29,7 +29,7 @@ pub fn put(table: RelationId, producer: &str, offset: u64) -> Put {
 pub fn read(table: RelationId, producer: &str) -> Read {
     let pin = |(column, value)| Pin { column, values: ipc::batch_of(vec![value], 1) };
     let pins = key(table, producer).into_iter().enumerate().map(pin).collect();
-    Read { relation: RelationId::OFFSETS, selection: Selection { filter: None, pins }, columns: vec![2] }
+    Read { relation: RelationId::OFFSETS, selection: Selection { pins, ..Selection::default() }, columns: vec![2] }
 }
 
 /// The id of each row's table.

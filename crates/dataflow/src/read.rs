@@ -18,6 +18,7 @@ use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Member, RelationId, Result, SqlState};
 use seamline_store::{ArrangementId, Key};
 
+use crate::access::Access;
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::pages::Lease;
 use crate::request::{Ask, Reply};
@@ -52,10 +53,9 @@ pub async fn read(
         }
     }
 
-    let selector = Selector::new(&read.selection, graphs.get(catalog, read.relation).layout(), partition_count);
+    let Access { relation, selector, columns } = Access::best(catalog, &mut graphs, &read, partition_count);
     let stream_of = |owner: usize| {
-        let pages =
-            reader.pages(&commit.members[owner], rows_of(read.relation), selector.clone(), read.columns.clone());
+        let pages = reader.pages(&commit.members[owner], rows_of(relation), selector.clone(), columns.clone());
         pages
             .map_ok(|(rows, lease)| stream::iter(copies(rows).inspect(move |_| _ = &lease).map(Ok)))
             .try_flatten()

@@ -1,10 +1,13 @@
 //! Finding the rows that a read or an edit is about. Unlike a flow, these see only rows that really are there.
 
-use arrow::array::UInt32Array;
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use seamline_core::expr::{Expr, Pin, Selection};
-use seamline_core::{Changes, Extent, Result};
-use seamline_store::{ArrangementId, Block, Cut, Key, Layout, Sorted, Trace};
+use seamline_core::plan::SortKey;
+use seamline_core::{Changes, Extent, Partition, Result};
+use seamline_store::{ArrangementId, Block, Cut, Key, Layout, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -15,6 +18,8 @@ use crate::scalar::{Scalar, truth};
 const MAX_PINNED_KEYS: usize = 100_000;
 /// A read of so few keys is over in microseconds, and doesn't queue behind all the tasks of an epoch.
 const FEW_KEYS: usize = 16;
+/// Keys with more rows than this each may not fit in a page together.
+const ROWS_OF_A_SMALL_KEY: usize = 16;
 /// Scans of more rows than this give way to epochs.
 const LARGE_READ_ROWS: u64 = 1 << 20;
 
@@ -22,7 +27,17 @@ const LARGE_READ_ROWS: u64 = 1 << 20;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selector {
     pub keys: Option<Block>,
+    pub span: Option<Span>,
     filter: Option<Expr>,
+}
+
+/// A range of keys. They are hashed, so it has a part in every partition.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Span {
+    range: Range<Key>,
+    /// How many of the key's columns it narrows.
+    pub columns: usize,
+    partition_count: usize,
 }
 
 /// Some of the selected rows.
@@ -35,11 +50,13 @@ pub(crate) struct Selected {
 
 impl Selector {
     pub fn new(selection: &Selection, layout: &Layout, partition_count: usize) -> Self {
-        Self { keys: None, filter: selection.filter.clone() }.among(
-            pinned_keys(&selection.pins, layout),
-            layout,
-            partition_count,
-        )
+        let (span, filter) = (Span::of(selection, layout, partition_count), selection.filter.clone());
+        Self { keys: None, span, filter }.among(pinned_keys(&selection.pins, layout), layout, partition_count)
+    }
+
+    /// Is greater for one that is likely to look at fewer rows.
+    pub fn narrowness(&self) -> impl Ord + use<> {
+        (self.keys.is_some(), self.span.as_ref().map(|span| span.columns))
     }
 
     /// Looks only at the rows with these keys, if any are given.
@@ -58,17 +75,7 @@ impl Selector {
         columns: Option<&[usize]>,
     ) -> Result<Selected> {
         let wanted = columns.map(|columns| [columns, self.filter.as_ref().map_or(&[], Expr::columns)].concat());
-        let (mut rows, next) = match &self.keys {
-            Some(keys) => {
-                let keys = Block::merge(&trace.layout().of_key(), std::slice::from_ref(keys));
-                (trace.lookup(&host.store, &keys).await?.changes, None)
-            }
-            None => {
-                let range = from..Key::everything().end;
-                let page = trace.page(&host.store, &range, trace.rows_in(bytes), Cut::Anywhere).await?;
-                (page.present(wanted.as_deref()), (page.end < range.end).then_some(page.end))
-            }
-        };
+        let (mut rows, next) = self.candidates(host, trace, from, trace.rows_in(bytes), wanted.as_deref()).await?;
         if let Some(filter) = &self.filter {
             rows = rows.filter(&truth(&Scalar::from(filter).evaluate(&*host.compiler, &rows)?));
         }
@@ -76,6 +83,69 @@ impl Selector {
             rows: (!rows.is_empty()).then(|| columns.map_or(rows.clone(), |columns| rows.project(columns))),
             next,
         })
+    }
+
+    /// About `max_rows` of the rows that the filter is to see, and where the rest begin.
+    async fn candidates(
+        &self,
+        host: &Host,
+        trace: &Trace,
+        from: Key,
+        max_rows: usize,
+        wanted: Option<&[usize]>,
+    ) -> Result<(Changes, Option<Key>)> {
+        let mut ranges = match (&self.keys, &self.span) {
+            (Some(keys), _) => {
+                let layout = trace.layout().of_key();
+                let keys = Block::merge(&layout, std::slice::from_ref(keys));
+                if from == Key::default() {
+                    let located = trace.locate(&host.store, &keys).await?;
+                    if located.rows() <= max_rows.max(keys.len() * ROWS_OF_A_SMALL_KEY) {
+                        return Ok((located.all(None).changes, None));
+                    }
+                }
+                let places = keys.rows(&layout);
+                (0..keys.len()).map(|key| places.key(key)..places.key(key).successor()).collect()
+            }
+            (None, Some(Span { range, partition_count, .. })) => {
+                let part = |partition| range.start.in_partition(partition)..range.end.in_partition(partition);
+                (0..*partition_count as Partition).map(part).collect()
+            }
+            (None, None) => vec![Key::everything()],
+        };
+        ranges.retain(|range| !range.is_empty() && from < range.end);
+        let (mut parts, mut rows_left, mut next) = (Vec::new(), max_rows, None);
+        for Range { start, end } in ranges {
+            if rows_left == 0 {
+                next = Some(start);
+                break;
+            }
+            let page =
+                trace.page(&host.store, &(start.max(from.clone())..end.clone()), rows_left, Cut::Anywhere).await?;
+            parts.extend((page.rows() > 0).then(|| page.present(wanted)));
+            rows_left = rows_left.saturating_sub(page.rows());
+            if page.end < end {
+                next = Some(page.end);
+                break;
+            }
+        }
+        Ok((if parts.is_empty() { trace.layout().nothing() } else { Changes::concat(&parts) }, next))
+    }
+}
+
+impl Span {
+    /// That of the key's leading columns that have one value each, and of the next column's floor and ceiling.
+    fn of(selection: &Selection, layout: &Layout, partition_count: usize) -> Option<Self> {
+        let value = |pins, column| values_of(pins, column, layout).filter(|values| values.len() == 1).cloned();
+        let key = layout.key_columns();
+        let fixed = Vec::from_iter(key.iter().map_while(|&column| value(&selection.pins, column)));
+        let [floor, ceiling] = [&selection.floors, &selection.ceilings].map(|pins| value(pins, *key.get(fixed.len())?));
+        let columns = fixed.len() + usize::from(floor.is_some() || ceiling.is_some());
+        let place = |last: Option<ArrayRef>| {
+            let values = Vec::from_iter(fixed.iter().cloned().chain(last));
+            Rows::new(&[0], &values, &Vec::from_iter((0..values.len()).map(SortKey::ascending))).key(0)
+        };
+        (columns > 0).then(|| Self { range: place(floor)..place(ceiling).successor(), columns, partition_count })
     }
 }
 
@@ -109,13 +179,15 @@ impl PageRead {
     }
 }
 
+fn values_of<'a>(pins: &'a [Pin], column: usize, layout: &Layout) -> Option<&'a ArrayRef> {
+    let values = pins.iter().find(|pin| pin.column == column)?.values.column(0);
+    (*values.data_type() == layout.types()[column]).then_some(values)
+}
+
 /// Every combination of the key columns' values, if each is pinned.
 fn pinned_keys(pins: &[Pin], layout: &Layout) -> Option<Changes> {
-    let values_of = |column: usize| {
-        let values = pins.iter().find(|pin| pin.column == column)?.values.column(0);
-        (*values.data_type() == layout.types()[column]).then_some(values)
-    };
-    let values: Vec<_> = layout.key_columns().into_iter().map(values_of).collect::<Option<_>>()?;
+    let values: Vec<_> =
+        layout.key_columns().into_iter().map(|column| values_of(pins, column, layout)).collect::<Option<_>>()?;
     let count = values.iter().try_fold(1usize, |count, values| count.checked_mul(values.len()));
     let count = count.filter(|&count| count <= MAX_PINNED_KEYS)?;
     let (mut columns, mut period) = (Vec::new(), 1);

@@ -28,6 +28,8 @@ marks! {
     DoneAndUndoneOnOneWorker DroppedMidBackfill DroppedWithoutRecovery RemoteScanRunHere
     StaticTableScannedOnce LongBacklogCommitted ViewReplaced ReplacementCancelled RecoveredMidReplacement
 
+    IndexPublished BackfilledFromIndex RecoveredAmidBackfillFromIndex MovedToAnotherIndex IndexOutlivedReader IndexOutlivedName
+
     BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 
     ObjectDeleted OrphanDeleted ReadOfLongReplacedObjects

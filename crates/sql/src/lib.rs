@@ -11,6 +11,7 @@
 mod bind;
 mod claim;
 mod error;
+mod explain;
 mod parse;
 mod read;
 mod rel;
@@ -22,6 +23,7 @@ mod write;
 mod written;
 
 pub use claim::{Claim, limit_writes};
+pub use explain::Explain;
 pub use parse::parse;
 pub use read::{Query, limit_reads};
 pub use scalar::SqlCompiler;

@@ -13,6 +13,7 @@ use seamline_core::user::Role;
 use seamline_core::{Catalog, Epoch, Result};
 
 use crate::bind::{Binder, Parameter};
+use crate::explain::Explain;
 use crate::parse::Syntax;
 use crate::read::Query;
 use crate::value::Type;
@@ -115,7 +116,9 @@ pub enum Statement {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
-    /// Pass on this `Create` or `Replace` of a materialized view, with the session's rate limit and placement.
+    /// Read how something is run.
+    Explain(Explain),
+    /// Pass on this `Create` or `Replace` of a materialized view or an index, with the session's rate limit and placement.
     CreateView(Command),
 }
 
@@ -123,7 +126,7 @@ impl Statement {
     /// The least role with which `user` may run it. There is no default, so that no new statement goes unguarded.
     pub fn role(&self, user: &str) -> Role {
         match self {
-            Self::Query(_) | Self::CopyOut(..) => Role::Reader,
+            Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => Role::Reader,
             Self::Mutation(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
             Self::CreateSource { .. } => Role::Admin,
             Self::Command(command) => command.role(user),
@@ -166,6 +169,7 @@ impl Parsed {
         let mut binder = Binder::new(context, &self.text, unset, true);
         let fields = match binder.statement(&self.syntax)? {
             Statement::Query(query) => Some(query.fields),
+            Statement::Explain(_) => Some(Explain::fields()),
             _ => None,
         };
         let types = binder.parameter_types();

@@ -205,7 +205,12 @@ async fn storage(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {
     let storage = snapshot.storage().await?;
     let rows = snapshot.catalog().iter().map(|(id, relation)| {
         let stored = storage.get(&id).copied().unwrap_or_default();
-        vec![text(&relation.name), text(relation.noun()), text(stored.rows_bytes), text(stored.state_bytes)]
+        vec![
+            text(snapshot.catalog().describe(relation)),
+            text(relation.noun()),
+            text(stored.rows_bytes),
+            text(stored.state_bytes),
+        ]
     });
     Ok(rows.collect())
 }

@@ -43,6 +43,18 @@ pub fn query(sql: &Sql, catalog: &Catalog) -> String {
 /// The statement that would create it again, but for any secrets.
 pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
     let start = format!("CREATE {} {}", relation.noun().to_string().to_uppercase(), quote(&relation.name));
+    if let Some((index, on)) = relation.index().and_then(|index| Some((index, catalog.get(index.on)?))) {
+        let rest = Vec::from_iter(index.order().map(|by| by.column));
+        let has_all = (0..on.columns.len()).all(|column| index.place(column).is_some());
+        // An index of its key alone says so by including that.
+        let included = columns(on, if rest.is_empty() { index.key.clone() } else { rest });
+        let include = if has_all { String::new() } else { format!(" INCLUDE ({included})") };
+        return format!(
+            "{start} ON public.{} USING btree ({}){include}",
+            quote(&on.name),
+            columns(on, index.key.clone())
+        );
+    }
     let Kind::Table { key } = &relation.kind else {
         let sql = query(relation.sql().expect("a view"), catalog);
         return format!("{start} ({}) AS\n{sql}", columns(relation, 0..relation.columns.len()));

@@ -132,6 +132,11 @@ impl Located {
         located
     }
 
+    /// How many rows there are, before they are added up.
+    pub fn rows(&self) -> usize {
+        self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum()
+    }
+
     /// The sum of the weights of each key's rows.
     pub fn weights(&self) -> Vec<i64> {
         let mut weights = vec![0; self.key_count];

@@ -28,10 +28,13 @@ impl Trace {
     /// What [`Self::lookup`] finds, in parts of about `max_rows` at most.
     pub async fn matches<'a>(&'a self, store: &'a Store, keys: &'a Sorted, max_rows: usize) -> Result<Matches<'a>> {
         let (located, mut counts) = (self.locate(store, keys).await?, Vec::new());
-        let ranges = || located.picks.iter().flat_map(|pick| &pick.ranges);
-        if ranges().map(|(_, rows)| rows.len()).sum::<usize>() > max_rows {
+        if located.rows() > max_rows {
             counts.resize(keys.len(), 0);
-            ranges().for_each(|(key, rows)| counts[*key as usize] += rows.len());
+            located
+                .picks
+                .iter()
+                .flat_map(|pick| &pick.ranges)
+                .for_each(|(key, rows)| counts[*key as usize] += rows.len());
         }
         Ok(Matches { store, trace: self, keys, located, max_rows, counts, next_key: 0, rest: None })
     }

@@ -21,13 +21,13 @@ pub async fn run(load: Arc<Load>, patient: bool, mut rng: StdRng) {
         let seconds = if patient { rng.random_range(20..30) } else { rng.random_range(1..10) };
         let view = load.name_view();
         let mut family = vec![view];
-        if create(&load, view, shape, rows / seconds, &mut rng).await {
+        if create(&load, view, shape, Some(rows / seconds), &mut rng).await {
             // A view on it, queued if it is unfinished, and sometimes a view on that.
             while family.len() < 3 && rng.random_bool(0.4) && rest(&load.stop, between(&mut rng, 0, 3000)).await {
                 let (of, child) = (family[family.len() - 1], load.name_view());
                 family.push(child);
                 let shape = if rng.random() { Shape::Rollup { of } } else { Shape::Rejoin { of } };
-                if !create(&load, child, shape, rng.random_range(100..1000), &mut rng).await {
+                if !create(&load, child, shape, Some(rng.random_range(100..1000)), &mut rng).await {
                     break;
                 }
             }
@@ -36,12 +36,26 @@ pub async fn run(load: Arc<Load>, patient: bool, mut rng: StdRng) {
             }
             rest(&load.stop, between(&mut rng, 1000, 5000)).await;
         }
-        while rest(&load.stop, RETRY).await {
-            let drop = Statement::Drop { view };
-            if Session::new(&load, &load.any_worker(&mut rng)).write(drop).await == Some(Outcome::Ok) {
-                load.views.lock().retain(|view| !family.contains(view));
-                break;
-            }
+        // With no limit, a twin starts on any index that the first has built. It must outlive the first unharmed.
+        let twin = (!patient && rng.random_bool(0.3)).then(|| load.name_view());
+        if let Some(twin) = twin {
+            create(&load, twin, shape, None, &mut rng).await;
+        }
+        drop_family(&load, &family, &mut rng).await;
+        if let Some(twin) = twin {
+            rest(&load.stop, between(&mut rng, 500, 2500)).await;
+            drop_family(&load, &[twin], &mut rng).await;
+        }
+    }
+}
+
+/// Drops the first view, and with it the others.
+async fn drop_family(load: &Load, family: &[ViewId], rng: &mut StdRng) {
+    while rest(&load.stop, RETRY).await {
+        let drop = Statement::Drop { view: family[0] };
+        if Session::new(load, &load.any_worker(rng)).write(drop).await == Some(Outcome::Ok) {
+            load.views.lock().retain(|view| !family.contains(view));
+            break;
         }
     }
 }
@@ -68,9 +82,9 @@ fn choose_shape(rng: &mut StdRng, keys: i64, large: bool) -> (Shape, i64) {
 }
 
 /// Whether the view is known to exist afterwards.
-async fn create(load: &Load, view: ViewId, shape: Shape, rate_limit: i64, rng: &mut StdRng) -> bool {
+async fn create(load: &Load, view: ViewId, shape: Shape, rate_limit: Option<i64>, rng: &mut StdRng) -> bool {
     let (background, elsewhere) = (rng.random_bool(0.6), rng.random_bool(0.4));
-    let create = Statement::Create { view, shape, rate_limit: Some(rate_limit), background, elsewhere };
+    let create = Statement::Create { view, shape, rate_limit, background, elsewhere };
     match Session::new(load, &load.any_worker(rng)).write(create).await {
         Some(Outcome::Ok) => true,
         Some(outcome) if !outcome.is_refusal() => state(load, view, rng).await.is_some(),

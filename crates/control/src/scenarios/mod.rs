@@ -8,9 +8,8 @@ mod membership;
 mod views;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
-use seamline_core::catalog::{Definition, Kind, Noun, Placement, Relation, View, ViewState};
+use seamline_core::catalog::{Definition, Kind, Noun, Relation, View, ViewState};
 use seamline_core::cluster::{Command, Status};
 use seamline_core::plan::Plan;
 use seamline_core::{Addresses, Barrier, BuildProgress, EpochReport, ObjectName, RelationId, Upload};
@@ -115,9 +114,7 @@ impl Story {
     /// A view over `upstream`, or with none, a table.
     fn create(&mut self, name: &str, upstream: Option<u32>) -> &mut Self {
         let kind = upstream.map_or(Kind::Table { key: Vec::new() }, |id| {
-            let plan = Arc::new(Plan::Scan { relation: RelationId(id), columns: Vec::new() });
-            let (state, placement) = (ViewState::Queued, Placement::Owner);
-            Kind::View(View { sql: Default::default(), plan, state, rate_limit: None, placement, replaces: None })
+            Kind::View(View::new(Default::default(), Plan::Scan { relation: RelationId(id), columns: Vec::new() }))
         });
         let relation = Relation { name: name.into(), columns: Vec::new(), kind, source: None };
         self.command(Command::Create { relation, if_not_exists: false })

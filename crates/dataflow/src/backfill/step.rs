@@ -173,7 +173,9 @@ impl Step {
                     let advance = self.flow.operator.scan(&self.inputs, &rest, rows, &mut output).await?;
                     rest.start = advance.end;
                     // Copies of a row are stored as one, which can't be scanned a part at a time to suit a rate limit.
-                    net_rows += advance.net_rows.min(advance.rows_read as i64);
+                    // Those of an index stand for upstream rows that differ, and no limited view starts on one.
+                    let is_of_index = self.flow.upstream().is_some_and(|it| it != self.flow.inputs[0].relation);
+                    net_rows += advance.net_rows.min(if is_of_index { i64::MAX } else { advance.rows_read as i64 });
                     tokio::task::yield_now().await;
                     rows_left = if is_enough(meter.read()) { 0 } else { rows_left.saturating_sub(advance.rows_read) };
                 }

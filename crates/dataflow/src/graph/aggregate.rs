@@ -7,6 +7,7 @@ use seamline_store::{ArrangementId, Layout};
 
 use super::lower::{Lowering, Stream};
 use super::rows_of;
+use super::want::Input;
 use crate::operator::{Lens, Operator, Reading, Reduce};
 use crate::output::{Measure, Step};
 
@@ -71,16 +72,21 @@ impl Lowering<'_> {
             return self.reduce(vec![totals], readings);
         }
         let input = self.lower(input);
-        let inputs = tallies.into_iter().map(|(tally, measures)| self.tally(&input, keys, tally, measures)).collect();
-        self.reduce(inputs, readings)
+        let inputs = tallies.into_iter().map(|(tally, measures)| self.tally(&input, keys, tally, measures));
+        let (inputs, lenses): (Vec<_>, Vec<_>) = inputs.unzip();
+        let through_lens = |(input, reading): (usize, Reading)| match reading {
+            Reading::Value(column) => (input, Reading::Value(lenses[input].columns[column])),
+            _ => (input, reading),
+        };
+        self.reduce(inputs, readings.into_iter().map(through_lens).collect())
     }
 
-    fn tally(&mut self, input: &Stream, keys: &[usize], tally: Tally, measures: Vec<Measure>) -> ArrangementId {
+    fn tally(&mut self, input: &Stream, keys: &[usize], tally: Tally, measures: Vec<Measure>) -> Input {
         let group: Vec<usize> = (0..keys.len()).collect();
-        match tally {
+        let totals = match tally {
             Tally::Totals => self.totals(input, keys, &group, measures),
             Tally::DistinctTotals(column) => {
-                let values = self.tally(input, &[keys, &[column]].concat(), Tally::Totals, Vec::new());
+                let (values, _) = self.tally(input, &[keys, &[column]].concat(), Tally::Totals, Vec::new());
                 let distinct = self.reduce(vec![values], Vec::new());
                 self.totals(
                     &distinct,
@@ -92,9 +98,10 @@ impl Lowering<'_> {
             Tally::Values { column, descending } => {
                 let values = input.clone().select(&[keys, &[column]].concat());
                 let by_value = SortKey { descending, ..SortKey::ascending(keys.len()) };
-                self.arrange(&values, Layout::new(values.types.clone(), &group, &[by_value]))
+                return self.ordered(&values, Layout::new(values.types.clone(), &group, &[by_value]));
             }
-        }
+        };
+        (totals, Lens::clear(self.layout(totals).types().len()))
     }
 
     /// An arrangement of the columns `kept`, keyed by those of them in `key`, whose sums are `measures`.

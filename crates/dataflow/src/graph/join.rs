@@ -3,16 +3,14 @@
 use arrow::datatypes::DataType;
 use seamline_core::expr::Expr;
 use seamline_core::plan::JoinKind;
-use seamline_store::{ArrangementId, Layout};
+use seamline_store::Layout;
 
 use super::lower::{Lowering, Stream};
 use super::rows_of;
+use super::want::Input;
 use crate::operator::{Join, Lens, Operator};
 use crate::output::Step;
 use crate::scalar::Scalar;
-
-/// An input of a join, and what the join sees of it.
-pub(super) type Side = (ArrangementId, Lens);
 
 impl Lowering<'_> {
     pub(super) fn join(
@@ -49,17 +47,15 @@ impl Lowering<'_> {
     }
 
     /// Some rows, arranged by `key`. Those with a NULL in it match nothing, and are there for sure only if `is_padded`.
-    pub(super) fn side(&mut self, rows: &Stream, key: &[usize], is_padded: bool) -> Side {
-        if let Some((relation, lens)) = self.lens(rows)
-            && self.layout(rows_of(relation)).key_columns().into_iter().eq(key.iter().map(|&key| lens.columns[key]))
-        {
-            return (rows_of(relation), lens);
+    pub(super) fn side(&mut self, rows: &Stream, key: &[usize], is_padded: bool) -> Input {
+        if let Some(input) = self.keyed(rows, key) {
+            return input;
         }
         let rows = if is_padded { rows.clone() } else { rows.clone().then(Step::NotNull(key.to_vec())) };
         (self.arrange(&rows, Layout::new(rows.types.clone(), key, &[])), Lens::clear(rows.types.len()))
     }
 
-    pub(super) fn probe(&mut self, sides: [Side; 2], kind: JoinKind, condition: Option<Expr>) -> Stream {
+    pub(super) fn probe(&mut self, sides: [Input; 2], kind: JoinKind, condition: Option<Expr>) -> Stream {
         let mut types = Vec::new();
         for (input, lens) in &sides {
             let layout = self.layout(*input);

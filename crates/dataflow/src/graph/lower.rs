@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use seamline_core::RelationId;
+use seamline_core::catalog::View;
 use seamline_core::expr::Expr;
+use seamline_core::index::{Index, Want};
 use seamline_core::plan::{Plan, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
@@ -14,16 +16,27 @@ use crate::operator::{Compare, Lens, Operator, TopN, Window};
 use crate::output::{Sink, Step, Target};
 use crate::scalar::Scalar;
 
-pub(super) fn lower(view: RelationId, plan: &Plan, upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>) -> Graph {
+pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>) -> Graph {
     let errors = Arc::new(Layout::new(vec![DataType::Utf8; 2], &[0, 1], &[]));
     // The view's rows come first, and their layout is known last.
-    let mut lowering = Lowering { view, upstream, layouts: vec![errors; 2], flows: Vec::new(), lowered: Vec::new() };
+    let mut lowering = Lowering {
+        view: id,
+        upstream,
+        layouts: vec![errors; 2],
+        flows: Vec::new(),
+        lowered: Vec::new(),
+        supplies: &view.wants,
+        wants: Vec::new(),
+    };
 
-    let rows = lowering.lower(plan);
+    let rows = lowering.lower(&view.plan);
     let key = rows.key.clone().unwrap_or_else(|| (0..rows.types.len()).collect());
-    lowering.layouts[0] = Arc::new(Layout::new(rows.types.clone(), &key, &[]));
-    lowering.feed(&rows, rows_of(view));
-    Graph { layouts: lowering.layouts, flows: finish(lowering.flows) }
+    lowering.layouts[0] = Arc::new(match &view.index {
+        Some(index) => rows.layout_for(index),
+        None => Layout::new(rows.types.clone(), &key, &[]),
+    });
+    lowering.feed(&rows, rows_of(id));
+    Graph { layouts: lowering.layouts, flows: finish(lowering.flows), index: view.index.clone(), wants: lowering.wants }
 }
 
 /// Leaves out the scans of relations that turned out to be read in place. Of the others, one counts for each relation.
@@ -59,6 +72,12 @@ impl Stream {
         self.then(Step::Project(scalars))
     }
 
+    /// How an index keeps these rows, which have its columns.
+    pub fn layout_for(&self, index: &Index) -> Layout {
+        let order = index.order().zip(index.key.len()..).map(|(by, column)| SortKey { column, ..by });
+        Layout::new(self.types.clone(), &Vec::from_iter(0..index.key.len()), &Vec::from_iter(order))
+    }
+
     pub fn select(self, columns: &[usize]) -> Self {
         self.project(&columns.iter().copied().map(Expr::Column).collect::<Vec<_>>())
     }
@@ -66,11 +85,14 @@ impl Stream {
 
 pub(super) struct Lowering<'a> {
     view: RelationId,
-    upstream: &'a mut dyn FnMut(RelationId) -> Arc<Graph>,
-    layouts: Vec<Arc<Layout>>,
+    pub upstream: &'a mut dyn FnMut(RelationId) -> Arc<Graph>,
+    pub layouts: Vec<Arc<Layout>>,
     flows: Vec<Flow>,
     /// The stateful plans so far.
     lowered: Vec<(Plan, Stream)>,
+    /// The view's wants as the catalog has them, and those that have arisen so far.
+    pub supplies: &'a [Want],
+    pub wants: Vec<(Want, ArrangementId)>,
 }
 
 impl Lowering<'_> {
@@ -105,9 +127,12 @@ impl Lowering<'_> {
             }
             Plan::TopN { input, keys, order, ranking, limit } => {
                 let input = self.lower(input);
-                let rows = self.arrange(&input, Layout::new(input.types.clone(), keys, order));
-                let operator = Operator::TopN(TopN { order: order.clone(), ranking: *ranking, limit: *limit });
-                self.flow(operator, vec![rows], [input.types, vec![DataType::Int64]].concat(), Some(keys.clone()))
+                let (rows, Lens { columns, .. }) = self.ordered(&input, Layout::new(input.types.clone(), keys, order));
+                let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();
+                let operator = Operator::TopN(TopN { order, ranking: *ranking, limit: *limit });
+                let types = [self.layout(rows).types(), &[DataType::Int64]].concat();
+                let shown = [columns, vec![types.len() - 1]].concat();
+                Stream { key: Some(keys.clone()), ..self.flow(operator, vec![rows], types, None).select(&shown) }
             }
             Plan::Window { input, keys, order, functions } => {
                 let input = self.lower(input);
@@ -131,7 +156,7 @@ impl Lowering<'_> {
     }
 
     /// However often a view names a relation, it scans it once.
-    fn scan(&mut self, relation: RelationId, columns: &[usize]) -> Stream {
+    pub fn scan(&mut self, relation: RelationId, columns: &[usize]) -> Stream {
         let layout = (self.upstream)(relation).layout().clone();
         let (types, key) = (layout.types().to_vec(), Some(layout.key_columns()));
         for (index, flow) in self.flows.iter_mut().enumerate().filter(|(_, flow)| flow.inputs == [rows_of(relation)]) {
@@ -173,8 +198,12 @@ impl Lowering<'_> {
         }
     }
 
+    pub fn next_arrangement(&self) -> ArrangementId {
+        ArrangementId { relation: self.view, index: self.layouts.len() as u32 }
+    }
+
     pub fn arrange(&mut self, stream: &Stream, layout: Layout) -> ArrangementId {
-        let id = ArrangementId { relation: self.view, index: self.layouts.len() as u32 };
+        let id = self.next_arrangement();
         self.layouts.push(Arc::new(layout));
         self.feed(stream, id);
         id
@@ -205,7 +234,8 @@ impl Lowering<'_> {
         let upstream: Vec<_> = upstream.collect();
         let feeders = self.flows.iter().chain(upstream.iter().flat_map(|graph| graph.flows.iter().map(Arc::as_ref)));
         let round = feeders.filter(feeds_input).map(|flow| flow.round + 1).max().unwrap_or(0);
-        let scanned = inputs[0].relation;
+        let index = upstream.first().filter(|_| inputs[0].relation != self.view).and_then(|graph| graph.index.as_ref());
+        let scanned = index.map_or(inputs[0].relation, |index| index.on);
         self.flows.push(Flow {
             upstream: (![self.view, RelationId::UNIT, RelationId::CLOCK].contains(&scanned)).then_some(scanned),
             operator,

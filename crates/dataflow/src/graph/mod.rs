@@ -14,12 +14,14 @@
 mod aggregate;
 mod join;
 mod lower;
+mod want;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use seamline_core::catalog::Kind;
+use seamline_core::catalog::{Kind, View};
+use seamline_core::index::{Index, Want};
 use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,10 @@ pub(crate) struct Graph {
     pub layouts: Vec<Arc<Layout>>,
     /// Each flow, after all those that feed it. A table has none.
     pub flows: Vec<Arc<Flow>>,
+    /// Its shape, if it is an index.
+    pub index: Option<Index>,
+    /// Each with the arrangement that meets it, unless a shared index does.
+    pub wants: Vec<(Want, ArrangementId)>,
 }
 
 /// Reads arrangements through an operator, and feeds others.
@@ -70,7 +76,12 @@ impl Graph {
     }
 
     fn of_table(types: Vec<DataType>, key: &[usize]) -> Self {
-        Self { layouts: vec![Arc::new(Layout::new(types, key, &[]))], flows: Vec::new() }
+        Self {
+            layouts: vec![Arc::new(Layout::new(types, key, &[]))],
+            flows: Vec::new(),
+            index: None,
+            wants: Vec::new(),
+        }
     }
 }
 
@@ -78,6 +89,14 @@ impl Flow {
     /// The user's table or view that it scans, if it does. Such scans are the ones that are counted and rate-limited.
     pub fn upstream(&self) -> Option<RelationId> {
         self.upstream
+    }
+}
+
+/// Lists the wants of a view that is about to be created. If its upstream has gone, that will be refused anyway.
+pub fn list_wants(catalog: &Catalog, view: &mut View) {
+    if view.plan.upstream().into_iter().all(|upstream| catalog.get(upstream).is_some()) {
+        let wants = Graphs::default().lower(catalog, catalog.next_id(), view).wants;
+        view.wants = wants.into_iter().map(|(want, _)| want).collect();
     }
 }
 
@@ -107,11 +126,16 @@ impl Graphs {
                     }
                     Kind::Table { key } => Graph::of_table(types.collect(), key),
                     Kind::PlainView(_) => unreachable!("no plan reads a plain view"),
-                    Kind::View(view) => lower::lower(id, &view.plan, &mut |upstream| self.get(catalog, upstream)),
+                    Kind::View(view) => self.lower(catalog, id, view),
                 }
             }
         });
         self.0.entry(id).or_insert(graph).clone()
+    }
+
+    /// The graph of a view that needn't be in `catalog`, though all that it reads is.
+    pub fn lower(&mut self, catalog: &Catalog, id: RelationId, view: &View) -> Graph {
+        lower::lower(id, view, &mut |upstream| self.get(catalog, upstream))
     }
 
     pub fn forget(&mut self, id: RelationId) {

@@ -1,4 +1,4 @@
-//! How a join sees an arrangement that was not made for it, such as a table's own rows.
+//! How an operator sees an arrangement that was not made for it, such as a table's own rows.
 //!
 //! A private arrangement holds rows that have been filtered and cut down to the columns needed. A lens does the same
 //! to rows as they are read. It meets only the rows that are looked up, so none of its filters may be able to fail: the
@@ -28,14 +28,20 @@ impl Lens {
         Self { filters: Vec::new(), columns: (0..width).collect() }
     }
 
+    /// The same rows and columns, of an arrangement that has them in other places.
+    pub fn moved(&self, place: impl Fn(usize) -> usize) -> Self {
+        let filters = self.filters.iter().map(|filter| Scalar::from(&filter.expr().moved(&place)));
+        Self { filters: filters.collect(), columns: self.columns.iter().map(|&column| place(column)).collect() }
+    }
+
     /// The columns that it shows or tests.
     pub fn reads(&self) -> impl Iterator<Item = usize> {
         self.filters.iter().map(Scalar::expr).flat_map(Expr::columns).chain(&self.columns).copied()
     }
 
-    /// The columns to unpack, unless that is all of them.
+    /// The columns to unpack, unless that is all of them. A key may hold a column twice, of which it shows only one.
     pub(super) fn wanted(&self, layout: &Layout) -> Option<Vec<usize>> {
-        let wanted = Vec::from_iter(self.reads());
+        let wanted = Vec::from_iter(self.reads().chain(layout.key_columns()));
         (0..layout.types().len()).any(|column| !wanted.contains(&column)).then_some(wanted)
     }
 

@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::prelude::*;
+use seamline_control::indexes;
 use seamline_core::catalog::{Column, Definition, Kind, Placement, Relation, View, ViewState};
 use seamline_core::cluster::{PartitionScan, Read};
 use seamline_core::expr::Selection;
@@ -137,14 +138,8 @@ impl Cluster {
     }
 
     pub fn create_view(&mut self, plan: Plan, rate_limit: Option<u64>, placement: Placement) -> RelationId {
-        let view = View {
-            sql: Default::default(),
-            plan: Arc::new(plan),
-            state: ViewState::Queued,
-            rate_limit,
-            placement,
-            replaces: None,
-        };
+        let mut view = View { rate_limit, placement, ..View::new(Default::default(), plan) };
+        seamline_dataflow::list_wants(&self.catalog, &mut view);
         self.create(view.plan.width(), Kind::View(view))
     }
 
@@ -281,6 +276,7 @@ impl Cluster {
     }
 
     async fn run_epoch(&mut self, commit: bool) -> Vec<Result<u64>> {
+        indexes::sweep(&self.catalog).into_iter().for_each(|definition| self.define(definition));
         self.start_queued_views();
         self.epoch = self.epoch.next();
         let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
@@ -296,6 +292,7 @@ impl Cluster {
             let uploads = try_join_all(sealed.iter_mut().map(|sealed| sealed.upload.take().unwrap()));
             self.uploading = Some((self.epoch, self.catalog.clone(), self.tables.clone(), Box::pin(uploads)));
         }
+        indexes::settle(&self.catalog).into_iter().for_each(|definition| self.define(definition));
         self.advance_views(sealed.iter().flat_map(|sealed| &sealed.report.builds).collect());
 
         // Sometimes the next barrier comes at once, while steps are still running.
@@ -308,10 +305,9 @@ impl Cluster {
 
     fn start_queued_views(&mut self) {
         let catalog = self.catalog.clone();
-        for (id, relation) in catalog.iter() {
-            let is_queued = relation.view().is_some_and(|view| view.state == ViewState::Queued);
-            if is_queued && relation.upstream().iter().all(|&upstream| catalog.get(upstream).unwrap().is_ready()) {
-                self.define(Definition::SetState(id, ViewState::Backfilling { stage: 0 }));
+        for (id, view) in catalog.views().filter(|(_, view)| view.state == ViewState::Queued) {
+            if view.plan.upstream().iter().all(|&upstream| catalog.get(upstream).unwrap().is_ready()) {
+                indexes::start(&catalog, id, view).into_iter().for_each(|definition| self.define(definition));
             }
         }
     }

@@ -72,7 +72,7 @@ async fn random_history(seed: u64, shapes: &[Shape], depth: u32) {
             cluster.put(table, (0..count).map(|_| random_put(rng, table == tables[0], 20 + step)).collect());
         }
         let views: Vec<_> =
-            cluster.catalog.iter().filter(|(_, relation)| relation.view().is_some()).map(|(id, _)| id).collect();
+            cluster.catalog.views().filter(|(_, view)| view.index.is_none()).map(|(id, _)| id).collect();
         match rng.random_range(0..20) {
             0..3 if views.len() < 4 => {
                 // Only small views are built on, so that recomputing stays quick.
@@ -81,7 +81,11 @@ async fn random_history(seed: u64, shapes: &[Shape], depth: u32) {
                 let relations = tables.iter().chain(&views).filter(|id| is_small(id));
                 let relations: Vec<_> =
                     relations.map(|&id| (id, cluster.catalog.get(id).unwrap().columns.len())).collect();
-                let plan = Planner { rng, shapes, relations }.plan(depth);
+                let mut plan = Planner { rng, shapes, relations }.plan(depth);
+                // Views that are alike share what they can.
+                if let Some(&twin) = views.choose(rng).filter(|_| rng.random_bool(0.4)) {
+                    plan = Plan::clone(&cluster.catalog.get(twin).unwrap().view().unwrap().plan);
+                }
                 let placement = *[Placement::Owner, Placement::Other].choose(rng).unwrap();
                 cluster.create_view(plan, *[None, Some(12), Some(40)].choose(rng).unwrap(), placement);
             }

@@ -45,7 +45,7 @@ fn edits_in_one_epoch_each_see_those_before() {
             edit(&mut cluster, table, Action::Update(Selection::default(), vec![Expr::Column(0), Op::Add.of(&[1, 1])]));
         }
         let pins = vec![Pin { column: 0, values: batch_of(&[vec![Some(0)], vec![Some(77)]], 1) }];
-        edit(&mut cluster, table, Action::Delete(Selection { filter: None, pins }));
+        edit(&mut cluster, table, Action::Delete(Selection { pins, ..Selection::default() }));
         expect(cluster, table, &[Ok(10), Ok(10), Ok(10), Ok(1)], rows((1..10).map(|key| (key, key * 8)))).await;
     });
 }
@@ -110,7 +110,7 @@ fn no_epoch_waits_for_the_scan_of_an_edit_which_then_sees_the_rows_that_changed_
         cluster.tuning.search_rows = 0;
         cluster.restart(1).await;
         cluster.slow_reads(Duration::from_secs(5));
-        let delete = Action::Delete(Selection { filter: Some(Op::Less.of(&[0, 1])), pins: Vec::new() });
+        let delete = Action::Delete(Selection { filter: Some(Op::Less.of(&[0, 1])), ..Selection::default() });
 
         let began = Instant::now();
         edit(&mut cluster, table, delete.clone());

@@ -1,4 +1,4 @@
-//! `CREATE MATERIALIZED VIEW`, from the definition until the view can be read.
+//! `CREATE MATERIALIZED VIEW` or `CREATE INDEX`, from the definition until the view can be read.
 //!
 //! The cluster builds the view whether or not anyone waits, so the wait changes nothing and can be abandoned, as it is
 //! when the connection is lost. Only an interrupt drops the view. How the wait ends is read from a committed catalog,
@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use seamline_core::catalog::{Kind, ViewState};
+use seamline_core::catalog::{Kind, Relation, ViewState};
 use seamline_core::cluster::{Command, ViewStatus};
 use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
@@ -24,11 +24,8 @@ impl Session {
         let (Command::Create { relation, .. } | Command::Replace(relation)) = &mut command else {
             unreachable!("a command that creates a view")
         };
-        if let Kind::View(view) = &mut relation.kind {
-            view.rate_limit = self.settings.backfill_rate_limit();
-            view.placement = self.settings.backfill_placement();
-        }
-        let name = relation.name.clone();
+        self.apply_settings(relation);
+        let name = format!("{} \"{}\"", relation.noun(), relation.name);
         // This can't be interrupted: until it returns, there is no id to drop.
         let created = self.command(command, &Interrupt::default()).await?;
         let Some(&view) = created.first() else { return Ok(()) };
@@ -36,7 +33,7 @@ impl Session {
             if self.settings.background_ddl() {
                 return Ok(());
             }
-            self.notice(format!("materialized view \"{name}\" is defined; waiting for its backfill"));
+            self.notice(format!("{name} is defined; waiting for its backfill"));
             tokio::select! {
                 result = self.until_ready(view, &name) => result,
                 never = self.report_progress(view) => match never {},
@@ -53,6 +50,13 @@ impl Session {
         result
     }
 
+    pub(super) fn apply_settings(&self, view: &mut Relation) {
+        if let Kind::View(view) = &mut view.kind {
+            view.rate_limit = self.settings.backfill_rate_limit();
+            view.placement = self.settings.backfill_placement();
+        }
+    }
+
     async fn until_ready(&self, view: RelationId, name: &str) -> Result<()> {
         loop {
             let (epoch, state) = self.committed_state(view).await?;
@@ -62,16 +66,16 @@ impl Session {
                     let _ = timeout(PROGRESS_INTERVAL, self.cluster.commit_after(epoch)).await;
                 }
                 Some(ViewState::Ready { rows_scanned }) => {
-                    self.notice(format!("materialized view \"{name}\" is ready: {rows_scanned} rows scanned"));
+                    self.notice(format!("{name} is ready: {rows_scanned} rows scanned"));
                     return Ok(());
                 }
                 Some(ViewState::Failed(reason)) => {
                     // The client hears the reason here, so nothing needs to stay behind to show it.
-                    let refusal = SqlState::REFUSED.error(format!("materialized view \"{name}\" is refused: {reason}"));
+                    let refusal = SqlState::REFUSED.error(format!("{name} is refused: {reason}"));
                     return self.cancel_view(view, name, refusal).await;
                 }
                 None => {
-                    let message = format!("materialized view \"{name}\" was dropped before it was ready");
+                    let message = format!("{name} was dropped before it was ready");
                     return Err(SqlState::CANCELLED.error(message));
                 }
             }
@@ -101,7 +105,7 @@ impl Session {
             self.committed_state(view).await
         };
         let Ok(committed) = timeout(CANCEL_PATIENCE, cancel).await else {
-            let message = format!("{}, but the drop of materialized view \"{name}\" is not confirmed", cause.message);
+            let message = format!("{}, but the drop of {name} is not confirmed", cause.message);
             return Err(SqlState::OUTCOME_UNKNOWN.error(message));
         };
         match committed? {

@@ -18,7 +18,7 @@ use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result, SqlState};
-use seamline_sql::{Claim, Context, Control, CopyIn, CopyStyle, Description, Parsed, Query, Statement, Type};
+use seamline_sql::{Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Parsed, Query, Statement, Type};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -112,6 +112,13 @@ impl Session {
         self.recent = None;
         match statement {
             Statement::Query(query) => return Ok(Response::Rows(self.read(query, snapshot, interrupt).await?)),
+            Statement::Explain(mut explain) => {
+                if let Explain::View(view) = &mut explain {
+                    self.apply_settings(view);
+                }
+                let query = explain.into_query(&*snapshot)?;
+                return Ok(Response::Rows(self.read(query, snapshot, interrupt).await?));
+            }
             Statement::CopyOut(query, style) => {
                 return Ok(Response::CopyOut(self.read(query, snapshot, interrupt).await?, style));
             }
@@ -228,7 +235,10 @@ impl Session {
         let (snapshot, tag, parsed) = (self.snapshot().await?, parsed.tag(), parsed.clone());
         let statement = self.in_context(&*snapshot, move |context| parsed.plan(context, &parameters)).await?;
         self.login.require(snapshot.catalog(), statement.role(self.login.name()))?;
-        if !matches!(statement, Statement::Query(_) | Statement::CopyOut(..) | Statement::Command(Command::Flush)) {
+        if !matches!(
+            statement,
+            Statement::Query(_) | Statement::Explain(_) | Statement::CopyOut(..) | Statement::Command(Command::Flush)
+        ) {
             self.transaction().allow_write(tag)?;
         }
         Ok((statement, snapshot))

@@ -14,7 +14,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::{
-    Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, ViewStatus,
+    Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, Subject,
+    ViewStatus,
 };
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
@@ -167,6 +168,10 @@ struct FakeSnapshot {
 
 #[async_trait]
 impl Snapshot for FakeSnapshot {
+    fn explain(&self, _: Subject) -> Vec<String> {
+        Vec::new()
+    }
+
     async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>> {
         Ok(BTreeMap::new())
     }

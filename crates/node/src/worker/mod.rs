@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
+use seamline_core::catalog::Kind;
 use seamline_core::cluster::{Cluster, Command, Outcome, PartitionScan, Producer, Snapshot, Status};
 use seamline_core::write::Write;
 use seamline_core::{Addresses, Epoch, Error, Generation, RelationId, Result, SqlState};
@@ -207,7 +208,12 @@ impl Shared {
         }
     }
 
-    async fn command(&self, command: Command) -> Result<Outcome> {
+    async fn command(&self, mut command: Command) -> Result<Outcome> {
+        if let Command::Create { relation, .. } | Command::Replace(relation) = &mut command
+            && let Kind::View(view) = &mut relation.kind
+        {
+            seamline_dataflow::list_wants(&self.snapshots.latest().await?.catalog, view);
+        }
         let can_be_repeated = matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_));
         match self.leader()?.ask(|ticket| ToLeader::Command(ticket, command)).await? {
             Some(FromLeader::Outcome(_, outcome)) => outcome,

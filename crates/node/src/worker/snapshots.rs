@@ -12,11 +12,14 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
+use seamline_control::indexes;
 use seamline_control::{Horizon, Reads};
-use seamline_core::cluster::{Read, Snapshot, Stored};
+use seamline_core::catalog::Kind;
+use seamline_core::cluster::{Read, Snapshot, Stored, Subject};
+use seamline_core::index::Want;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState};
-use seamline_dataflow::{Caller, Host};
+use seamline_dataflow::{Caller, Host, explain, list_wants};
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -185,6 +188,21 @@ impl Snapshot for Pinned {
             stream.or_else(judge).boxed()
         };
         Ok(streams.into_iter().map(pinned).collect())
+    }
+
+    fn explain(&self, subject: Subject) -> Vec<String> {
+        let catalog = &self.catalog;
+        match subject {
+            Subject::Read(read) => vec![explain::read(catalog, &read, self.commit.ownership.partition_count())],
+            Subject::View(mut relation) => {
+                if let Kind::View(view) = &mut relation.kind {
+                    list_wants(catalog, view);
+                    let met = |want: &Want| Want { supply: indexes::choose(catalog, view, want), ..want.clone() };
+                    view.wants = view.wants.iter().map(met).collect();
+                }
+                explain::view(catalog, &relation)
+            }
+        }
     }
 
     async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>> {

@@ -47,7 +47,7 @@ impl Shared {
 }
 
 fn committed_view(latest: &Pinned, id: RelationId, present: &[ViewStatus]) -> Option<ViewStatus> {
-    let relation = latest.catalog.get(id)?;
+    let relation = latest.catalog.get(id).filter(|relation| relation.is_named())?;
     let (name, state) = (relation.name.clone(), relation.view()?.state.clone());
     let scanned = match state {
         ViewState::Ready { rows_scanned } => RowsScanned { so_far: rows_scanned, total: rows_scanned },

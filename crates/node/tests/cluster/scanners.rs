@@ -1,11 +1,10 @@
 //! Workers that are only for backfills.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::RelationId;
-use seamline_core::catalog::{Kind, Placement, Relation, View, ViewState};
+use seamline_core::catalog::{Kind, Relation, View};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::plan::Plan;
 use seamline_core::write::Write;
@@ -17,10 +16,8 @@ use crate::rig::{Rig, TABLE, row, rows, rows_of};
 /// Starts a copy of the table, at ten rows a second.
 async fn copy_slowly(worker: &Worker) -> RelationId {
     let columns = worker.snapshot().await.unwrap().catalog().get(TABLE).unwrap().columns.clone();
-    let plan = Arc::new(Plan::Scan { relation: TABLE, columns: vec![0] });
-    let (state, placement) = (ViewState::Queued, Placement::Owner);
-    let kind =
-        Kind::View(View { sql: Default::default(), plan, state, rate_limit: Some(10), placement, replaces: None });
+    let view = View::new(Default::default(), Plan::Scan { relation: TABLE, columns: vec![0] });
+    let kind = Kind::View(View { rate_limit: Some(10), ..view });
     let relation = Relation { name: "copy".into(), columns, kind, source: None };
     worker.command(Command::Create { relation, if_not_exists: false }).await.unwrap().relations[0]
 }

@@ -15,7 +15,7 @@ use seamline_model::{Row, clock_at, recompute, rows_of};
 use seamline_store::{ArrangementId, Catalogs, Manifest};
 
 use super::ledger::Table;
-use super::{Audit, at_once, contents};
+use super::{Audit, at_once, contents, indexes};
 use crate::clock;
 use crate::marks::Mark;
 
@@ -112,6 +112,7 @@ impl Audit {
         tracing::info!("{committed}");
         if let Some(last) = self.latest() {
             compare_views(&last, &committed);
+            indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);
             compare_scans(&last, &committed, &self.ledger.unpaused);
         }
         self.history.insert(epoch, Arc::new(committed));
@@ -191,6 +192,10 @@ fn compare_views(last: &Committed, next: &Committed) {
         Mark::ViewCreated.hit_if(before.is_none());
         Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));
         let (ViewState::Ready { rows_scanned }, false) = (&view.state, was_ready) else { continue };
+        // It was scanned for by the view that built it, unless it has just lost its name.
+        if !relation.is_named() {
+            continue;
+        }
         Mark::ViewReady.hit();
         Mark::ViewOfConstants.hit_if(relation.upstream().is_empty());
         Mark::ViewRaisedError.hit_if(next.rows[&id].is_err());

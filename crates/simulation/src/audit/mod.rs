@@ -6,6 +6,7 @@
 //! * Nothing that is needed may be deleted ([`objects`]).
 
 mod commits;
+mod indexes;
 pub mod ledger;
 mod objects;
 mod steps;

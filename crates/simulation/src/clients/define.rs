@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use seamline_core::catalog::{Column, Kind, Noun, Placement, Relation, View, ViewState};
+use seamline_core::catalog::{Column, Kind, Noun, Placement, Relation, View};
 use seamline_core::cluster::{Cluster, Command};
+use seamline_core::index::Index;
+use seamline_core::plan::Plan;
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_model::{Planner, SHAPES, recompute};
 use tokio::time::sleep;
@@ -35,12 +37,25 @@ impl Session {
 
     pub(super) async fn create_view(&self) -> Result<()> {
         let Some(view) = self.random_view(self.id_of(Table::Static)?) else { return Ok(()) };
-        let name = format!("v{}", self.world.audit().ledger.relations.len());
-        tracing::info!("creating {name}: {view:?}");
+        self.create(relation(self.next_name(), Kind::View(view))).await
+    }
+
+    pub(super) async fn share(&self) -> Result<()> {
+        let Some(sharer) = self.random_sharer(self.next_name()) else { return Ok(()) };
+        self.create(sharer).await
+    }
+
+    fn next_name(&self) -> String {
+        format!("v{}", self.world.audit().ledger.relations.len())
+    }
+
+    async fn create(&self, relation: Relation) -> Result<()> {
+        let name = relation.name.clone();
+        tracing::info!("creating {name}: {:?}", relation.kind);
         let latest = self.world.audit().latest().expect("a commit");
-        let upstream = view.plan.upstream().into_iter().filter_map(|id| Some(latest.catalog.get(id)?.name.clone()));
+        let upstream = relation.upstream().into_iter().filter_map(|id| Some(latest.catalog.get(id)?.name.clone()));
         self.world.audit().ledger.propose(&name, upstream);
-        let create = Command::Create { relation: relation(name.clone(), Kind::View(view)), if_not_exists: false };
+        let create = Command::Create { relation, if_not_exists: false };
         let outcome = self.worker.command(create).await;
 
         let mut audit = self.world.audit();
@@ -79,15 +94,14 @@ impl Session {
 
     /// Drops or cancels a view, with those that read it.
     pub(super) async fn drop_view(&self) -> Result<()> {
-        let Some((id, name)) = self.random_victim() else { return Ok(()) };
-        let drop =
-            Command::Drop { names: vec![name.clone()], noun: Noun::MaterializedView, if_exists: true, cascade: true };
+        let Some((id, name, noun)) = self.random_victim() else { return Ok(()) };
+        let drop = Command::Drop { names: vec![name.clone()], noun, if_exists: true, cascade: true };
         let is_cancel = dice::chance(0.4);
         tracing::info!("dropping {name}");
         let outcome = self.worker.command(if is_cancel { Command::Cancel(id) } else { drop }).await?;
 
         let mut audit = self.world.audit();
-        match audit.latest().expect("a commit").catalog.get(id) {
+        match audit.latest().expect("a commit").catalog.get(id).filter(|it| it.is_named()) {
             Some(view) => {
                 let was_too_late = is_cancel && view.is_ready() && outcome.relations.is_empty();
                 assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
@@ -146,6 +160,7 @@ impl Session {
         let is_small = |id| latest.rows[&id].as_ref().map_or(0, Vec::len) <= MAX_ROWS;
         let usable = latest.catalog.iter().filter(|(id, relation)| {
             audit.ledger.relations.get(&relation.name) == Some(&Life::Alive)
+                && relation.index().is_none()
                 && is_small(*id)
                 && (*id != unchanging || is_loaded)
         });
@@ -162,30 +177,42 @@ impl Session {
             return None;
         }
         let (rate_limit, placement) = (dice::pick(&RATE_LIMITS), dice::pick(&[Placement::Owner, Placement::Other]));
-        Some(View {
-            sql: Default::default(),
-            plan: Arc::new(plan),
-            state: ViewState::Queued,
-            rate_limit,
-            placement,
-            replaces: None,
-        })
+        Some(View { rate_limit, placement, ..View::new(Default::default(), plan) })
+    }
+
+    /// Something that has use for the same indexes as a view that exists: its twin, or an index by a key that it wants.
+    fn random_sharer(&self, name: String) -> Option<Relation> {
+        let audit = self.world.audit();
+        let latest = audit.latest()?;
+        let entered = Vec::from_iter(latest.catalog.iter().map(|(_, it)| it).filter(|it| is_entered(it)));
+        let is_alive = |it: &&&Arc<Relation>| audit.ledger.relations.get(&it.name) == Some(&Life::Alive);
+        let views = Vec::from_iter(
+            entered.iter().filter(is_alive).filter_map(|it| it.view()).filter(|it| !it.wants.is_empty()),
+        );
+        let view =
+            (!views.is_empty() && entered.len() < Table::ALL.len() + 2 * MAX_VIEWS).then(|| dice::pick(&views))?;
+        if dice::chance(0.25) {
+            let Index { on, key, .. } = dice::pick(&view.wants).index;
+            return Some(Relation::of_index(name, Index::new(on, key, &[], 0..3), latest.catalog.get(on)?));
+        }
+        let twin = View::new(Default::default(), Plan::clone(&view.plan));
+        Some(relation(name, Kind::View(View { rate_limit: dice::pick(&[None, None, Some(20)]), ..twin })))
     }
 
     /// Dooms a view, and all that may read it.
-    fn random_victim(&self) -> Option<(RelationId, String)> {
+    fn random_victim(&self) -> Option<(RelationId, String, Noun)> {
         let mut audit = self.world.audit();
         let latest = audit.latest()?;
         let views = Vec::from_iter(latest.catalog.iter().filter(|(_, it)| it.view().is_some() && is_entered(it)));
         let (id, victim) = (!views.is_empty()).then(|| dice::pick(&views))?;
         audit.ledger.doom(&victim.name);
-        Some((id, victim.name.clone()))
+        Some((id, victim.name.clone(), victim.noun()))
     }
 }
 
 /// Whether it is in the ledger.
 fn is_entered(relation: &Relation) -> bool {
-    !relation.name.starts_with(REPLACED)
+    relation.is_named() && !relation.name.starts_with(REPLACED)
 }
 
 fn relation(name: String, kind: Kind) -> Relation {

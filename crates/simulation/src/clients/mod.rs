@@ -20,6 +20,8 @@ use crate::world::{Name, World};
 pub enum Task {
     CreateTables,
     CreateView,
+    /// Creates a view or an index that overlaps with a view that exists.
+    Share,
     ReplaceView,
     DropView,
     SetRateLimit,
@@ -50,6 +52,7 @@ impl Session {
         let outcome = match task {
             Task::CreateTables => self.create_tables().await,
             Task::CreateView => self.create_view().await,
+            Task::Share => self.share().await,
             Task::ReplaceView => self.replace_view().await,
             Task::DropView => self.drop_view().await,
             Task::SetRateLimit => self.set_rate_limit().await,

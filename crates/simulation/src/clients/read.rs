@@ -73,7 +73,8 @@ impl Session {
 
     async fn read(&self, snapshot: &dyn Snapshot, relation: RelationId) -> Result<()> {
         let reading = async {
-            let read = Read { relation, selection: Selection::default(), columns: vec![0, 1, 2] };
+            let columns = (0..snapshot.catalog().get(relation).expect("a relation to read").columns.len()).collect();
+            let read = Read { relation, selection: Selection::default(), columns };
             let batches: Vec<_> = stream::iter(snapshot.read(read).await?).flatten().try_collect().await?;
             let mut rows: Vec<_> = batches.iter().flat_map(rows_of).collect();
             rows.sort();

@@ -1,10 +1,13 @@
 //! Tables and views, as they are defined and shown. A constraint that would not be enforced is refused.
 
+use std::sync::Arc;
+
 use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, Expr, ObjectName, PrimaryKeyConstraint, TableConstraint,
 };
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql, View};
 use seamline_core::cluster::Command;
+use seamline_core::index::Index;
 use seamline_core::{RelationId, Result, SqlState};
 
 use super::expr::sql_type;
@@ -13,7 +16,7 @@ use super::{Binder, MAX_COLUMNS};
 use crate::error::{
     DUPLICATE_COLUMN, INVALID_TABLE_DEFINITION, SYNTAX_ERROR, TOO_MANY_COLUMNS, UNDEFINED_COLUMN, refuse, unsupported,
 };
-use crate::parse::{NewView, fold, offset, reparse};
+use crate::parse::{NewIndex, NewView, fold, offset, reparse};
 use crate::read::Query;
 use crate::rel::Rel;
 use crate::scalar::Scalar;
@@ -160,22 +163,48 @@ impl Binder<'_> {
         Ok(table)
     }
 
-    fn existing(&self, name: &ObjectName) -> Result<&Relation> {
+    pub(super) fn create_index(&mut self, new: &NewIndex) -> Result<Statement> {
+        let (id, on) = self.existing(&new.on)?;
+        if !matches!(on.noun(), Noun::Table | Noun::MaterializedView) {
+            return Err(SqlState::WRONG_KIND.error(format!("cannot create index on relation \"{}\"", on.name)));
+        }
+        let column = |name: &String| {
+            let place = on.columns.iter().position(|column| column.name == *name);
+            place.ok_or_else(|| UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
+        };
+        let columns = |names: &Vec<String>| names.iter().map(column).collect::<Result<Vec<_>>>();
+        let rest = new.include.as_ref().map_or_else(|| Ok((0..on.columns.len()).collect()), columns)?;
+        let index = Index::new(id, columns(&new.key)?, &[], rest);
+
+        let stem = format!("{}_{}", on.name, new.key.join("_"));
+        let suffixes = (0..).map(|taken| if taken == 0 { "idx".into() } else { format!("idx{taken}") });
+        // A name has at most 63 bytes.
+        let names = suffixes.map(|suffix| format!("{}_{suffix}", &stem[..stem.floor_char_boundary(62 - suffix.len())]));
+        let name = new.name.clone().or_else(|| { names }.find(|name| self.context.catalog.find(name).is_none()));
+        let relation = Relation::of_index(name.expect("endless names"), index, on);
+        Ok(Statement::CreateView(Command::Create { relation, if_not_exists: new.if_not_exists }))
+    }
+
+    fn existing(&self, name: &ObjectName) -> Result<(RelationId, &Arc<Relation>)> {
         let name = self.own_name(name)?;
         let missing = || SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"));
-        Ok(self.context.catalog.find(&name).ok_or_else(missing)?.1)
+        self.context.catalog.find(&name).ok_or_else(missing)
     }
 
     pub(super) fn show_create(&mut self, name: &ObjectName) -> Result<Query> {
-        let statement = Scalar::literal(Type::Text, written::statement(self.existing(name)?, self.context.catalog));
+        let statement = Scalar::literal(Type::Text, written::statement(self.existing(name)?.1, self.context.catalog));
         let table = self.table(Rel::unit(), vec![("create_statement".into(), statement.into())])?;
         Ok(self.finish(table))
     }
 
     /// A view is never stale, so all that is left to do is to commit what has arrived.
     pub(super) fn refresh(&self, name: &ObjectName) -> Result<Command> {
-        match self.existing(name)? {
-            view if view.view().is_some() => Ok(Command::Flush),
+        self.materialized(name).map(|_| Command::Flush)
+    }
+
+    pub(super) fn materialized(&self, name: &ObjectName) -> Result<&Relation> {
+        match self.existing(name)?.1 {
+            view if view.view().is_some() => Ok(view),
             other => Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a materialized view", other.name))),
         }
     }

@@ -178,6 +178,9 @@ impl Binder<'_> {
             );
         }
         match (schema.as_deref(), self.context.catalog.find(&name)) {
+            (None, Some((_, relation))) if relation.index().is_some() => {
+                Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
+            }
             (None, Some((id, relation))) => {
                 self.refer(id, written, has_alias);
                 if let Kind::PlainView(sql) = &relation.kind {

@@ -33,6 +33,7 @@ use self::coerce::Value;
 use self::query::Table;
 use self::subquery::Subquery;
 use crate::error::{SYNTAX_ERROR, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
+use crate::explain::Explain;
 use crate::parse::{Syntax, fold, is_reserved};
 use crate::read::Query;
 use crate::rel::{Aggregate, Rel, Window};
@@ -165,6 +166,15 @@ impl<'a> Binder<'a> {
                 }
             }
             Syntax::CreateView(view) => self.create_view(view)?,
+            Syntax::CreateIndex(index) => self.create_index(index)?,
+            Syntax::Explain(subject) => Statement::Explain(match self.statement(subject)? {
+                Statement::Query(query) => Explain::Query(query),
+                Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation)) => {
+                    Explain::View(relation)
+                }
+                _ => unreachable!("nothing else is parsed after EXPLAIN"),
+            }),
+            Syntax::ExplainExisting(name) => Statement::Explain(Explain::View(self.materialized(name)?.clone())),
             Syntax::ShowCreate(name) => Statement::Query(self.show_create(name)?),
             Syntax::Refresh(name) => Statement::Command(self.refresh(name)?),
             &Syntax::Rename { ref name, noun, if_exists, ref column, ref to } => {

@@ -1,5 +1,6 @@
-//! `CREATE`, `ALTER` and `DROP` of tables and views.
+//! `CREATE`, `ALTER` and `DROP` of tables, views and indexes.
 
+use datafusion::sql::sqlparser::ast::{Expr, OrderByExpr};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -7,7 +8,7 @@ use seamline_core::catalog::Noun;
 use seamline_core::source::Secret;
 use seamline_core::{Result, SqlState};
 
-use super::{NewView, Reader, Syntax, fold, offset};
+use super::{NewIndex, NewView, Reader, Syntax, fold, offset};
 use crate::error::{SYNTAX_ERROR, unsupported};
 
 impl Reader<'_> {
@@ -58,6 +59,50 @@ impl Reader<'_> {
         }
         self.eat("with data");
         Ok(Syntax::CreateView(NewView { name, noun, if_not_exists, replace, columns, query, at }))
+    }
+
+    /// No index holds up writes, so `CONCURRENTLY` changes nothing.
+    pub(super) fn create_index(&mut self) -> Result<Syntax> {
+        self.eat("concurrently");
+        let if_not_exists = self.eat("if not exists");
+        let name =
+            if !if_not_exists && self.word(0).as_deref() == Some("on") { None } else { Some(self.identifier()?) };
+        self.with(|parser| parser.expect_keyword(Keyword::ON))?;
+        self.eat("only");
+        let on = self.name()?;
+        let _ = self.eat("using btree") || self.eat("using hash");
+        self.no_more("CREATE INDEX")?;
+        let key = self.index_columns()?;
+        let include = if self.eat("include") { Some(self.index_columns()?) } else { None };
+        self.no_more("CREATE INDEX")?;
+        Ok(Syntax::CreateIndex(NewIndex { name, if_not_exists, on, key, include }))
+    }
+
+    /// An index never orders a read's answer, so its columns' directions change nothing.
+    fn index_columns(&mut self) -> Result<Vec<String>> {
+        self.with(|parser| parser.expect_token(&Token::LParen))?;
+        let columns = self.with(|parser| parser.parse_comma_separated(Parser::parse_order_by_expr))?;
+        self.no_more("CREATE INDEX")?;
+        self.with(|parser| parser.expect_token(&Token::RParen))?;
+        let name = |column: OrderByExpr| match column.expr {
+            Expr::Identifier(name) => Ok(fold(&name)),
+            _ => Err(unsupported("an index on an expression")),
+        };
+        columns.into_iter().map(name).collect()
+    }
+
+    pub(super) fn explain(&mut self) -> Result<Syntax> {
+        if self.eat("materialized view") || self.eat("index") {
+            return Ok(Syntax::ExplainExisting(self.name()?));
+        }
+        let is_option = |word: &str| ["analyze", "analyse", "verbose", "explain"].contains(&word);
+        if self.word(0).is_none_or(|word| is_option(&word)) {
+            return Err(unsupported("EXPLAIN with options"));
+        }
+        match self.statement()? {
+            ("SELECT" | "CREATE MATERIALIZED VIEW" | "CREATE INDEX", subject) => Ok(Syntax::Explain(Box::new(subject))),
+            (tag, _) => Err(unsupported(format!("EXPLAIN of {tag}"))),
+        }
     }
 
     pub(super) fn drop(&mut self, noun: Noun) -> Result<Syntax> {

@@ -55,6 +55,10 @@ pub enum Syntax {
     },
     CopyOut(Box<ast::Query>, Vec<(String, Option<String>)>),
     CreateView(NewView),
+    CreateIndex(NewIndex),
+    /// Of a query, or of the creation of a view or an index.
+    Explain(Box<Syntax>),
+    ExplainExisting(ObjectName),
     Rename {
         name: ObjectName,
         noun: Noun,
@@ -82,6 +86,15 @@ pub struct NewView {
     pub query: Box<ast::Query>,
     /// Where the query is in the text.
     pub at: Range<usize>,
+}
+
+pub struct NewIndex {
+    pub name: Option<String>,
+    pub if_not_exists: bool,
+    pub on: ObjectName,
+    pub key: Vec<String>,
+    /// The other columns that it is to have, unless that is all of them.
+    pub include: Option<Vec<String>>,
 }
 
 /// Reads a query or an expression that was stored as text.
@@ -133,7 +146,7 @@ impl<'a> Reader<'a> {
     }
 
     fn statement(&mut self) -> Result<(&'static str, Syntax)> {
-        if ["table", "view", "materialized view"].iter().any(|noun| self.eat(&format!("show create {noun}"))) {
+        if ["table", "view", "materialized view", "index"].iter().any(|noun| self.eat(&format!("show create {noun}"))) {
             return Ok(("SHOW", Syntax::ShowCreate(self.name()?)));
         }
         if let Some((tag, control)) = self.control()? {
@@ -159,6 +172,13 @@ impl<'a> Reader<'a> {
             _ if let Some(replace) = self.eat_create("view") => {
                 ("CREATE VIEW", self.create_view(Noun::PlainView, replace)?)
             }
+            _ if self.eat("create index") => ("CREATE INDEX", self.create_index()?),
+            _ if self.eat("create unique index") => return Err(unsupported("CREATE UNIQUE INDEX")),
+            _ if self.eat("drop index concurrently") || self.eat("drop index") => {
+                ("DROP INDEX", self.drop(Noun::Index)?)
+            }
+            _ if self.eat("alter index") => ("ALTER INDEX", self.alter(Noun::Index)?),
+            _ if self.eat("explain") => ("EXPLAIN", self.explain()?),
             _ if self.eat("drop table") => ("DROP TABLE", self.drop(Noun::Table)?),
             _ if self.eat("drop view") => ("DROP VIEW", self.drop(Noun::PlainView)?),
             _ if self.eat("drop materialized view") => ("DROP MATERIALIZED VIEW", self.drop(Noun::MaterializedView)?),

@@ -31,6 +31,7 @@ use seamline_core::{Error, Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
 use self::scan::Sources;
+pub(crate) use self::scan::selection;
 use crate::error::OUT_OF_MEMORY;
 use crate::rel::Rel;
 use crate::statement::Field;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::{StreamExt, stream};
 use seamline_core::Result;
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Read, Snapshot};
+use seamline_core::expr::Selection;
 use seamline_core::ipc::batch_of;
 use tokio_util::sync::CancellationToken;
 
@@ -61,6 +63,13 @@ fn project(streams: Vec<Batches>, ids: &[Id], columns: Vec<(Var, Scalar)>) -> Ve
     streams.map(StreamExt::boxed).collect()
 }
 
+/// The rows of a relation that pass `tests` of its `scanned` columns.
+pub fn selection(relation: &Relation, scanned: &[(Var, usize)], tests: &[Scalar]) -> Result<Selection> {
+    let mut row = vec![Var { id: 0, ty: Type::Boolean }; relation.columns.len()];
+    scanned.iter().for_each(|&(var, index)| row[index] = var);
+    Scalar::selection(tests.to_vec(), &row)
+}
+
 impl Sources {
     /// The rows of `rel`, if it is a leaf.
     pub async fn open(&self, rel: &Rel) -> Result<Option<Vec<Batches>>> {
@@ -76,13 +85,11 @@ impl Sources {
         let streams = match (leaf, tests) {
             (Rel::Scan(Source::Relation(id, relation), scanned), _) => {
                 // The tests see the whole row; only what is needed after them is sent.
-                let mut row = vec![Var { id: 0, ty: Type::Boolean }; relation.columns.len()];
-                scanned.iter().for_each(|&(var, index)| row[index] = var);
                 let is_needed = |var: &Var| columns.iter().any(|(_, value)| value.columns().contains(&var.id));
                 let sent = scanned.iter().filter(|(var, _)| is_needed(var));
                 let (sent, indices) = sent.map(|&(var, index)| (var.id, index)).unzip();
                 ids = sent;
-                let selection = Scalar::selection(tests.to_vec(), &row)?;
+                let selection = selection(relation, scanned, tests)?;
                 self.snapshot.read(Read { relation: *id, selection, columns: indices }).await?
             }
             (Rel::Scan(Source::System(view), scanned), []) => {

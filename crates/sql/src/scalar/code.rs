@@ -67,7 +67,21 @@ impl Scalar {
                 pins.push(Pin { column, values: batch_of(vec![values], count) });
             }
         }
-        Ok(Selection { filter: Self::all(tests).map(|filter| filter.encode(row)), pins })
+        let bounds = |comparisons: [Comparison; 2]| {
+            let bounds = tests.iter().filter_map(Self::as_bound);
+            let is_stored_in_order = |var: Var| var.ty.is_ordered() && Self::from(var).key().as_var().is_some();
+            let bounds =
+                bounds.filter(|&(var, comparison, _)| comparisons.contains(&comparison) && is_stored_in_order(var));
+            // A value may be rounded here, but only to a neighbour, and the bound includes it.
+            let pin = |(var, _, value): (Var, _, &str)| {
+                let column = row.iter().position(|own| own.id == var.id)?;
+                Some(Pin { column, values: batch_of(vec![var.ty.parse([Some(value)]).ok()?], 1) })
+            };
+            bounds.filter_map(pin).collect()
+        };
+        let floors = bounds([Comparison::Greater, Comparison::AtLeast]);
+        let ceilings = bounds([Comparison::Less, Comparison::AtMost]);
+        Ok(Selection { filter: Self::all(tests).map(|filter| filter.encode(row)), pins, floors, ceilings })
     }
 
     /// A column, and the only values that it can have if this is true.

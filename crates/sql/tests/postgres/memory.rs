@@ -14,7 +14,9 @@ use arrow::row::{RowConverter, SortField};
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
 use seamline_core::catalog::{Definition, Kind, Relation};
-use seamline_core::cluster::{Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored};
+use seamline_core::cluster::{
+    Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, Subject,
+};
 use seamline_core::expr::{Compiler, Expr, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::plan::{Aggregate, JoinKind, Plan, Ranking, SortKey};
@@ -286,6 +288,10 @@ fn aggregate(rows: &RecordBatch, groups: &[Vec<usize>], call: Aggregate) -> Arra
 
 #[async_trait]
 impl Snapshot for Memory {
+    fn explain(&self, _: Subject) -> Vec<String> {
+        Vec::new()
+    }
+
     async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>> {
         Ok(BTreeMap::new())
     }

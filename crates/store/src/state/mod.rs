@@ -10,6 +10,7 @@ mod flush;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -99,6 +100,10 @@ impl Arrangement {
     }
 }
 
+fn ids_of(relation: RelationId) -> RangeInclusive<ArrangementId> {
+    ArrangementId { relation, index: 0 }..=ArrangementId { relation, index: u32::MAX }
+}
+
 fn bytes(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.packed_bytes()).sum()
 }
@@ -156,15 +161,23 @@ impl State {
 
     /// Removes a relation's arrangements. A checkpoint that is under way still has them.
     pub fn remove(&mut self, relation: RelationId) {
-        self.backlogs.retain(|id, _| id.relation != relation);
-        self.shared.arrangements.lock().retain(|id, arrangement| {
-            if id.relation == relation {
-                let fresh_bytes = arrangement.fresh_bytes();
-                self.fresh_bytes -= fresh_bytes;
-                self.shared.unflushed_bytes.fetch_sub(fresh_bytes, Ordering::Relaxed);
-            }
-            id.relation != relation
-        });
+        let ids = Vec::from_iter(self.shared.arrangements.lock().range(ids_of(relation)).map(|(id, _)| *id));
+        ids.into_iter().for_each(|id| self.hand_over(id, None));
+    }
+
+    /// Puts an arrangement in the place of `heir`, which must be empty; or with none, removes it. Its backlog ends.
+    pub fn hand_over(&mut self, id: ArrangementId, heir: Option<ArrangementId>) {
+        self.backlogs.remove(&id);
+        let mut arrangements = self.shared.arrangements.lock();
+        let Some(arrangement) = arrangements.remove(&id) else { return };
+        if let Some(heir) = heir {
+            assert_eq!(arrangements[&heir].layout, arrangement.layout, "{heir:?} has another layout");
+            arrangements.insert(heir, arrangement);
+        } else {
+            let fresh_bytes = arrangement.fresh_bytes();
+            self.fresh_bytes -= fresh_bytes;
+            self.shared.unflushed_bytes.fetch_sub(fresh_bytes, Ordering::Relaxed);
+        }
     }
 
     /// An arrangement as it is now.
@@ -286,8 +299,7 @@ impl State {
     }
 
     fn of(&self, relation: RelationId) -> Vec<Arc<Arrangement>> {
-        let ids = ArrangementId { relation, index: 0 }..=ArrangementId { relation, index: u32::MAX };
-        self.shared.arrangements.lock().range(ids).map(|(_, arrangement)| arrangement.clone()).collect()
+        self.shared.arrangements.lock().range(ids_of(relation)).map(|(_, arrangement)| arrangement.clone()).collect()
     }
 
     fn arrangement(&self, id: ArrangementId) -> Arc<Arrangement> {

@@ -1,0 +1,89 @@
+//! Which views share which indexes.
+//!
+//! Operators keep no state, so between two epochs a ready view can move from one index to any other that covers its want,
+//! at no cost. That lets each view start with whatever is quickest for it, and the copies be merged afterwards. Every
+//! step here follows from the catalog alone, so a recovery has nothing to remember.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use seamline_core::catalog::{Definition, View, ViewState};
+use seamline_core::index::{Index, Supply, Want};
+use seamline_core::{Catalog, RelationId};
+
+/// How a view that starts now is to meet one of its wants.
+pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
+    if want.supply != Supply::Open {
+        return want.supply.clone();
+    }
+    match best(&ready(catalog), &want.index) {
+        Some(index) if view.rate_limit.is_none() => Supply::Shared(index),
+        // A limit can't pace the rows that one key brings with it, so such a view reads upstream, and moves in later.
+        Some(_) => Supply::Own(want.index.clone()),
+        None => {
+            let is_peer = |other: &&Want| other.supply != Supply::Open && other.index.is_like(&want.index);
+            let peers = Vec::from_iter(catalog.views().flat_map(|(_, view)| &view.wants).filter(is_peer));
+            // All rows may cost a hundred times what a filter leaves, which is a waste until someone else wants them.
+            if want.is_filtered && peers.is_empty() {
+                return Supply::Private;
+            }
+            let sharers = peers.into_iter().filter(|peer| peer.supply != Supply::Private);
+            Supply::Own(sharers.fold(want.index.clone(), |index, peer| index.merged(&peer.index).unwrap_or(index)))
+        }
+    }
+}
+
+/// What starts a queued view.
+pub fn start(catalog: &Catalog, id: RelationId, view: &View) -> Vec<Definition> {
+    let supplies = view.wants.iter().map(|want| choose(catalog, view, want));
+    let supplies = supplies.enumerate().map(|(want, supply)| Definition::Supply(id, want, supply));
+    supplies.chain([Definition::SetState(id, ViewState::Backfilling { stage: 0 })]).collect()
+}
+
+/// The next steps toward one index for all ready views that want alike. A view's last step of backfill runs in the epoch
+/// that makes it ready, so these must come with a later barrier than that.
+pub fn settle(catalog: &Catalog) -> Vec<Definition> {
+    let (indexes, mut moves, mut offer) = (ready(catalog), Vec::new(), None);
+    for (id, view) in catalog.views().filter(|(_, view)| matches!(view.state, ViewState::Ready { .. })) {
+        for (place, want) in view.wants.iter().enumerate().filter(|(_, want)| want.supply != Supply::Private) {
+            match best(&indexes, &want.index).map(Supply::Shared) {
+                Some(supply) if supply != want.supply => moves.push(Definition::Supply(id, place, supply)),
+                None if matches!(want.supply, Supply::Own(_)) => offer = Some(Definition::Publish(id, place)),
+                _ => {}
+            }
+        }
+    }
+    // One at a time, as it may do for the others.
+    moves.into_iter().chain(offer).collect()
+}
+
+/// Drops the indexes that have neither a name nor a reader.
+pub fn sweep(catalog: &Catalog) -> Vec<Definition> {
+    let read: BTreeSet<_> = catalog.views().flat_map(|(_, view)| view.shared()).collect();
+    let unread = catalog.iter().filter(|(id, index)| !index.is_named() && !read.contains(id));
+    unread.map(|(id, _)| Definition::Drop(id)).collect()
+}
+
+/// Takes a step of a view's build. A view that is refused may only have been reading past very many rows that it filters
+/// out, so it gets another try with copies of its own.
+pub(crate) fn with_second_try(catalog: &Catalog, step: Definition) -> Vec<Definition> {
+    let Definition::SetState(id, ViewState::Failed(_)) = step else { return vec![step] };
+    let wants = catalog.get(id).and_then(|relation| relation.view()).into_iter().flat_map(|view| &view.wants);
+    let sifted = wants.enumerate().filter(|(_, want)| want.is_filtered && want.supply != Supply::Private);
+    let private = Vec::from_iter(sifted.map(|(want, _)| Definition::Supply(id, want, Supply::Private)));
+    if private.is_empty() { vec![step] } else { [vec![Definition::SetState(id, ViewState::Queued)], private].concat() }
+}
+
+/// The indexes that can be read. Those that are kept anyway come first, and then the wider, so that the others empty.
+fn ready(catalog: &Catalog) -> Vec<(RelationId, &Index)> {
+    let ready = catalog.iter().filter(|(_, relation)| relation.is_ready());
+    let mut indexes = Vec::from_iter(ready.filter_map(|(id, relation)| Some((id, relation.index()?))));
+    indexes.sort_by_cached_key(|(id, index)| {
+        Reverse((catalog.get(*id).is_some_and(|it| it.is_named()), index.columns().len()))
+    });
+    indexes
+}
+
+fn best(ready: &[(RelationId, &Index)], wanted: &Index) -> Option<RelationId> {
+    ready.iter().find(|(_, index)| index.covers(wanted)).map(|(id, _)| *id)
+}

@@ -1,0 +1,93 @@
+//! Indexes: a relation's rows in another order, kept once for all who need them so.
+//!
+//! An index is a view of some columns of a relation, with no filter, and with a key and an order of its own. It comes to
+//! be in one of two ways. `CREATE INDEX` backfills it like any view. Or else a view that [`Want`]s one builds it as a part
+//! of its own state, under its own rate limit, and gives it up to the catalog once it is ready. So whatever is shared is
+//! complete: no view ever waits for another's backfill, or notices that it is paused, refused or dropped.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::RelationId;
+use crate::plan::SortKey;
+
+/// The shape of an index, in terms of the columns of the relation that it is on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    /// A table or a view.
+    pub on: RelationId,
+    /// The columns that pick a row's partition, and lead its order.
+    pub key: Vec<usize>,
+    /// How the rows of a key are ordered.
+    order: Vec<SortKey>,
+    /// The other columns that it has.
+    rest: BTreeSet<usize>,
+}
+
+/// An input of one of a view's operators that is just some rows and columns of a relation, by a key that it lacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Want {
+    /// The least index that would do.
+    pub index: Index,
+    /// Whether the view needs only some of the rows.
+    pub is_filtered: bool,
+    /// Where it gets them.
+    pub supply: Supply,
+}
+
+/// How a [`Want`] is met.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Supply {
+    /// That is decided when the view starts.
+    Open,
+    /// By a copy of just its rows, for good.
+    Private,
+    /// By this index, which is a part of the view's state for now.
+    Own(Index),
+    /// By this index of the catalog, which is ready.
+    Shared(RelationId),
+}
+
+impl Index {
+    /// Any of `order` and `columns` that it has already are left out.
+    pub fn new(on: RelationId, key: Vec<usize>, order: &[SortKey], columns: impl IntoIterator<Item = usize>) -> Self {
+        let mut seen: BTreeSet<_> = key.iter().copied().collect();
+        let order = order.iter().copied().filter(|by| seen.insert(by.column)).collect();
+        Self { on, key, order, rest: columns.into_iter().filter(|column| !seen.contains(column)).collect() }
+    }
+
+    /// The order of a key's rows, which goes on through all its columns.
+    pub fn order(&self) -> impl Iterator<Item = SortKey> {
+        self.order.iter().copied().chain(self.rest.iter().copied().map(SortKey::ascending))
+    }
+
+    /// Its columns, as it stores them.
+    pub fn columns(&self) -> Vec<usize> {
+        self.key.iter().copied().chain(self.order().map(|by| by.column)).collect()
+    }
+
+    /// Where it stores one of the relation's columns, if it has that.
+    pub fn place(&self, column: usize) -> Option<usize> {
+        self.columns().into_iter().position(|own| own == column)
+    }
+
+    /// Whether the two are on one relation, by one key.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.on == other.on && self.key == other.key
+    }
+
+    /// Whether it can stand in for `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.is_like(other)
+            && self.order().take(other.order.len()).eq(other.order.iter().copied())
+            && other.rest.iter().all(|&column| self.place(column).is_some())
+    }
+
+    /// The least index that covers both, if their orders allow one.
+    pub fn merged(&self, other: &Self) -> Option<Self> {
+        let longer = if self.order.len() < other.order.len() { other } else { self };
+        let merged = Self::new(self.on, self.key.clone(), &longer.order, [self.columns(), other.columns()].concat());
+        (merged.covers(self) && merged.covers(other)).then_some(merged)
+    }
+}

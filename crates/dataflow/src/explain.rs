@@ -1,0 +1,189 @@
+//! How a view or a read is run, in words. It is told from the very graph that runs, so it can't drift from that.
+//!
+//! ```text
+//! stage 0
+//!   scan loads
+//!     -> filter on (open) -> exchange by (lane) into state 1 (lane, sum(weight), count(weight))
+//! stage 1
+//!   aggregate state 1
+//!     -> exchange by (lane) into the result (lane, tons)
+//! ```
+//!
+//! The engine doesn't know what an expression computes, and shows it as `f` of the columns that it reads.
+
+use std::collections::BTreeMap;
+
+use seamline_core::catalog::Relation;
+use seamline_core::cluster::Read;
+use seamline_core::expr::Expr;
+use seamline_core::index::Supply;
+use seamline_core::plan::JoinKind;
+use seamline_core::{Catalog, RelationId};
+use seamline_store::ArrangementId;
+
+use crate::access::Access;
+use crate::graph::{Flow, Graph, Graphs};
+use crate::operator::{Lens, Operator, Reading};
+use crate::output::{Measure, Sink, Step};
+
+/// The name of each column.
+type Names = Vec<String>;
+
+/// Where a read finds its rows.
+pub fn read(catalog: &Catalog, read: &Read, partition_count: usize) -> String {
+    let Access { relation, selector, .. } = Access::best(catalog, &mut Graphs::default(), read, partition_count);
+    let source = title(catalog, catalog.get(relation).expect("a relation that was planned on"));
+    match (&selector.keys, &selector.span) {
+        (Some(keys), _) => {
+            format!("look up {} key{} in {source}", keys.rows(), if keys.rows() == 1 { "" } else { "s" })
+        }
+        (None, Some(_)) => format!("scan a range of keys in {source}"),
+        (None, None) => format!("scan {source}"),
+    }
+}
+
+/// The stages of a view, each with its flows, and each of those with where its output goes.
+pub fn view(catalog: &Catalog, relation: &Relation) -> Vec<String> {
+    let graph = Graphs::default().lower(catalog, catalog.next_id(), relation.view().expect("a view"));
+    let mut teller = Teller { catalog, relation, graph: &graph, state: BTreeMap::new() };
+    let mut lines = Vec::new();
+    for flows in graph.flows.chunk_by(|a, b| a.stage == b.stage) {
+        lines.push(format!("stage {}", flows[0].stage));
+        for flow in flows {
+            let (line, names) = teller.operator(flow);
+            lines.push(format!("  {line}"));
+            lines.extend(flow.sinks.iter().map(|sink| format!("    -> {}", teller.sink(sink, names.clone()))));
+        }
+    }
+    lines
+}
+
+struct Teller<'a> {
+    catalog: &'a Catalog,
+    relation: &'a Relation,
+    graph: &'a Graph,
+    /// What each of the view's own arrangements that has been fed so far is called, and its columns.
+    state: BTreeMap<ArrangementId, (String, Names)>,
+}
+
+impl Teller<'_> {
+    fn input(&self, id: ArrangementId) -> (String, Names) {
+        match (self.state.get(&id), self.catalog.get(id.relation)) {
+            (Some(own), _) => own.clone(),
+            (None, Some(relation)) => (title(self.catalog, relation), names_of(relation)),
+            _ if id.relation == RelationId::CLOCK => ("the clock".into(), vec!["now()".into()]),
+            _ => ("one row".into(), Names::new()),
+        }
+    }
+
+    /// What it does, and the columns that come of that.
+    fn operator(&self, flow: &Flow) -> (String, Names) {
+        let (titles, inputs): (Vec<_>, Vec<_>) = flow.inputs.iter().map(|&input| self.input(input)).unzip();
+        match &flow.operator {
+            Operator::Pass(_) => (format!("scan {}", titles[0]), inputs.concat()),
+            Operator::Join(join) => {
+                let seen = |side: usize| {
+                    let Lens { filters, columns } = &join.lenses[side];
+                    let tested = filters.iter().flat_map(|filter| filter.expr().columns()).copied();
+                    let tested = pick(&inputs[side], tested).join(", ");
+                    let filter = if filters.is_empty() { String::new() } else { format!(", filtered on ({tested})") };
+                    (format!("{}{filter}", titles[side]), pick(&inputs[side], columns.iter().copied()))
+                };
+                let ((left, left_names), (right, right_names)) = (seen(0), seen(1));
+                let right_names = if join.kind == JoinKind::Mark { vec!["matched".into()] } else { right_names };
+                let kind = format!("{:?}", join.kind).to_lowercase();
+                (format!("{kind} join: scan {left}; look up {right}"), [left_names, right_names].concat())
+            }
+            Operator::Reduce(reduce) => {
+                let ArrangementId { relation, index } = flow.inputs[0];
+                let key_len = match self.state.contains_key(&flow.inputs[0]) {
+                    true => self.graph.layouts[index as usize].key().len(),
+                    false => Graphs::default().get(self.catalog, relation).layout().key().len(),
+                };
+                let readings = reduce.readings.iter().map(|&(input, reading)| match reading {
+                    Reading::Weight => "count(*)".into(),
+                    Reading::Count(column) | Reading::Sum { sum: column, .. } | Reading::Value(column) => {
+                        name(&inputs[input], column)
+                    }
+                });
+                let names = pick(&inputs[0], 0..key_len).into_iter().chain(readings).collect();
+                (format!("aggregate {}", titles.join(" and ")), names)
+            }
+            Operator::Window(window) => {
+                let added = window.functions.iter().map(|_| "window".into());
+                (format!("window over {}", titles[0]), inputs[0].iter().cloned().chain(added).collect())
+            }
+            Operator::Compare(_) => {
+                (format!("compare {} with the bound in {}", titles[0], titles[1]), inputs[0].clone())
+            }
+            Operator::TopN(top_n) => {
+                (format!("top {} of {}", top_n.limit, titles[0]), [inputs.concat(), vec!["rank".into()]].concat())
+            }
+        }
+    }
+
+    fn sink(&mut self, Sink { steps, target }: &Sink, mut names: Names) -> String {
+        let mut line = String::new();
+        for step in steps {
+            match step {
+                Step::Filter(test) => line += &format!("filter on ({}) -> ", arguments(&names, test.expr())),
+                Step::Project(values) => {
+                    let value = |expr: &Expr| match expr {
+                        Expr::Column(column) => name(&names, *column),
+                        call => format!("f({})", arguments(&names, call)),
+                    };
+                    names = values.iter().map(|it| value(it.expr())).collect();
+                }
+                Step::Measure(kept, measures) => {
+                    let sums = measures.iter().map(|&measure| match measure {
+                        Measure::Count(column) => format!("count({})", name(&names, column)),
+                        Measure::Sum(column) => format!("sum({})", name(&names, column)),
+                    });
+                    names = pick(&names, kept.iter().copied()).into_iter().chain(sums).collect();
+                }
+                Step::Spread | Step::Copy => names.push("shard".into()),
+                Step::NotNull(_) => {}
+            }
+        }
+        let is_index =
+            self.graph.wants.iter().any(|(want, id)| *id == target.id && matches!(want.supply, Supply::Own(_)));
+        let (title, note) = match target.id.index {
+            0 => ("the result".into(), ""),
+            _ if let Some((known, _)) = self.state.get(&target.id) => (known.clone(), ""),
+            _ => (format!("state {}", self.state.len() + 1), if is_index { ", an index to be shared" } else { "" }),
+        };
+        if target.id.index == 0 {
+            names = names_of(self.relation);
+        } else {
+            self.state.insert(target.id, (title.clone(), names.clone()));
+        }
+        let key = pick(&names, target.layout.key_columns()).join(", ");
+        format!("{line}exchange by ({key}) into {title} ({}){note}", names.join(", "))
+    }
+}
+
+fn title(catalog: &Catalog, relation: &Relation) -> String {
+    let prefix = match relation.index() {
+        None => "",
+        Some(_) if relation.is_named() => "index ",
+        Some(_) => "the shared index of ",
+    };
+    format!("{prefix}{}", catalog.describe(relation))
+}
+
+fn names_of(relation: &Relation) -> Names {
+    relation.columns.iter().map(|column| column.name.clone()).collect()
+}
+
+/// The engine adds some columns of its own.
+fn name(names: &Names, column: usize) -> String {
+    names.get(column).cloned().unwrap_or_else(|| format!("#{}", column + 1))
+}
+
+fn pick(names: &Names, columns: impl IntoIterator<Item = usize>) -> Names {
+    columns.into_iter().map(|column| name(names, column)).collect()
+}
+
+fn arguments(names: &Names, expr: &Expr) -> String {
+    pick(names, expr.columns().iter().copied()).join(", ")
+}

@@ -1,0 +1,32 @@
+//! Who shares what, from one commit to the next. An index's rows are checked as any view's are.
+
+use seamline_core::index::Supply;
+use seamline_core::{Catalog, RelationId};
+
+use crate::marks::Mark;
+
+pub(super) fn compare(last: &Catalog, next: &Catalog, has_recovered: bool) {
+    for (id, view) in next.views() {
+        let before = last.get(id).and_then(|relation| relation.view());
+        for (place, want) in view.wants.iter().enumerate() {
+            let Supply::Shared(shared) = want.supply else { continue };
+            let index = next.get(shared).filter(|index| index.is_ready()).and_then(|index| index.index());
+            assert!(index.is_some_and(|it| it.covers(&want.index)), "{id:?} reads {index:?} for {want:?}");
+            let was = before.map(|before| &before.wants[place].supply);
+            Mark::MovedToAnotherIndex.hit_if(matches!(was, Some(&Supply::Shared(other)) if other != shared));
+            let is_backfilling = !next.get(id).is_some_and(|view| view.is_ready());
+            Mark::BackfilledFromIndex.hit_if(is_backfilling);
+            Mark::RecoveredAmidBackfillFromIndex.hit_if(is_backfilling && has_recovered && was == Some(&want.supply));
+        }
+    }
+    for (id, index) in next.iter().filter(|(_, index)| !index.is_named()) {
+        assert!(readers(next, id).next().is_some(), "{id:?} has neither a name nor a reader");
+        Mark::IndexPublished.hit_if(last.get(id).is_none());
+        Mark::IndexOutlivedName.hit_if(last.get(id).is_some_and(|before| before.name != index.name));
+        Mark::IndexOutlivedReader.hit_if(readers(last, id).any(|reader| next.get(reader).is_none()));
+    }
+}
+
+fn readers(catalog: &Catalog, index: RelationId) -> impl Iterator<Item = RelationId> {
+    catalog.views().filter(move |(_, view)| view.shared().any(|shared| shared == index)).map(|(id, _)| id)
+}
