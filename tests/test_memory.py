@@ -5,9 +5,10 @@ import re
 import threading
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
-from harness import PATIENCE_S, in_background, refused
+from harness import PATIENCE_S, Stream, in_background, refused
 
 MEMORY_MIB = 256
 ROW = "id bigint PRIMARY KEY, key int, n bigint, text text"
@@ -84,6 +85,28 @@ def test_edits_that_scan_a_large_table_lose_no_increment(cluster):
     assert 535_000 < cluster.value("SELECT count(*) FROM t") < 545_000
 
 
+def test_one_key_of_a_join_and_one_group_may_be_larger_than_memory_and_the_cache(cluster):
+    rows, folder = 4_000_000, Path(cluster.workers[0].dir) / "cache"
+
+    def cached_mib():
+        with contextlib.suppress(FileNotFoundError):
+            return sum(file.stat().st_blocks for file in folder.iterdir()) >> 11
+        return 0
+
+    with peak_of(cached_mib) as cached:
+        load(cluster, rows)
+        cluster.sql("CREATE TABLE keys (key int PRIMARY KEY, least text)", "INSERT INTO keys VALUES (7, 'g')")
+        join = "SELECT count(text) FROM keys LEFT JOIN t ON keys.key = t.key AND text >= least"
+        cluster.sql(f"CREATE MATERIALIZED VIEW matched AS {join}")
+        cluster.sql("CREATE MATERIALIZED VIEW lowest AS SELECT key, min(text) FROM t GROUP BY key")
+        assert cluster.value("SELECT * FROM matched") == 0
+        cluster.sql("UPDATE keys SET least = '8'", f"DELETE FROM t WHERE text = '{cluster.sql('SELECT * FROM lowest')[0].min}'")
+        assert cluster.value("SELECT * FROM matched") == cluster.value("SELECT count(*) FROM t WHERE text >= '8'") > 0
+        assert cluster.sql("SELECT * FROM lowest") == cluster.sql("SELECT 7, min(text) FROM t")
+    assert cluster.value("SELECT count(*) FROM t") == rows - 1
+    assert cached[0] <= 64 * 1.25
+
+
 def test_many_clients_may_stop_fetching(cluster):
     load(cluster, 600_000)
     with contextlib.ExitStack() as stack:
@@ -91,3 +114,22 @@ def test_many_clients_may_stop_fetching(cluster):
             rows = stack.enter_context(cluster.connect()).cursor().stream("SELECT * FROM t")
             next(stack.enter_context(contextlib.closing(rows)))
         assert cluster.value("SELECT count(text) FROM t") == 600_000
+
+
+def test_many_streams_may_send_large_batches_at_once(cluster):
+    load(cluster, 0)
+    rows = 50_000
+
+    def produce(number):
+        for offset in range(1, 3):
+            first = (2 * number + offset) * rows
+            columns = [pa.array(range(first, first + rows)), *others]
+            streams[number].send_raw(pa.record_batch(columns, schema), f'{{"offset": {offset}}}')
+        streams[number].await_offset(2)
+
+    schema = pa.schema({"id": pa.int64(), "key": pa.int32(), "n": pa.int64(), "text": pa.utf8()})
+    others = [pa.repeat(pa.scalar(value, field.type), rows) for value, field in zip([7, 0, "x" * 80], list(schema)[1:])]
+    streams = [Stream(cluster, "t", schema, f"p{number}") for number in range(60)]
+    for producing in [in_background(produce, number) for number in range(len(streams))]:
+        producing.result(PATIENCE_S)
+    assert cluster.value("SELECT count(*) FROM t") == 2 * rows * len(streams)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use seamline_core::cluster::Cluster;
 use tokio::runtime::Handle;
 
+use crate::flight::Intake;
 use crate::login::Gate;
 
 /// What lies behind a worker's doors.
@@ -12,6 +13,7 @@ pub struct Gateway {
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) queries: Handle,
     pub(crate) gate: Gate,
+    pub(crate) intake: Intake,
 }
 
 impl Gateway {
@@ -19,7 +21,17 @@ impl Gateway {
     /// taking writes, or from hearing that the query is cancelled.
     ///
     /// With an `admin_password`, the user `seamline` is given it, and nobody gets in before that.
-    pub fn new(cluster: Arc<dyn Cluster>, queries: Handle, admin_password: Option<String>) -> Arc<Self> {
-        Arc::new(Self { gate: Gate::new(cluster.clone(), admin_password), cluster, queries })
+    pub fn new(
+        cluster: Arc<dyn Cluster>,
+        queries: Handle,
+        admin_password: Option<String>,
+        memory_bytes: u64,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            gate: Gate::new(cluster.clone(), admin_password),
+            cluster,
+            queries,
+            intake: Intake::within(memory_bytes),
+        })
     }
 }

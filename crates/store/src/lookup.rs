@@ -13,7 +13,7 @@ use crate::block::{Pick, unpack};
 use crate::consolidate::{add_sums, add_up, matters};
 use crate::order::{self, Sorting};
 use crate::probes::Probes;
-use crate::run::{Entry, FETCHES_AT_ONCE, Place};
+use crate::run::{Entry, Place};
 use crate::{Block, Layout, Sorted, Store, Trace};
 
 /// The rows of some keys, added up, in the order of the keys and then in their own.
@@ -95,9 +95,7 @@ impl Trace {
                 if !within.is_empty() {
                     match entry.at_hand(store) {
                         Some(block) => located.search(block, Some(entry), &probes, within),
-                        None => {
-                            missing.push(async move { entry.load(store).await.map(|block| (block, entry, within)) })
-                        }
+                        None => missing.push((entry, within)),
                     }
                 } else if let Some(next) = wanted.clone().next().map(|key| places.key(key)) {
                     entries = &entries[entries.partition_point(|entry| entry.bounds.end <= next)..];
@@ -106,7 +104,11 @@ impl Trace {
                 }
             }
         }
-        let mut fetched = stream::iter(missing).buffered(FETCHES_AT_ONCE);
+        let (at_once, mut fetches) = (store.fetches_at_once(missing.iter().map(|(entry, _)| *entry)), Vec::new());
+        for (entry, within) in missing {
+            fetches.push(async move { entry.load(store).await.map(|block| (block, entry, within)) });
+        }
+        let mut fetched = stream::iter(fetches).buffered(at_once);
         while let Some((block, entry, within)) = fetched.try_next().await? {
             located.search(block, Some(entry), &probes, within);
         }

@@ -11,7 +11,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
 use crate::block::{Pick, unpack, unpack_sorted};
-use crate::run::FETCHES_AT_ONCE;
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
 /// All the rows from the start of a range to some place in it.
@@ -39,9 +38,11 @@ impl Trace {
         let (share, mut fetches) = (rows as f64 / self.stored_rows().max(1) as f64, Vec::new());
         for run in &self.runs {
             let entries = run.entries_within(range).iter().take((run.entries.len() as f64 * share).ceil() as usize);
-            fetches.extend(entries.filter(|entry| entry.at_hand(store).is_none()).map(|entry| entry.load(store)));
+            fetches.extend(entries.filter(|entry| entry.at_hand(store).is_none()));
         }
-        stream::iter(fetches).buffered(FETCHES_AT_ONCE).try_for_each(async |_| Ok(())).await
+        let at_once = store.fetches_at_once(fetches.iter().copied());
+        let fetches: Vec<_> = fetches.into_iter().map(|entry| entry.load(store)).collect();
+        stream::iter(fetches).buffered(at_once).try_for_each(async |_| Ok(())).await
     }
 
     /// Finds the rows from the start of `range`, until its end or until about `max_rows`. It always gets somewhere.

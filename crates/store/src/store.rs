@@ -9,9 +9,11 @@ use seamline_core::{Extent, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::cache::Cache;
-use crate::run::Run;
+use crate::run::{Entry, Run};
 use crate::{Block, Bucket, Manifest};
 
+/// A bucket is slow to answer, but answers many requests at once.
+const FETCHES_AT_ONCE: u64 = 32;
 /// Enough for the commit in flight, the latest, and reads that began just before that.
 const OWN_MANIFESTS_KEPT: usize = 3;
 /// Those of older commits that are being read, and of workers that are gone.
@@ -23,6 +25,7 @@ pub struct Store {
     bucket: Bucket,
     pub(crate) cache: Arc<Cache>,
     manifests: Arc<Mutex<RecentManifests>>,
+    fetch_bytes: u64,
 }
 
 /// The newest first.
@@ -39,7 +42,18 @@ impl Store {
         let (folder, capacity_bytes) = cache.unzip();
         let cache = Cache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
             .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
-        Ok(Self { bucket, cache: Arc::new(cache), manifests: Arc::default() })
+        Ok(Self { bucket, cache: Arc::new(cache), manifests: Arc::default(), fetch_bytes: u64::MAX })
+    }
+
+    /// Keeps the blocks that one lookup or scan has on their way from the bucket to about `bytes`.
+    pub fn fetching_at_most(self, bytes: u64) -> Self {
+        Self { fetch_bytes: bytes, ..self }
+    }
+
+    /// How many of these blocks to fetch at a time.
+    pub(crate) fn fetches_at_once<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> usize {
+        let largest = entries.filter_map(Entry::extent).map(|extent| extent.len).max().unwrap_or(1);
+        (self.fetch_bytes / largest).clamp(1, FETCHES_AT_ONCE) as usize
     }
 
     /// The bucket itself.

@@ -7,6 +7,7 @@
 
 mod decode;
 mod layout;
+mod messages;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo, HandshakeRequest, HandshakeResponse,
     PollInfo, PutResult, SchemaResult, Ticket,
 };
+use axum::body::Body;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use hyper::body::Incoming;
@@ -24,6 +26,7 @@ use hyper::server::conn::http2;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use seamline_core::cluster::{Acknowledgement, Cluster};
 use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
@@ -36,6 +39,8 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status, Streaming};
 
 use self::decode::Decoder;
+pub(crate) use self::messages::Intake;
+use self::messages::Messages;
 use crate::gateway::Gateway;
 use crate::guard::joined;
 use crate::login::Login;
@@ -43,15 +48,11 @@ use crate::port::{LOGIN_TIMEOUT, Port, Tls};
 
 /// Enough for a thousand batches a second while commits stall for four minutes. The queue holds no rows.
 const MAX_UNACKNOWLEDGED: usize = 1 << 18;
-/// What a producer may send beyond what was read: 4 GB/s at a round trip of a millisecond.
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// gRPC clients put all their streams on one connection, where those that are held back must not starve the rest.
 const MAX_STREAMS: u32 = 256;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 /// The most that a batch's columns may take, as sent and once unpacked.
 const MAX_BATCH_BYTES: usize = 64 << 20;
-/// Room for a batch's header and padding.
-const MAX_MESSAGE_BYTES: usize = MAX_BATCH_BYTES + (1 << 20);
 const MAX_PRODUCER_NAME_BYTES: usize = 1024;
 /// How long a stream may outlast its user's right to write.
 const RECHECK_EVERY: Duration = Duration::from_secs(5);
@@ -67,7 +68,7 @@ pub async fn serve_flight(port: Port, gateway: Arc<Gateway>) -> Infallible {
 async fn serve(socket: TcpStream, tls: Tls, gateway: Arc<Gateway>) {
     let Ok(socket) = tls.secure(socket).await else { return };
     let ingest = FlightServiceServer::new(Ingest { cluster: gateway.cluster.clone() });
-    let ingest = TowerToHyperService::new(ingest.max_decoding_message_size(MAX_MESSAGE_BYTES));
+    let ingest = TowerToHyperService::new(ingest);
     let is_known = CancellationToken::new();
     let service = service_fn(|mut call: hyper::Request<Incoming>| {
         let (gateway, ingest, is_known) = (gateway.clone(), ingest.clone(), is_known.clone());
@@ -77,6 +78,11 @@ async fn serve(socket: TcpStream, tls: Tls, gateway: Arc<Gateway>) {
                 Err(error) => return Ok(status_of(error).into_http()),
             };
             is_known.cancel();
+            let mut call = call.map(Body::new);
+            if call.uri().path().ends_with("/DoPut") {
+                let messages = Messages::new(gateway.intake.clone(), std::mem::take(call.body_mut()));
+                call.extensions_mut().insert(Arc::new(Mutex::new(Some(messages))));
+            }
             ingest.call(call).await
         }
     });
@@ -84,8 +90,8 @@ async fn serve(socket: TcpStream, tls: Tls, gateway: Arc<Gateway>) {
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_EVERY)
         .keep_alive_timeout(PING_EVERY)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(STREAM_WINDOW_BYTES * MAX_STREAMS)
+        .initial_stream_window_size(gateway.intake.window_bytes)
+        .initial_connection_window_size(gateway.intake.window_bytes * MAX_STREAMS)
         .max_concurrent_streams(MAX_STREAMS)
         .max_frame_size(MAX_FRAME_BYTES)
         .serve_connection(TokioIo::new(socket), service);
@@ -99,10 +105,10 @@ async fn serve(socket: TcpStream, tls: Tls, gateway: Arc<Gateway>) {
 async fn receive(
     cluster: &dyn Cluster,
     login: &Login,
-    mut messages: Streaming<FlightData>,
+    mut messages: Messages,
     unacknowledged: mpsc::Sender<(u64, Acknowledgement)>,
 ) -> Result<()> {
-    let first = next(&mut messages).await?.unwrap_or_default();
+    let first = messages.next().await?.unwrap_or_default();
     let (table, name) = match first.flight_descriptor.as_ref().map(|descriptor| &descriptor.path[..]) {
         Some([table, name]) if (1..=MAX_PRODUCER_NAME_BYTES).contains(&name.len()) => (table.clone(), name.clone()),
         _ => return Err(invalid("the descriptor must be the path [table, producer], with a name of 1 to 1024 bytes")),
@@ -121,7 +127,7 @@ async fn receive(
                 return Ok(());
             }
         }
-        let Some(message) = next(&mut messages).await? else { break };
+        let Some(message) = messages.next().await? else { break };
         batch = decoder.decode(message)?;
     }
     Ok(())
@@ -137,15 +143,8 @@ async fn revoked(cluster: &dyn Cluster, login: &Login) -> Result<()> {
     }
 }
 
-async fn next(messages: &mut Streaming<FlightData>) -> Result<Option<FlightData>> {
-    messages.message().await.map_err(|status| match status.code() {
-        Code::OutOfRange => too_large(),
-        _ => invalid(format!("unreadable message: {}", status.message())),
-    })
-}
-
 /// The answers to a stream. Dropping them ends it.
-fn acknowledge(cluster: Arc<dyn Cluster>, login: Login, messages: Streaming<FlightData>) -> Answers<PutResult> {
+fn acknowledge(cluster: Arc<dyn Cluster>, login: Login, messages: Messages) -> Answers<PutResult> {
     let (sender, queue) = mpsc::channel(MAX_UNACKNOWLEDGED);
     let receiving = AbortOnDropHandle::new(tokio::spawn(async move {
         tokio::select! {
@@ -208,7 +207,8 @@ impl FlightService for Ingest {
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
         let login = request.extensions().get::<Login>().expect("it has passed the gate").clone();
-        Ok(Response::new(acknowledge(self.cluster.clone(), login, request.into_inner())))
+        let messages = request.extensions().get::<Arc<Mutex<Option<Messages>>>>().and_then(|it| it.lock().take());
+        Ok(Response::new(acknowledge(self.cluster.clone(), login, messages.expect("its body was set aside"))))
     }
 
     /// Hands the credentials back as a bearer token, for clients that expect one.

@@ -61,7 +61,7 @@ impl Fake {
     }
 
     pub fn gateway(&self) -> Arc<Gateway> {
-        Gateway::new(Arc::new(self.clone()), one_thread(), None)
+        Gateway::new(Arc::new(self.clone()), one_thread(), None, 1 << 30)
     }
 
     pub fn state(&self) -> parking_lot::MutexGuard<'_, State> {

@@ -46,7 +46,9 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     let tuning = Tuning::within(resources.memory);
     seamline_sql::limit_writes(tuning.edit_bytes);
     let host = Host {
-        store: Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?,
+        store: Store::new(bucket, Some((cache, resources.cache)))
+            .context("can't open the cache")?
+            .fetching_at_most(resources.memory / 64),
         compiler: Arc::new(SqlCompiler),
         foreground: Pool::Foreground.start(threads)?.handle().clone(),
         background: Pool::Background.start(threads)?.handle().clone(),
@@ -64,7 +66,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         let start = if backfill_only { Worker::start_backfill_only } else { Worker::start };
         let worker = start(identity.name, addresses, host, environment);
         let cluster: Arc<dyn Cluster> = Arc::new(worker.clone());
-        let gateway = Gateway::new(cluster.clone(), queries.handle().clone(), admin_password);
+        let gateway = Gateway::new(cluster.clone(), queries.handle().clone(), admin_password, resources.memory);
         sources.spawn(seamline_connectors::run(worker.inlets(), identity.dir));
         let leave = async {
             terminate.recv().await;

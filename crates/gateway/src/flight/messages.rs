@@ -1,0 +1,108 @@
+//! A stream's messages, each read only once there is memory for it.
+//!
+//! gRPC puts a message's length before it. tonic would read on at once, and keep its buffer afterwards, so a thousand
+//! streams would hold a thousand batches. Here they take turns, and the rest of their data waits with the producers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_flight::FlightData;
+use axum::body::{Body, BodyDataStream};
+use bytes::{Buf, Bytes};
+use futures::StreamExt;
+use prost::Message;
+use seamline_core::Result;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use super::{MAX_BATCH_BYTES, invalid, too_large};
+
+/// Room for a batch's header and padding.
+const MAX_MESSAGE_BYTES: usize = MAX_BATCH_BYTES + (1 << 20);
+/// Smaller messages never wait for larger ones.
+const FREE_BYTES: usize = 256 << 10;
+/// A producer that takes longer to send one message loses its turn, so that it can't hold up the others.
+const TURN: Duration = Duration::from_secs(5);
+const HEADER_BYTES: usize = 5;
+
+/// The memory for all streams' batches that the cluster has not yet admitted.
+#[derive(Clone)]
+pub struct Intake {
+    room: Arc<Semaphore>,
+    capacity: usize,
+    /// What a producer may send beyond what was read. The most allows 4 GB/s at a round trip of a millisecond.
+    pub window_bytes: u32,
+}
+
+impl Intake {
+    pub fn within(memory_bytes: u64) -> Self {
+        let capacity = (memory_bytes / 16).min(1 << 30) as usize;
+        let window_bytes = (memory_bytes / 1024).clamp(256 << 10, 4 << 20) as u32;
+        Self { room: Arc::new(Semaphore::new(capacity)), capacity, window_bytes }
+    }
+}
+
+/// The body of one call of `DoPut`.
+pub struct Messages {
+    intake: Intake,
+    body: BodyDataStream,
+    unread: Bytes,
+    /// That of the last message.
+    turn: Option<OwnedSemaphorePermit>,
+}
+
+impl Messages {
+    pub fn new(intake: Intake, body: Body) -> Self {
+        Self { intake, body: body.into_data_stream(), unread: Bytes::new(), turn: None }
+    }
+
+    /// The next message. The last one must have been handed on, as its memory is given back.
+    pub async fn next(&mut self) -> Result<Option<FlightData>> {
+        self.turn = None;
+        if !self.has_more().await? {
+            return Ok(None);
+        }
+        let mut header = Vec::new();
+        self.fill(&mut header, HEADER_BYTES).await?;
+        let len = (&header[1..]).get_u32() as usize;
+        if header[0] != 0 {
+            return Err(invalid("compressed messages are not supported"));
+        } else if len > MAX_MESSAGE_BYTES {
+            return Err(too_large());
+        } else if len > FREE_BYTES {
+            self.turn = self.intake.room.clone().acquire_many_owned(len.min(self.intake.capacity) as u32).await.ok();
+        }
+        let mut message = Vec::with_capacity(len);
+        match timeout(TURN, self.fill(&mut message, len)).await {
+            Ok(filled) => filled?,
+            Err(_slow) => {
+                self.turn = None;
+                self.fill(&mut message, len).await?;
+            }
+        }
+        FlightData::decode(Bytes::from(message)).map(Some).map_err(unreadable)
+    }
+
+    /// It is safe to cancel.
+    async fn fill(&mut self, bytes: &mut Vec<u8>, len: usize) -> Result<()> {
+        while bytes.len() < len {
+            if !self.has_more().await? {
+                return Err(unreadable("the stream ends inside it"));
+            }
+            bytes.extend_from_slice(&self.unread.split_to(self.unread.len().min(len - bytes.len())));
+        }
+        Ok(())
+    }
+
+    async fn has_more(&mut self) -> Result<bool> {
+        while self.unread.is_empty() {
+            let Some(data) = self.body.next().await else { return Ok(false) };
+            self.unread = data.map_err(unreadable)?;
+        }
+        Ok(true)
+    }
+}
+
+fn unreadable(reason: impl std::fmt::Display) -> seamline_core::Error {
+    invalid(format!("unreadable message: {reason}"))
+}
