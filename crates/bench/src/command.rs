@@ -31,7 +31,7 @@ pub struct Options {
     rows: u64,
     /// Live changes a second
     #[arg(long, default_value_t = 100_000)]
-    rate: u64,
+    pub(crate) rate: u64,
     /// How many standing views
     #[arg(long, default_value_t = 30)]
     standing: usize,
@@ -86,6 +86,9 @@ pub struct Options {
     /// How many times a node is killed or drained, in the scenarios that do so
     #[arg(long, default_value_t = 10, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     pub(crate) faults: usize,
+    /// How many workers are added in the scenario `scanners`. They are like the others, but share the load's cores
+    #[arg(long, default_value_t = 4)]
+    pub(crate) scanners: usize,
     /// Give each new view this fixed limit, in rows a second
     #[arg(long, value_name = "N")]
     pub(crate) limit: Option<u64>,

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -176,6 +176,16 @@ impl Run {
         let applied = self.load.applied(&offsets).with_context(|| format!("offsets {offsets:?} were never sent"))?;
         let (workload, query) = (self.workload.clone(), view.query.clone());
         Ok(tokio::task::spawn_blocking(move || reading.compare(recompute(&workload, &query, &applied))).await?)
+    }
+
+    /// Fails unless all these views are exact, and drops them.
+    pub(crate) async fn check_and_drop(&self, views: &[View]) -> Result<()> {
+        for view in views.iter().rev() {
+            let verdict = self.check(view).await?;
+            ensure!(verdict.is_exact(), "{} has {} wrong rows: {:?}", view.name, verdict.wrong_rows, verdict.examples);
+            self.cluster.query(&format!("DROP MATERIALIZED VIEW {}", view.name)).await?;
+        }
+        Ok(())
     }
 
     /// The standing views' staleness at this moment.

@@ -177,6 +177,13 @@ impl Run {
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
+            for definition in &definitions {
+                if let Definition::Drop(view) | Definition::SetRateLimit(view, Some(0)) = *definition
+                    && builds::backfilling(&self.catalog, view).is_some()
+                {
+                    out.push(Action::Send(self.links.clone(), FromLeader::Halt(self.terms.generation, view)));
+                }
+            }
             self.define(definitions);
             outcome
         });

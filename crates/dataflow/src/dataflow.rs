@@ -26,7 +26,7 @@ use crate::round::{Cargo, Delta, Rounds};
 use crate::scheduler::Scheduler;
 use crate::view::{Build, UpstreamScan, View};
 use crate::write::{Searches, Writer, Written};
-use crate::{Caller, Host, Peers, Scans, Witness};
+use crate::{Brake, Caller, Host, Peers, Scans, Witness};
 
 /// How often scans that wait for a flush look again.
 const FLUSH_POLL: Duration = Duration::from_millis(5);
@@ -70,6 +70,7 @@ pub struct Dataflow {
     searches: Searches,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
+    brake: Brake,
     scheduler: Scheduler,
     /// Whether a barrier has been asked for since the last one.
     hurried: bool,
@@ -102,6 +103,7 @@ impl Dataflow {
             searches: Searches::default(),
             views: BTreeMap::new(),
             failed: None,
+            brake: Brake::default(),
             scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership.clone(), start),
             exchange: Exchange { peers, me, workers: workers.len(), ownership },
             names: workers.into_iter().map(|(name, _)| name).collect(),
@@ -120,6 +122,7 @@ impl Dataflow {
 
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<Sealed> {
+        self.heed_brake();
         barrier.definitions.iter().for_each(|definition| self.define(definition));
         let write_count = writes.len();
         writes.extend(self.tick(barrier));
@@ -158,6 +161,7 @@ impl Dataflow {
             None
         };
         self.hurried = false;
+        self.heed_brake();
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
@@ -193,6 +197,11 @@ impl Dataflow {
                 () = tokio::time::sleep(FLUSH_POLL), if waits_for_flush => {}
             }
         }
+    }
+
+    /// A way to stop scans while [`Self::run_epoch`] is under way.
+    pub fn brake(&self) -> Brake {
+        self.brake.clone()
     }
 
     /// After an epoch has failed: the view whose upkeep did, if any.
@@ -255,15 +264,21 @@ impl Dataflow {
                 self.resupply(view, want, Some(rows_of(index)));
             }
             Definition::SetSourceState(..) | Definition::SetSlot(..) | Definition::SetUser(..) => {}
-            Definition::SetRateLimit(id, limit) => {
-                let pace = self.pace(limit);
-                if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
-                    // They were started under the old limit, and would move a paused scan.
-                    build.backfills.values_mut().for_each(Backfill::abandon_steps);
-                    build.pace = pace;
-                }
-            }
+            Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),
         }
+    }
+
+    fn set_rate_limit(&mut self, id: RelationId, limit: Option<u64>) {
+        let pace = self.pace(limit);
+        if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
+            // They were started under the old limit, and would move a paused scan.
+            build.backfills.values_mut().for_each(Backfill::abandon_steps);
+            build.pace = pace;
+        }
+    }
+
+    fn heed_brake(&mut self) {
+        self.brake.take().into_iter().for_each(|view| self.set_rate_limit(view, Some(0)));
     }
 
     /// Brings a relation to the state that the catalog gives it.

@@ -14,6 +14,7 @@ pub mod offsets;
 
 mod access;
 mod backfill;
+mod brake;
 mod dataflow;
 mod exchange;
 mod graph;
@@ -33,6 +34,7 @@ mod view;
 mod witness;
 mod write;
 
+pub use brake::Brake;
 pub use dataflow::{Assignment, Dataflow, Sealed};
 pub use exchange::{Frame, Peers};
 pub use graph::list_wants;

@@ -72,10 +72,26 @@ impl Processes {
     /// Brings a node back, with an empty folder. Call it on the main thread: the node ends with the thread.
     pub(crate) fn start(&self, node: Node) -> Result<()> {
         fs::remove_dir_all(&node.dir)?;
+        self.spawn(node, self.cores)
+    }
+
+    /// Starts a worker like the others, but only for backfills and not on their cores. Call it on the main thread.
+    pub(crate) fn add_scanner(&self, name: &str) -> Result<()> {
+        let model = self.running.lock().values().rfind(|node| node.sql.is_some()).cloned().context("no worker")?;
+        let (dir, mut argv) = (model.dir.with_file_name(name), model.argv.clone());
+        for (flag, value) in [("--name", name), ("--dir", &dir.to_string_lossy()), ("--port", "0")] {
+            let at = argv.iter().position(|word| word == flag).with_context(|| format!("a worker without {flag}"))?;
+            argv[at + 1] = value.into();
+        }
+        argv.push("--backfill-only".into());
+        self.spawn(Node { name: name.into(), dir, argv, ..model }, None)
+    }
+
+    fn spawn(&self, node: Node, cores: Option<Cores>) -> Result<()> {
         let mut command = Command::new(&node.argv[0]);
-        let log = File::options().append(true).open(node.log())?;
+        let log = File::options().append(true).create(true).open(node.log())?;
         command.args(&node.argv[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        bind(command.as_std_mut(), libc::SIGKILL, self.cores);
+        bind(command.as_std_mut(), libc::SIGKILL, cores);
         // The runtime reaps the child, and `up` ends it along with its own.
         let pid = command.spawn()?.id().expect("a child that nobody has waited for");
         self.running.lock().insert(node.name.clone(), Node { pid, ..node });

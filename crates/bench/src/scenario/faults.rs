@@ -68,11 +68,7 @@ pub(super) async fn repeat(run: &Run, views: &[View], fault: Fault, times: usize
             let built = |view: &View| Built { view: view.clone(), span: began..drill.ready[&view.name] };
             return Ok(views.iter().map(built).collect());
         }
-        for view in views.iter().rev() {
-            let verdict = run.check(view).await?;
-            ensure!(verdict.is_exact(), "{} has {} wrong rows: {:?}", view.name, verdict.wrong_rows, verdict.examples);
-            run.cluster.query(&format!("DROP MATERIALIZED VIEW {}", view.name)).await?;
-        }
+        run.check_and_drop(views).await?;
         drill.samples.clear();
         drill.ready.clear();
     }

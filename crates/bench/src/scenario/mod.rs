@@ -5,8 +5,10 @@
 
 mod faults;
 mod hostile;
+mod jam;
 mod point_reads;
 mod pressure;
+mod scanners;
 mod steady;
 mod uncommitted;
 
@@ -41,6 +43,10 @@ pub enum Scenario {
     Hostile,
     /// First, SELECTs that are larger than memory are run
     HugeReads,
+    /// First, under all the load that the cluster takes, the first view is paused and dropped mid-scan, five times
+    Jam,
+    /// The views are built twice: the second time with --scanners workers added that are only for backfills
+    Scanners,
     /// Each worker has 1 GiB, and must stay within 1.25
     SmallMemory,
     /// The store takes 100 ms for a request, and 2 s for one in a hundred
@@ -55,12 +61,23 @@ pub enum Scenario {
 
 impl Scenario {
     pub(crate) fn needs_its_own_cluster(self) -> bool {
-        matches!(self, Self::SmallMemory | Self::SlowStore | Self::KillWorker | Self::KillLeader | Self::JoinDrain)
+        matches!(
+            self,
+            Self::SmallMemory
+                | Self::SlowStore
+                | Self::KillWorker
+                | Self::KillLeader
+                | Self::JoinDrain
+                | Self::Scanners
+        )
     }
 
     /// Whether all that falls due follows from the flags, so that shards agree on it.
     pub(crate) fn keeps_its_rate(self) -> bool {
-        !matches!(self, Self::UncommittedBefore | Self::UncommittedMidScan | Self::HeavyLoad | Self::LoadSteps)
+        !matches!(
+            self,
+            Self::UncommittedBefore | Self::UncommittedMidScan | Self::HeavyLoad | Self::LoadSteps | Self::Jam
+        )
     }
 
     /// Sets the load that it starts with. Returns the cluster's capacity, if that matters.
@@ -77,7 +94,7 @@ impl Scenario {
 
     pub(crate) async fn play(self, run: &Run, views: &[View], options: &Options, capacity: f64) -> Result<Vec<Built>> {
         let settings = options.limit.map(|limit| format!("SET backfill_rate_limit = {limit}")).unwrap_or_default();
-        let create = async {
+        let create = async || {
             if options.together {
                 try_join_all(views.iter().map(|view| run.create(view, &settings))).await
             } else {
@@ -87,17 +104,19 @@ impl Scenario {
         match self {
             Self::Standard | Self::HeavyLoad | Self::SmallMemory | Self::SlowStore => {}
             Self::Steady => steady::watch(run, Duration::from_secs(options.seconds)).await?,
-            Self::PointReads => return point_reads::during(run, Duration::from_secs(options.seconds), create).await,
+            Self::PointReads => return point_reads::during(run, Duration::from_secs(options.seconds), create()).await,
             Self::UncommittedBefore => return uncommitted::before(run, views, options.uncommitted).await,
             Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, options.uncommitted).await,
-            Self::LoadSteps => return pressure::in_steps(run, capacity, create).await,
+            Self::LoadSteps => return pressure::in_steps(run, capacity, create()).await,
+            Self::Jam => jam::brake(run, &views[0], options.rate).await?,
+            Self::Scanners => return scanners::compare(run, views, options.scanners, create).await,
             Self::Hostile => hostile::views(run).await?,
             Self::HugeReads => hostile::reads(run).await?,
             Self::KillWorker => return faults::repeat(run, views, Fault::KillWorker, options.faults).await,
             Self::KillLeader => return faults::repeat(run, views, Fault::KillLeader, options.faults).await,
             Self::JoinDrain => return faults::repeat(run, views, Fault::Drain, options.faults).await,
         }
-        create.await
+        create().await
     }
 }
 

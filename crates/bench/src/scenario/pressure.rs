@@ -28,7 +28,7 @@ pub(super) async fn capacity(run: &Run) -> Result<f64> {
     Ok(capacity)
 }
 
-async fn saturate(run: &Run, time: Duration) {
+pub(super) async fn saturate(run: &Run, time: Duration) {
     let began = Instant::now();
     while began.elapsed() < time {
         let sent = run.load.sent();

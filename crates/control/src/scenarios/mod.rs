@@ -42,6 +42,7 @@ struct Story {
     stalled: Vec<Event>,
     trace: Vec<String>,
     status: Option<Status>,
+    halted: Vec<RelationId>,
     /// Those of the last barrier.
     share: f64,
     may_scan: bool,
@@ -68,6 +69,7 @@ impl Story {
             stalled: Vec::new(),
             trace: Vec::new(),
             status: None,
+            halted: Vec::new(),
             share: 1.0,
             may_scan: true,
             intakes: Vec::new(),
@@ -241,6 +243,7 @@ impl Story {
             }
             FromLeader::Barrier(_, barrier) => return self.run_epoch(to, &barrier),
             FromLeader::Committed(_, epoch) => self.trace.push(format!("committed {epoch}")),
+            FromLeader::Halt(_, view) => self.halted.push(view),
             FromLeader::Stop => self.trace.push("stop".into()),
             FromLeader::Outcome(_, outcome) => {
                 self.trace.push(outcome.map_or_else(|e| e.state.as_str().into(), |_| "ok".into()))

@@ -72,3 +72,11 @@ fn a_flush_waits_for_a_command_that_it_may_have_overtaken() {
     story.resume().expect("committed 2; 4!; committed 4; ok; ok");
     story.command(Command::Flush).expect("5!; committed 5; ok");
 }
+
+#[test]
+fn a_pause_and_a_drop_reach_the_workers_though_no_barrier_can() {
+    let mut story = backfilling(true);
+    story.stall(|event| RAN(event) || UPLOADS(event)).wait(1000).skip();
+    story.command(Command::SetRateLimit("v".into(), Some(0))).drop_table("t", true).expect("");
+    assert_eq!(story.halted, [RelationId(3); 2]);
+}

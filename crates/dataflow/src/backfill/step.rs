@@ -114,7 +114,8 @@ impl Step {
         let is_enough = |Cost { time, bytes, pairs }| {
             time >= ENOUGH_TIME || bytes >= host.tuning.output_bytes / 64 || pairs >= host.tuning.max_pairs / 64
         };
-        let mut page_rows = self.page_rows.min(self.inputs[0].rows_in(PAGE_BYTES));
+        let mut page_rows =
+            self.page_rows.min(self.inputs[0].rows_in(PAGE_BYTES.min(host.tuning.output_bytes as usize / 64)));
         // A bulk load is not the view's fault.
         let backlog_bytes = self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::unpacked_bytes).sum::<u64>());
         let given_bytes = backlog_bytes.max().unwrap_or(0) / self.partitions as u64;

@@ -210,3 +210,22 @@ fn a_view_of_a_one_row_view_follows_it_from_an_empty_table() {
         cluster.finish_backfills().await;
     });
 }
+
+#[test]
+fn the_brake_stops_a_scan_before_any_barrier_says_so() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 4).await;
+        let view = cluster.create_view(totals(table), Some(20), Placement::Owner);
+        while cluster.rows_scanned.get(&view).is_none_or(|&rows| rows == 0) {
+            cluster.epoch().await;
+        }
+        let before = cluster.rows_scanned[&view];
+        cluster.workers.iter().for_each(|worker| worker.brake().halt(view));
+        for _ in 0..8 {
+            cluster.epoch().await;
+        }
+        assert_eq!(cluster.rows_scanned[&view], before);
+        cluster.define(Definition::SetRateLimit(view, None));
+        cluster.finish_backfills().await;
+    });
+}

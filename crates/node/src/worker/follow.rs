@@ -132,6 +132,9 @@ impl Shared {
                     seat.queue(barrier);
                 }
             }
+            FromLeader::Halt(generation, view) => {
+                seat_in(generation).iter().filter_map(|seat| seat.brake.get()).for_each(|brake| brake.halt(view));
+            }
             FromLeader::Committed(generation, epoch) => {
                 self.announced.notify_waiters();
                 self.snapshots.hear_of(epoch);

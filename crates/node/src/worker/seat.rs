@@ -4,13 +4,13 @@
 
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use seamline_control::message::{Progress, Start};
 use seamline_core::{Barrier, Epoch, Result, SqlState, WorkerIndex};
-use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
+use seamline_dataflow::{Assignment, Brake, Dataflow, Host, Scans};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -32,6 +32,8 @@ pub(super) struct Seat {
     pub(super) arrivals: Arrivals,
     /// As of the last epoch, once there has been one.
     pub(super) scans: Mutex<Option<Scans>>,
+    /// Once the dataflow is open.
+    pub(super) brake: OnceLock<Brake>,
     /// Bounded by the leader, which has two epochs in flight at most.
     barriers: mpsc::UnboundedSender<Barrier>,
     committed: watch::Sender<Epoch>,
@@ -56,6 +58,7 @@ impl Seat {
             producers: Producers::default(),
             arrivals,
             scans: Mutex::default(),
+            brake: OnceLock::new(),
             barriers,
             ended: CancellationToken::new(),
         });
@@ -129,6 +132,7 @@ impl Seat {
         mut dataflow: Dataflow,
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
     ) -> Result<Infallible> {
+        self.brake.get_or_init(|| dataflow.brake());
         let mut last = self.terms.epoch();
         loop {
             let barrier = tokio::select! {
