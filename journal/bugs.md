@@ -129,7 +129,8 @@
 - **Found by** an independent check by hand, in 7 tries of 12. `seamline chaos` lets an unanswered write land at any time.
 - **Cause.** The session ran each write as a task of its own, which went on retrying after the client had been answered.
 - **Fix.** An interrupt drops the attempt. What is already in a worker's inbox is in an epoch no later than the `FLUSH`'s.
-  A command or a scanner's write that is still on the wire can yet be overtaken, by a `FLUSH` through another worker.
+  A member's command that is still on the wire arrives before its upload does, so a `FLUSH` that finds one uncommitted waits for
+  one more commit. What a worker without partitions has on the wire can yet be overtaken.
   Test: `test_a_flush_settles_a_write_that_timed_out_during_a_recovery`.
 
 ## A scan over a view with equal rows outruns its rate limit

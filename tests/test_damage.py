@@ -195,6 +195,27 @@ def test_a_full_store_stalls_commits_says_so_and_loses_nothing(small_disk, launc
         oracle.check_at_rest()
 
 
+def test_a_drop_gets_through_on_a_full_store_and_makes_room(small_disk, launch, postgres):
+    cluster = launch(store=small_disk)
+    with Oracle(cluster, postgres) as oracle:
+        [feed] = oracle.load(ORDERS)
+        oracle.create_views(WITNESSES)
+        cluster.sql("CREATE TABLE bulk (word text)")
+        cluster.sql("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 100000) AS numbers (n)")
+        until((small_disk / "reserve").exists, "room is set aside")
+
+        def is_stuck():
+            fill(small_disk)
+            feed.scramble_anywhere(100)
+            return "No space left" in node_errors(cluster)
+
+        until(is_stuck, "the store is full")
+        cluster.sql("DROP TABLE bulk")
+        recover(feed)
+        oracle.check_at_rest()
+        until(lambda: shutil.disk_usage(small_disk).free > 10 << 20, "the table's room is free too")
+
+
 @pytest.mark.parametrize("room", [0, 20_000], ids=["no room", "room for a part of an object"])
 def test_a_full_cache_costs_only_time(small_disk, cluster, oracle, room):
     feeds = oracle.load(orders(6000))

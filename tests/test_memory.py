@@ -65,6 +65,8 @@ def test_statements_that_are_too_large_fail_alone_and_large_ones_take_turns(clus
         copy(cluster, 0, 2_000_000)
     with refused("54000", "split it"):
         cluster.sql(f"INSERT INTO t {rows_between(1, 10**9)}")
+    with refused("54000", "split it"):
+        cluster.sql("INSERT INTO t VALUES " + ", ".join(f"({id}, 7, 0, '')" for id in range(1_000_000)))
     for copying in [in_background(copy, cluster, first, 250_000) for first in range(0, 3_000_000, 250_000)]:
         copying.result(PATIENCE_S)
     for statement in ["UPDATE t SET n = 1", "DELETE FROM t", "UPDATE t SET text = repeat(text, 40) WHERE id < 100000"]:

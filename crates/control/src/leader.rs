@@ -67,6 +67,7 @@ pub struct Leader {
     /// When an epoch last met damage, and the views that the next generation is to mend, with what they met.
     damage_met_at: Option<Duration>,
     damaged: BTreeMap<RelationId, String>,
+    has_reserve: bool,
     next_tick: Duration,
 }
 
@@ -93,6 +94,7 @@ impl Leader {
             commands: Vec::new(),
             damage_met_at: None,
             damaged: BTreeMap::new(),
+            has_reserve: false,
             next_tick: Duration::ZERO,
         }
     }
@@ -118,6 +120,7 @@ impl Leader {
             Event::Arrived(link, introduction) => self.arrived(now.elapsed, link, introduction, &mut out),
             Event::Heard(link, message) => self.heard(now.elapsed, link, message, &mut out),
             Event::Lost(link) => self.lost(now.elapsed, link),
+            Event::Reserve(has_reserve) => self.has_reserve = has_reserve,
             Event::Raised => self.raised(now.elapsed, &mut out),
             Event::Published(commit) => self.published(now, commit, &mut out),
         }
@@ -138,6 +141,16 @@ impl Leader {
             && stranded.iter().any(|link| run.links.contains(link))
         {
             run.abandon();
+        }
+        // On a full store, only a drop makes room, and it must commit first. What waits to be flushed ahead of it would
+        // use up the reserve, so that is given up, and the drop goes in the next generation's first barrier.
+        if let Phase::Running(run) = &mut self.phase
+            && self.has_reserve
+            && run.holds_up_a_drop(now)
+        {
+            self.commands.extend(run.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop)));
+            self.has_reserve = false;
+            out.push(Action::FreeReserve);
         }
         let candidates = self.roster.candidates(now);
         match &mut self.phase {

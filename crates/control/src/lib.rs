@@ -85,6 +85,8 @@ pub enum Event {
     Heard(LinkId, ToLeader),
     /// Its link has closed, or its heartbeats have stopped.
     Lost(LinkId),
+    /// Whether the store is so short of room that it keeps a reserve.
+    Reserve(bool),
     /// The log has taken an [`Action::Raise`].
     Raised,
     /// The log has taken an [`Action::Publish`].
@@ -98,6 +100,8 @@ pub enum Action {
     Send(Vec<LinkId>, FromLeader),
     /// Closes a link.
     Close(LinkId),
+    /// Gives up the room that the store has kept in reserve.
+    FreeReserve,
     /// Records in the log that no earlier generation may commit.
     Raise(Generation),
     /// Records a commit in the log.

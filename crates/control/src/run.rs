@@ -46,6 +46,8 @@ struct Uncommitted {
     flushers: BTreeSet<Asker>,
     /// Whether a command has changed the catalog.
     has_commands: bool,
+    /// The drops among those commands.
+    drops: Vec<(Asker, Command)>,
 }
 
 /// The commit in flight.
@@ -145,7 +147,22 @@ impl Run {
         self.course = Course::Closed;
         if let Some(called_off) = self.committing.take_if(|committing| committing.proposed_at.is_none()) {
             self.uncommitted.answers.extend(called_off.contents.answers);
+            self.uncommitted.drops.splice(..0, called_off.contents.drops);
         }
+    }
+
+    /// Whether a drop waits for a commit that is stuck.
+    pub(crate) fn holds_up_a_drop(&self, now: Duration) -> bool {
+        let stuck = self.committing.as_ref().filter(|it| now >= it.barrier_at.elapsed + STUCK_AFTER);
+        stuck.is_some_and(|it| !it.contents.drops.is_empty() || !self.uncommitted.drops.is_empty())
+    }
+
+    /// Abandons the generation, and returns the drops that this undoes, which it will not answer.
+    pub(crate) fn abandon_but_for_drops(&mut self) -> Vec<(Asker, Command)> {
+        self.abandon();
+        let Uncommitted { answers, drops, .. } = &mut self.uncommitted;
+        answers.retain(|(asker, _)| drops.iter().all(|(dropper, _)| dropper != asker));
+        take(drops)
     }
 
     /// Tells everybody that it is over.
@@ -173,6 +190,9 @@ impl Run {
                 Some(last) if held => last.contents.answers.push((asker, Ok(Outcome::default()))),
                 _ => out.push(answer(asker, Ok(Outcome::default()))),
             };
+        }
+        if let Command::Drop { .. } = command {
+            self.uncommitted.drops.push((asker, command.clone()));
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {

@@ -11,7 +11,7 @@ use seamline_core::RelationId;
 pub struct Brake(Arc<Mutex<BTreeSet<RelationId>>>);
 
 impl Brake {
-    /// From now on no scan of the view starts, and no epoch begins to deliver one.
+    /// From now on no scan of the view starts, and those that are running will not count.
     pub fn halt(&self, view: RelationId) {
         self.0.lock().insert(view);
     }

@@ -58,7 +58,7 @@ impl Claim {
         let room = ROOM.get_or_init(|| Room::new(MOST_BYTES));
         if bytes > room.statement_bytes.max(FREE_BYTES) {
             return Err(SqlState::LIMIT_EXCEEDED.error(format!(
-                "one statement can write at most {} MiB of rows with this worker's --memory; \
+                "the statement is too large: its rows may take {} MiB, and its text a 24th of that, with this worker's --memory; \
                  split it, or stream the rows over Arrow Flight",
                 room.statement_bytes >> 20
             )));

@@ -30,6 +30,11 @@ const PROBES: u32 = 10;
 /// Once writes have gone unanswered for this long, probes write too.
 const WRITES_IN_DOUBT_AFTER: Duration = Duration::from_secs(1);
 
+/// A file that holds room for one commit without rows: manifests, a catalog, and entries of the log.
+const RESERVE: &str = "reserve";
+const RESERVE_BYTES: u64 = 8 << 20;
+const NEARLY_FULL_BYTES: u64 = 2 << 30;
+
 /// How long a failure is shown to operators.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(60);
 /// No request is repeated sooner.
@@ -88,6 +93,21 @@ impl Bucket {
     pub fn free_bytes(&self) -> Option<u64> {
         let disk = rustix::fs::statvfs(self.folder.as_deref()?).ok()?;
         Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// If it is on a disk: sets some room aside while that is nearly full, and says whether any is.
+    pub fn keep_reserve(&self) -> Option<bool> {
+        let (path, free) = (std::path::Path::new(self.folder.as_deref()?).join(RESERVE), self.free_bytes()?);
+        let is_due = free > 2 * RESERVE_BYTES && !path.exists();
+        if free > NEARLY_FULL_BYTES || is_due && std::fs::write(&path, vec![1; RESERVE_BYTES as usize]).is_err() {
+            self.free_reserve();
+        }
+        Some(path.exists())
+    }
+
+    /// Makes that room free again.
+    pub fn free_reserve(&self) {
+        let _ = self.folder.as_deref().map(|folder| std::fs::remove_file(std::path::Path::new(folder).join(RESERVE)));
     }
 
     /// Stores one value as an object of its own.

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::block::Size;
 use crate::{Block, Key, Layout, Store};
 
+/// A bucket is slow to answer, but answers many requests at once.
+pub(crate) const FETCHES_AT_ONCE: usize = 32;
+
 /// While a copy of this is alive, its worker reports the object as held, and the collector spares it.
 pub(crate) type Hold = Arc<ObjectName>;
 

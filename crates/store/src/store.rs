@@ -9,11 +9,9 @@ use seamline_core::{Extent, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::cache::Cache;
-use crate::run::{Entry, Run};
+use crate::run::{Entry, FETCHES_AT_ONCE, Run};
 use crate::{Block, Bucket, Manifest};
 
-/// A bucket is slow to answer, but answers many requests at once.
-const FETCHES_AT_ONCE: u64 = 32;
 /// Enough for the commit in flight, the latest, and reads that began just before that.
 const OWN_MANIFESTS_KEPT: usize = 3;
 /// Those of older commits that are being read, and of workers that are gone.
@@ -53,7 +51,7 @@ impl Store {
     /// How many of these blocks to fetch at a time.
     pub(crate) fn fetches_at_once<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> usize {
         let largest = entries.filter_map(Entry::extent).map(|extent| extent.len).max().unwrap_or(1);
-        (self.fetch_bytes / largest).clamp(1, FETCHES_AT_ONCE) as usize
+        (self.fetch_bytes / largest).clamp(1, FETCHES_AT_ONCE as u64) as usize
     }
 
     /// The bucket itself.

@@ -223,6 +223,7 @@ impl Story {
             match action {
                 Action::Send(to, message) => events.extend(self.deliver(&to, message)),
                 Action::Close(link) => self.trace.push(format!("close link {}", link.0)),
+                Action::FreeReserve => self.trace.push("free reserve".into()),
                 Action::Raise(_) => events.push(Event::Raised),
                 Action::Publish(proposal) => {
                     self.committed = proposal.new_catalog.as_ref().unwrap_or(&self.committed).clone();

@@ -219,7 +219,8 @@ fn the_brake_stops_a_scan_before_any_barrier_says_so() {
         while cluster.rows_scanned.get(&view).is_none_or(|&rows| rows == 0) {
             cluster.epoch().await;
         }
-        let before = cluster.rows_scanned[&view];
+        let before: u64 =
+            cluster.workers.iter().flat_map(|worker| worker.scans().rows()).map(|scan| scan.rows_scanned).sum();
         cluster.workers.iter().for_each(|worker| worker.brake().halt(view));
         for _ in 0..8 {
             cluster.epoch().await;

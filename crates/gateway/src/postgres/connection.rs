@@ -31,6 +31,8 @@ use crate::login::Login;
 use crate::session::{Block, Interrupt, Notice, Parameter, Response, Rows, Session, Settings, counted};
 use crate::value::Format;
 
+/// A syntax tree takes 160 times its text, and rows on their way into a table a few times their size.
+const ROW_BYTES_LIKE_A_BYTE_OF_SQL: usize = 24;
 const MAX_GATHERED_BYTES: usize = 16 << 20;
 
 pub struct Connection<'a> {
@@ -170,6 +172,8 @@ impl<'a> Connection<'a> {
 
     pub(super) async fn parse(&mut self, sql: String) -> Result<Vec<Parsed>> {
         self.wire.check_sql_encoding()?;
+        let mut claim = Claim::default();
+        claim.grow_to(sql.len() * ROW_BYTES_LIKE_A_BYTE_OF_SQL).await?;
         compute(move || seamline_sql::parse(&sql)).await
     }
 

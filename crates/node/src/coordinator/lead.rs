@@ -19,6 +19,7 @@ use super::collect::Published;
 use crate::Environment;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
 
+const RESERVE_EVERY: Duration = Duration::from_secs(1);
 const QUEUED_EVENTS: usize = 1024;
 
 /// An event; an arrival comes with the means to answer it.
@@ -43,6 +44,7 @@ impl Coordinator {
             () = self.record(entry, catalogs, records, &events, &published) => {}
             () = self.environment.succession(&self.me) => {}
             never = self.decide(leader, inputs, to_record, &reads) => match never {},
+            never = self.keep_reserve(&events) => match never {},
             never = self.welcome(&events) => match never {},
             never = self.collect(published.subscribe(), reads.subscribe()) => match never {},
         }
@@ -81,6 +83,7 @@ impl Coordinator {
                         to.iter().filter_map(|link| links.get(link)).for_each(|to| to.post_encoded(message.clone()));
                     }
                     Action::Close(link) => links.get(&link).into_iter().for_each(Sender::break_off),
+                    Action::FreeReserve => self.bucket.free_reserve(),
                     Action::Raise(generation) => record(Record::Generation(generation)),
                     Action::Publish(proposal) => record(Record::Commit(proposal)),
                 }
@@ -131,6 +134,14 @@ impl Coordinator {
             }
             sleep(Duration::from_millis(500)).await;
         }
+    }
+
+    async fn keep_reserve(&self, events: &mpsc::Sender<Input>) -> Infallible {
+        while let Some(has_reserve) = self.bucket.keep_reserve() {
+            let _ = events.send((Event::Reserve(has_reserve), None)).await;
+            sleep(RESERVE_EVERY).await;
+        }
+        std::future::pending().await
     }
 
     async fn welcome(&self, events: &mpsc::Sender<Input>) -> Infallible {
