@@ -3,6 +3,9 @@
 //! The folder is trusted with nothing. A block that this process didn't write is checked against its checksum before
 //! its first use, and fetched again if it fails; so an empty, stale or damaged folder costs only time. Files are sparse:
 //! they hold the blocks that were asked for.
+//!
+//! A lookup wants a few pages of a block. Left to guess, the kernel reads up to megabytes around each, which is ruinous
+//! once the files are larger than memory. So it is told not to, and whoever reads a block through says so first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -12,6 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use memmap2::{Advice, Mmap};
 use parking_lot::Mutex;
 use seamline_core::{Extent, ObjectName, Result};
 
@@ -19,6 +23,8 @@ use crate::Block;
 
 /// Reads of the last commits may still want an object that the worker itself has replaced.
 const SWEEPS_OF_GRACE: u32 = 2;
+/// The kernel cuts longer requests down to a device's own limit, which may be this low.
+const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 pub(crate) struct Cache {
     /// Without one, objects are kept in memory.
@@ -46,10 +52,29 @@ struct Entry {
 struct Object {
     /// The file, as far as it reached when it was last mapped.
     contents: Option<Bytes>,
+    mapping: Option<Arc<Mmap>>,
     written_here: bool,
     blocks: BTreeMap<u64, Block>,
     /// Its path may now name another file.
     evicted: bool,
+}
+
+impl Object {
+    fn read_ahead(&self, Extent { offset, len, .. }: Extent) {
+        let Some(mapping) = self.mapping.as_ref().filter(|it| offset + len <= it.len() as u64) else { return };
+        for start in (offset..offset + len).step_by(READ_AHEAD_BYTES as usize) {
+            let len = READ_AHEAD_BYTES.min(offset + len - start);
+            let _ = mapping.advise_range(Advice::WillNeed, start as usize, len as usize);
+        }
+    }
+}
+
+struct Mapped(Arc<Mmap>);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 impl Cache {
@@ -72,6 +97,11 @@ impl Cache {
         let object = self.touch(extent.object, 0);
         let mut object = object.lock();
         object.blocks.get(&extent.offset).cloned().or_else(|| self.decode(&mut object, extent))
+    }
+
+    /// Has the disk start on all of a block that is about to be read through.
+    pub fn read_ahead(&self, extent: Extent) {
+        self.touch(extent.object, 0).lock().read_ahead(extent);
     }
 
     /// Keeps a block that was fetched and found sound, if there is room on the disk.
@@ -154,11 +184,17 @@ impl Cache {
         if !object.contents.as_ref().is_some_and(reaches) && !object.evicted {
             let file = File::open(self.path(extent.object)?).ok()?;
             // SAFETY: the folder is this process's alone, and it never shortens a file or changes a sound block.
-            object.contents = Some(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }.ok()?));
+            let mapping = Arc::new(unsafe { Mmap::map(&file) }.ok()?);
+            let _ = mapping.advise(Advice::Random);
+            object.contents = Some(Bytes::from_owner(Mapped(mapping.clone())));
+            object.mapping = Some(mapping);
         }
         let bytes = object.contents.as_ref().filter(|contents| reaches(contents))?.slice(offset..offset + len);
-        if !object.written_here && crc32fast::hash(&bytes) != extent.checksum {
-            return None;
+        if !object.written_here {
+            object.read_ahead(extent);
+            if crc32fast::hash(&bytes) != extent.checksum {
+                return None;
+            }
         }
         let block = Block::open(bytes).ok()?;
         object.blocks.insert(extent.offset, block.clone());

@@ -57,7 +57,9 @@ impl Trace {
             let share = 0.8 * max_rows as f64 * run.size.rows as f64 / total_rows;
             allowed = (share as usize).max(1).saturating_add(allowed);
             for entry in run.entries_within(range) {
-                if entry.bounds.start >= page.end || page.add(entry.load(store).await?, &entry.gone, &mut allowed) {
+                if entry.bounds.start >= page.end
+                    || page.add(entry.load_to_scan(store).await?, &entry.gone, &mut allowed)
+                {
                     break;
                 }
             }
