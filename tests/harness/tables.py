@@ -11,6 +11,7 @@ ARROW_TYPES = {
     "bigint": pa.int64(),
     "double precision": pa.float64(),
     "numeric(12,2)": pa.decimal128(12, 2),
+    "numeric(15,2)": pa.decimal128(15, 2),
     "text": pa.utf8(),
     "date": pa.date32(),
     "timestamp": pa.timestamp("us"),

@@ -8,7 +8,7 @@ use super::array::{array_of, is_array};
 use super::coerce::{Value, wider};
 use super::signature::{describe, signatures, undefined};
 use crate::error::{AMBIGUOUS_FUNCTION, unsupported};
-use crate::scalar::{Arithmetic, Comparison, Function, Node, Scalar, Strings};
+use crate::scalar::{Arithmetic, Calendar, Comparison, Function, Node, Scalar, Strings};
 use crate::value::Type;
 
 const COMPARISONS: [(&str, Comparison); 6] = [
@@ -108,8 +108,32 @@ impl Binder<'_> {
     }
 
     pub(super) fn compare(&mut self, comparison: Comparison, left: Value, right: Value) -> Result<Scalar> {
+        for (age, comparison, limit) in [(&left, comparison, &right), (&right, comparison.flip(), &left)] {
+            if let Some((later, earlier)) = self.age_as_times(age, limit)? {
+                return self.compare(comparison, later, earlier);
+            }
+        }
         let (left, right) = self.comparable(comparison, left, right)?;
         Ok(self.compare_keys(left, comparison, right))
+    }
+
+    /// In a view, `now() - at` compares with a `limit` as `now() - limit` does with `at`, where only one side moves.
+    fn age_as_times(&mut self, age: &Value, limit: &Value) -> Result<Option<(Value, Value)>> {
+        let Value::Typed(Scalar { ty, node: Node::Call(Function::Calendar(Calendar::Difference), times) }) = age else {
+            return Ok(None);
+        };
+        let Some(moving) = times.iter().position(|time| self.is_of_clock(time)) else { return Ok(None) };
+        if limit.ty().is_some_and(|own| own != *ty) {
+            return Ok(None);
+        }
+        let limit = self.convert(limit.clone(), *ty)?;
+        // Intervals are compared as if each month had 30 days.
+        if limit.as_literal().flatten().is_none_or(|text| text.contains("mon") || text.contains("year")) {
+            return Ok(None);
+        }
+        let mut times = [0, 1].map(|index| Value::from(times[index].clone()));
+        times[moving] = self.operator(["-", "+"][moving], times[moving].clone(), limit.into())?.into();
+        Ok(Some(times.into()))
     }
 
     /// The keys by which two values are compared.

@@ -66,13 +66,24 @@ fn whether_true(test: Scalar) -> Scalar {
 impl Binder<'_> {
     /// The time of the epoch that a view is at.
     pub(super) fn clock(&mut self) -> Scalar {
-        let is_clock = |subquery: &&Subquery| matches!(subquery.rel, Rel::Scan(Source::Clock, _));
-        if let Some(known) = self.scope().subqueries.iter().find(is_clock) {
-            return known.rel.columns()[0].into();
+        if let Some(known) = self.known_clock() {
+            return known.into();
         }
         let now = self.ids.var(Type::TimestampTz);
         self.set_aside(Rel::Scan(Source::Clock, vec![(now, 0)]), JoinKind::Inner, Vec::new());
         now.into()
+    }
+
+    fn known_clock(&mut self) -> Option<Var> {
+        self.scope().subqueries.iter().find_map(|subquery| match &subquery.rel {
+            Rel::Scan(Source::Clock, columns) => Some(columns[0].0),
+            _ => None,
+        })
+    }
+
+    /// Whether a value is computed from that time alone.
+    pub(super) fn is_of_clock(&mut self, value: &Scalar) -> bool {
+        self.known_clock().is_some_and(|now| value.columns() == BTreeSet::from([now.id]))
     }
 
     fn set_aside(&mut self, rel: Rel, kind: JoinKind, tests: Vec<Scalar>) {
@@ -274,7 +285,16 @@ impl Binder<'_> {
         let of_subqueries: BTreeSet<Id> = self.scope().subqueries.iter().flat_map(Subquery::ids).collect();
         let tests = test.conjuncts().into_iter().map(whether_true);
         let (plain, others): (Vec<_>, Vec<_>) = tests.partition(|test| test.columns().is_disjoint(&of_subqueries));
-        Ok(self.attach(rel.filter(plain), &others)?.filter(others))
+        let rel = self.attach(rel.filter(plain), &others)?;
+        Ok(self.settled(rel).filter(others))
+    }
+
+    /// Forgets the subqueries that `rel` has. No later expression may share their columns, which a join can pad with
+    /// NULLs and a grouping drops.
+    fn settled(&mut self, rel: Rel) -> Rel {
+        let present = rel.ids();
+        self.scope().subqueries.retain(|subquery| subquery.ids().is_disjoint(&present));
+        rel
     }
 
     /// A join whose tests may have subqueries. An outer join's are computed beforehand, each beside the side that it reads.
@@ -294,6 +314,6 @@ impl Binder<'_> {
             sides[side] = self.attach(std::mem::replace(&mut sides[side], Rel::unit()), &columns)?;
         }
         let [left, right] = sides;
-        Ok(left.join(kind, right, tests))
+        Ok(self.settled(left.join(kind, right, tests)))
     }
 }
