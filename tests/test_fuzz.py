@@ -20,8 +20,8 @@ MAX_ROWS, MAX_UPSTREAM_ROWS = 300, 15
 
 
 def for_postgres(query):
-    """It is told the time of the epoch that it is compared with."""
-    return query.replace("now()", "current_setting('fuzz.now')::timestamptz")
+    """It is told the time of the epoch. And it may not merge subqueries: its grouping sets then mix up equal columns."""
+    return query.replace("now()", "current_setting('fuzz.now')::timestamptz").replace("/* fence */", "OFFSET 0")
 
 
 def draw_views(random, schema, postgres, prefix):

@@ -57,6 +57,8 @@ class Queries:
         if self.chance(0.12):
             limit = self.pick(["LIMIT 1", "LIMIT 3", "LIMIT 2 OFFSET 2", "OFFSET 1", "LIMIT 0"])
             sql += f" ORDER BY {self.order(columns, total=True)} {limit}"
+        else:
+            sql += " /* fence */"
         return sql, columns
 
     def select(self, depth, outer, kinds):

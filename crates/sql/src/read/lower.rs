@@ -1,5 +1,6 @@
 //! An optimized query as DataFusion's logical plan, operator for operator. A column is named after its id.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
@@ -22,7 +23,7 @@ use seamline_core::plan::Ranking;
 use super::functions::{Opened, opaque, opaque_window, sum_of_terms, unless_abandoned};
 use super::{Batches, Sources, external};
 use crate::rel::{Aggregate, JoinKind, Rel, Sort, Window};
-use crate::scalar::{Fold, Frame, Id, Scalar, Unit, Var, WindowFunction};
+use crate::scalar::{Fold, Frame, Function, Id, Scalar, Unit, Var, WindowFunction};
 use crate::value::Type;
 
 fn name(id: Id) -> String {
@@ -118,16 +119,30 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
             conform(LogicalPlan::Join(join), rel)
         }
-        Rel::Window(_, calls) => {
+        Rel::Window(below, calls) => {
+            // Where DataFusion knows keys to be equal or constant it leaves them out of the sort, and then misses them.
+            let Window { partition, order, .. } = &calls[0].1;
+            let is_key = |var: Var| {
+                partition
+                    .iter()
+                    .chain(order.iter().map(|sort| &sort.key))
+                    .any(|key| key.as_var().is_some_and(|key| key.id == var.id))
+            };
+            let hide = |var: Var| {
+                if is_key(var) { Scalar::call(Function::Coalesce, vec![var.into()], var.ty) } else { var.into() }
+            };
+            let input = project(input, below.columns().into_iter().map(|var| (var, value(&hide(var)))))?;
             let calls = calls.iter().map(|(var, call)| window(call, var.ty).alias(name(var.id))).collect();
             let windowed = logical::Window::try_new(calls, Arc::new(input))?;
             conform(LogicalPlan::Window(windowed), rel)
         }
+        // DataFusion would take the 0 for the size of a heap, and panic.
+        Rel::Sort { limit: Some(0), .. } => leaf(&rel.columns(), Vec::new()),
         Rel::Sort { order, offset, limit, .. } => {
             let (offset, limit) = (*offset as usize, limit.map(|limit| limit as usize));
             // A heap of the best rows beats a sort only while it is small.
-            let fetch = limit.map(|limit| offset + limit).filter(|fetch| (1..1 << 20).contains(fetch));
-            let sorted = match order.is_empty() || limit == Some(0) {
+            let fetch = limit.map(|limit| offset + limit).filter(|&fetch| fetch < 1 << 20);
+            let sorted = match order.is_empty() {
                 true => input,
                 false => LogicalPlan::Sort(logical::Sort { expr: sorts(order), input: Arc::new(input), fetch }),
             };
@@ -196,7 +211,8 @@ fn window(call: &Window, ty: Type) -> Expr {
         }
     };
     let mut window = expr::WindowFunction::new(function, arguments);
-    window.params.partition_by = call.partition.iter().map(value).collect();
+    window.params.partition_by =
+        BTreeSet::from_iter(call.partition.iter().flat_map(Scalar::columns)).into_iter().map(column).collect();
     window.params.order_by = sorts(&call.order);
     window.params.window_frame = if is_ours { WindowFrame::new(None) } else { frame(call.frame) };
     window.into()
