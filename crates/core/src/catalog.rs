@@ -181,6 +181,22 @@ pub enum ViewState {
     Failed(String),
 }
 
+impl ViewState {
+    /// What people call each state.
+    pub const NAMES: [&str; 4] = ["queued", "backfilling", "ready", "failed"];
+
+    /// One of those.
+    pub fn name(&self) -> &'static str {
+        let [queued, backfilling, ready, failed] = Self::NAMES;
+        match self {
+            Self::Queued => queued,
+            Self::Backfilling { .. } => backfilling,
+            Self::Ready { .. } => ready,
+            Self::Failed(_) => failed,
+        }
+    }
+}
+
 /// Where a view's scans run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Placement {

@@ -43,6 +43,11 @@ pub trait Cluster: Send + Sync {
 
     /// The present state of the scans of the views in the [`Status`], asked of all workers.
     async fn scans(&self) -> Result<Vec<PartitionScan>>;
+
+    /// What each view costs, as of a moment ago. It is empty while that can't be learnt quickly.
+    async fn costs(&self) -> Arc<Costs> {
+        Arc::default()
+    }
 }
 
 /// One committed epoch. Its objects are kept for as long as it, or any of its streams, is.
@@ -237,6 +242,34 @@ pub struct ViewStatus {
     pub eta_seconds: Option<f64>,
     /// What holds it back, if anything does.
     pub throttled_by: Option<String>,
+}
+
+/// For each view, its [`Cost`].
+pub type Costs = BTreeMap<RelationId, Cost>;
+
+/// What one view costs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Cost {
+    /// On its backfill and its upkeep.
+    pub spent: Spent,
+    /// What its rows and its state take up in the store.
+    pub bytes: u64,
+}
+
+/// Processor time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Spent {
+    /// In this generation.
+    pub total: Duration,
+    /// How many cores it has kept busy over the last seconds.
+    pub cores: f64,
+}
+
+impl std::ops::AddAssign for Spent {
+    fn add_assign(&mut self, other: Self) {
+        self.total += other.total;
+        self.cores += other.cores;
+    }
 }
 
 /// A row of `seamline.nodes`.

@@ -66,6 +66,8 @@ pub struct Addresses {
     pub sql: Option<String>,
     /// By producers. Coordinators have none.
     pub flight: Option<String>,
+    /// By browsers and scrapers. Coordinators have only a signpost to a worker's.
+    pub http: Option<String>,
 }
 
 /// A worker's word that its state at an epoch is durable.

@@ -26,7 +26,7 @@ use crate::round::{Cargo, Delta, Rounds};
 use crate::scheduler::Scheduler;
 use crate::view::{Build, UpstreamScan, View};
 use crate::write::{Searches, Writer, Written};
-use crate::{Brake, Caller, Host, Peers, Scans, Witness};
+use crate::{Brake, Caller, Host, Peers, Scans, Spending, Witness};
 
 /// How often scans that wait for a flush look again.
 const FLUSH_POLL: Duration = Duration::from_millis(5);
@@ -147,7 +147,7 @@ impl Dataflow {
             cargo.entry(round).or_default().extend(pieces);
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let rounds = Rounds { host, exchange, state, views: &self.views };
+        let rounds = Rounds { host, exchange, state, views: &self.views, spending: &self.scheduler.spending };
         for (id, block) in rounds.run(delta, cargo, &mut self.failed).await? {
             self.state.append(id, barrier.epoch, block);
         }
@@ -207,6 +207,11 @@ impl Dataflow {
     /// After an epoch has failed: the view whose upkeep did, if any.
     pub fn failed_view(&self) -> Option<RelationId> {
         self.failed
+    }
+
+    /// The views' accounts, which it keeps up to date.
+    pub fn spending(&self) -> Spending {
+        self.scheduler.spending.clone()
     }
 
     /// Where this worker's scans stand, to be turned into rows if anyone asks.
@@ -330,6 +335,7 @@ impl Dataflow {
     fn remove(&mut self, id: RelationId) {
         self.views.remove(&id);
         self.graphs.forget(id);
+        self.scheduler.spending.forget(id);
         self.state.remove(id);
     }
 

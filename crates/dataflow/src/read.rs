@@ -15,7 +15,7 @@ use seamline_core::cluster::{Read, Stored};
 use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
 use seamline_core::write::Put;
-use seamline_core::{Catalog, Changes, Commit, Error, Member, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, RelationId, Result, SqlState};
 use seamline_store::{ArrangementId, Key};
 
 use crate::access::Access;
@@ -94,9 +94,9 @@ fn owners(selector: &Selector, commit: &Commit) -> BTreeSet<usize> {
     }
 }
 
-/// What each relation has in the store at `commit`. It reads manifests, and no rows.
-pub async fn storage(host: &Host, commit: &Commit) -> Result<BTreeMap<RelationId, Stored>> {
-    let manifests = try_join_all(commit.members.iter().map(|member| host.store.manifest(member.manifest))).await?;
+/// What each relation has in the store, by these manifests. It reads no rows.
+pub async fn storage(host: &Host, manifests: &[Extent]) -> Result<BTreeMap<RelationId, Stored>> {
+    let manifests = try_join_all(manifests.iter().map(|&manifest| host.store.manifest(manifest))).await?;
     let mut storage = BTreeMap::<_, Stored>::new();
     for (id, trace) in manifests.iter().flat_map(|manifest| &manifest.traces) {
         let Stored { rows_bytes, state_bytes } = storage.entry(id.relation).or_default();

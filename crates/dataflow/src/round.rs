@@ -13,7 +13,6 @@ use futures::future::try_join_all;
 use seamline_core::{Ownership, RelationId, Result};
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
-use crate::Host;
 use crate::exchange::{Arrived, Exchange, Piece};
 use crate::graph::Flow;
 use crate::host::run_on;
@@ -21,6 +20,7 @@ use crate::meter::Meter;
 use crate::operator::{Region, Update};
 use crate::output::Output;
 use crate::view::View;
+use crate::{Host, Spending};
 
 /// The changes to each arrangement that has any.
 pub(crate) type Delta = BTreeMap<ArrangementId, Vec<Sorted>>;
@@ -33,6 +33,7 @@ pub(crate) struct Rounds<'a> {
     pub exchange: &'a Exchange,
     pub state: &'a State,
     pub views: &'a BTreeMap<RelationId, View>,
+    pub spending: &'a Spending,
 }
 
 impl Rounds<'_> {
@@ -95,14 +96,18 @@ impl Rounds<'_> {
         let before = flow.inputs.iter().map(|&input| self.state.trace(input)).collect();
         let update = Update { before, changes, region: Region::outside(Vec::new()) };
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
-        Some(run_on(&self.host.foreground, async move { persevere(|| emit(&host, &flow, &update, &ownership)).await }))
+        let (view, spending) = (flow.errors.id.relation, self.spending.clone());
+        Some(run_on(&self.host.foreground, async move {
+            spending.charge(&host, view, persevere(|| emit(&host, &flow, &update, &ownership))).await
+        }))
     }
 
     /// The sum of an arrangement's pieces, both for flows to read and to be kept.
     async fn merge(&self, id: ArrangementId, pieces: Arrived) -> Result<(ArrangementId, Sorted, Block)> {
         let layout = self.views[&id.relation].graph.layouts[id.index as usize].clone();
+        let (host, spending) = (self.host.clone(), self.spending.clone());
         let merge = async move {
-            let (changes, block) = pieces.merge(&layout);
+            let (changes, block) = spending.charge(&host, id.relation, async { pieces.merge(&layout) }).await;
             Ok((id, changes, block))
         };
         run_on(&self.host.foreground, merge).await

@@ -25,7 +25,7 @@ use crate::backfill::{Backfill, Lags, Pace, Ticket};
 use crate::host::run_on;
 use crate::request::step_at;
 use crate::view::View;
-use crate::{Caller, Host};
+use crate::{Caller, Host, Spending};
 
 type Views = BTreeMap<RelationId, View>;
 
@@ -48,6 +48,7 @@ pub(crate) struct Scheduler {
     ownership: Arc<Ownership>,
     allowance: Allowance,
     pub lags: Lags,
+    pub spending: Spending,
     /// A third of the window.
     flush_bytes: u64,
     processor: Pace,
@@ -95,6 +96,7 @@ impl Scheduler {
             allowance: Allowance::default(),
             lags: Lags::new(start),
             processor: Pace::default(),
+            spending: Spending::default(),
             running: Vec::new(),
             next_ticket: 0,
             turn: RelationId::UNIT,
@@ -146,6 +148,7 @@ impl Scheduler {
         let mut outcome = Poll::Pending;
         self.running.retain_mut(|running| {
             let Poll::Ready(stepped) = running.result.poll_unpin(context) else { return true };
+            stepped.iter().for_each(|stepped| self.spending.add(running.view, stepped.time));
             let is_own = |stepped: &&Stepped| running.scanner.is_none() || stepped.scanner.is_none();
             let own_scan = stepped.as_ref().ok().filter(is_own).filter(|_| running.is_scan);
             self.processor.spend(own_scan.map_or(0, |stepped| stepped.time.as_micros() as i64));

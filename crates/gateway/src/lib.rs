@@ -3,13 +3,15 @@
 //!
 //! * [`serve_sql`] speaks the PostgreSQL protocol.
 //! * [`serve_flight`] takes streams of Arrow batches.
-//! * [`serve_http`] answers probes.
+//! * [`serve_http`] has the console, metrics and probes.
 //!
-//! Whatever comes through a door is hostile until checked: it can end its own connection, and no more.
+//! Every door has its [`Port`]'s TLS and limits, and the same logins. Whatever comes through is hostile until checked:
+//! it can end its own connection, and no more.
 //!
 //! [`Cluster`]: seamline_core::cluster::Cluster
 
 mod copy;
+mod counters;
 mod flight;
 mod gateway;
 mod guard;
@@ -22,6 +24,6 @@ mod value;
 
 pub use flight::serve_flight;
 pub use gateway::Gateway;
-pub use http::serve_http;
-pub use port::Port;
+pub use http::{serve_http, serve_signpost};
+pub use port::{Port, Socket};
 pub use postgres::serve_sql;

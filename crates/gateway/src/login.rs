@@ -17,6 +17,7 @@ use seamline_core::user::{Role, User, UserChange, Verifier};
 use seamline_core::{Catalog, Error, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
+use crate::counters::COUNTERS;
 use crate::guard::compute;
 
 /// The user that a node's own password file is for.
@@ -78,6 +79,7 @@ impl Challenge {
     pub fn conclude(self, is_met: bool) -> Result<Login> {
         let Self { name, id, .. } = self;
         let Some(id) = id.filter(|_| is_met) else {
+            COUNTERS.refused_passwords.inc();
             tracing::warn!(user = ?name, "a password was refused");
             return Err(SqlState::UNAUTHENTICATED.error(format!("password authentication failed for user \"{name}\"")));
         };

@@ -5,12 +5,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+
+use crate::counters::Connected;
 
 /// On each port. It is above the limit on SQL sessions, so that one too many of those can be told why.
 const MAX_CONNECTIONS: usize = 5000;
@@ -26,8 +30,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
 
 /// Where a door listens.
 pub struct Port {
-    /// Its socket.
-    pub listener: TcpListener,
+    /// Those who come.
+    pub connections: BoxStream<'static, io::Result<Box<dyn Socket>>>,
     /// If given, all clients must use it.
     pub tls: Option<Arc<ServerConfig>>,
 }
@@ -37,26 +41,33 @@ pub struct Port {
 pub struct Tls(Option<TlsAcceptor>);
 
 impl Port {
+    /// A TCP port.
+    pub fn new(listener: TcpListener, tls: Option<Arc<ServerConfig>>) -> Self {
+        let accept = |(socket, _): (TcpStream, _)| socket.set_nodelay(true).map(|()| Box::new(socket) as _);
+        let connections =
+            stream::poll_fn(move |context| listener.poll_accept(context).map(|it| Some(it.and_then(accept))));
+        Self { connections: connections.boxed(), tls }
+    }
+
     /// Runs `serve` for each connection, in a task that ends when this is dropped. `protocol` is its name in ALPN.
-    pub(crate) async fn serve<F>(self, protocol: &str, serve: impl Fn(TcpStream, Tls) -> F) -> Infallible
+    pub(crate) async fn serve<F>(self, protocol: &str, serve: impl Fn(Box<dyn Socket>, Tls) -> F) -> Infallible
     where
-        F: Future<Output: Send + 'static> + Send + 'static,
+        F: Future + Send + 'static,
     {
         let tls = Tls(self.tls.map(|config| {
             let mut config = Arc::unwrap_or_clone(config);
             config.alpn_protocols = vec![protocol.into()];
             Arc::new(config).into()
         }));
-        let mut connections = JoinSet::new();
+        let (mut arrivals, mut connections) = (self.connections.chain(stream::pending()), JoinSet::new());
         loop {
-            let accepted = self.listener.accept().await;
+            let accepted = arrivals.next().await.expect("it never ends");
             while connections.try_join_next().is_some() {}
             match accepted {
                 Ok(_) if connections.len() >= MAX_CONNECTIONS => {}
-                Ok((socket, _)) => {
-                    // If this fails the socket is dead, as the first read will find.
-                    let _ = socket.set_nodelay(true);
-                    connections.spawn(serve(socket, tls.clone()));
+                Ok(socket) => {
+                    let (serving, connected) = (serve(socket, tls.clone()), Connected::by(protocol));
+                    connections.spawn(serving.map(|_| drop(connected)));
                 }
                 // Most likely out of file descriptors, which passes.
                 Err(error) => {
@@ -73,10 +84,10 @@ impl Tls {
         self.0.is_some()
     }
 
-    pub async fn secure(&self, socket: impl Socket + 'static) -> io::Result<Box<dyn Socket>> {
+    pub async fn secure(&self, socket: Box<dyn Socket>) -> io::Result<Box<dyn Socket>> {
         Ok(match &self.0 {
             Some(acceptor) => Box::new(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??),
-            None => Box::new(socket),
+            None => socket,
         })
     }
 }

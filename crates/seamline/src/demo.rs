@@ -54,6 +54,9 @@ pub fn run(options: Options) -> Result<()> {
 
 async fn show(url: &str, options: &Options) -> Result<()> {
     let cluster = Cluster::discover(url).await?;
+    let nodes = cluster.query("SELECT min(http_address) FROM seamline.nodes").await?;
+    let console = style(format!("http://{}", text(&nodes[0], 0)?)).cyan();
+    done(format!("Watch it all in the console, at {console}"));
     let workload = Arc::new(Workload::new(rand::random(), options.rows));
     Run::create_tables(&cluster, Variant::Standard).await?;
 
@@ -81,6 +84,7 @@ async fn show(url: &str, options: &Options) -> Result<()> {
         );
         println!("    {}", style(format!("{SAMPLE} \\watch 1")).cyan());
         println!("    {}\n", style("SELECT * FROM seamline.views;").cyan());
+        println!("Or add a view of your own in the console, at {console}\n");
         if !std::io::stdout().is_terminal() {
             return Ok(());
         }

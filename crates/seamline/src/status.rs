@@ -14,11 +14,14 @@ use crate::up::listing::Listing;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 const SECTIONS: [(&str, &str); 3] = [
-    ("Nodes", "SELECT name, role, state, is_leader, partitions, sql_address, error FROM seamline.nodes ORDER BY name"),
+    (
+        "Nodes",
+        "SELECT name, role, state, is_leader, partitions, sql_address, http_address, error FROM seamline.nodes ORDER BY name",
+    ),
     (
         "Views",
-        "SELECT name, state, rows_scanned, rows_total, round(eta_seconds) AS eta_seconds, throttled_by, error \
-         FROM seamline.views ORDER BY name",
+        "SELECT name, state, rows_scanned, rows_total, round(eta_seconds) AS eta_seconds, throttled_by, \
+         round(100 * cpu_cores) AS cpu_percent, stored_bytes, error FROM seamline.views ORDER BY name",
     ),
     (
         "Latest commits",

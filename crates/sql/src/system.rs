@@ -1,5 +1,6 @@
 //! The views in the schema `seamline`. They are small, so their rows are made as text and read like any other input.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -7,12 +8,17 @@ use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::Int64Type;
 use futures::{TryStreamExt, stream};
 use seamline_core::catalog::{Relation, ViewState};
-use seamline_core::cluster::{Cluster, CommitStatus, NodeStatus, PartitionScan, Read, Snapshot, Status, ViewStatus};
+use seamline_core::cluster::{
+    Cluster, CommitStatus, Costs, NodeStatus, PartitionScan, Read, Snapshot, Status, ViewStatus,
+};
 use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
 use seamline_core::{Catalog, RelationId, Result};
 
 use crate::value::{Type, time};
+
+/// The last of `seamline.views`, for which all workers are asked.
+const COST_COLUMNS: usize = 3;
 
 type Row = Vec<Option<String>>;
 
@@ -25,6 +31,7 @@ pub enum SystemView {
     Nodes,
     Commits,
     Users,
+    Dependencies,
     Storage,
 }
 
@@ -38,6 +45,7 @@ impl SystemView {
             Self::Nodes,
             Self::Commits,
             Self::Users,
+            Self::Dependencies,
             Self::Storage,
         ];
         all.into_iter().find(|view| view.name() == name)
@@ -52,6 +60,7 @@ impl SystemView {
             Self::Nodes => "nodes",
             Self::Commits => "commits",
             Self::Users => "users",
+            Self::Dependencies => "dependencies",
             Self::Storage => "storage",
         }
     }
@@ -67,6 +76,9 @@ impl SystemView {
                 ("eta_seconds", Double),
                 ("throttled_by", Text),
                 ("error", Text),
+                ("cpu_seconds", Double),
+                ("cpu_cores", Double),
+                ("stored_bytes", BigInt),
             ],
             Self::BackfillPartitions => &[
                 ("view_name", Text),
@@ -86,6 +98,7 @@ impl SystemView {
                 ("options", Text),
             ],
             Self::SourceOffsets => &[("table_name", Text), ("producer", Text), ("last_offset", BigInt)],
+            Self::Dependencies => &[("name", Text), ("kind", Text), ("upstream", Text)],
             Self::Users => &[("name", Text), ("role", Text)],
             Self::Nodes => &[
                 ("name", Text),
@@ -96,6 +109,7 @@ impl SystemView {
                 ("peer_address", Text),
                 ("sql_address", Text),
                 ("flight_address", Text),
+                ("http_address", Text),
                 ("error", Text),
             ],
             Self::Storage => &[("name", Text), ("kind", Text), ("rows_bytes", BigInt), ("state_bytes", BigInt)],
@@ -111,10 +125,15 @@ impl SystemView {
         }
     }
 
-    /// All its columns.
-    pub async fn read(self, cluster: &dyn Cluster, snapshot: &dyn Snapshot) -> Result<Vec<ArrayRef>> {
+    /// All its columns, though those that aren't `wanted` may be left empty.
+    pub async fn read(self, cluster: &dyn Cluster, snapshot: &dyn Snapshot, wanted: &[usize]) -> Result<Vec<ArrayRef>> {
         let rows: Vec<Row> = match self {
-            Self::Views => cluster.status().await?.views.into_iter().map(view).collect(),
+            Self::Views => {
+                let wants_costs = wanted.iter().any(|&column| column >= self.columns().len() - COST_COLUMNS);
+                let costs = if wants_costs { cluster.costs().await } else { Arc::default() };
+                cluster.status().await?.views.into_iter().map(|status| view(status, &costs)).collect()
+            }
+            Self::Dependencies => dependencies(snapshot.catalog()),
             Self::BackfillPartitions => cluster.scans().await?.into_iter().map(scan).collect(),
             Self::Sources => sources(snapshot.catalog(), &cluster.status().await?),
             Self::SourceOffsets => offsets(snapshot).await?,
@@ -134,15 +153,32 @@ fn text(value: impl ToString) -> Option<String> {
     Some(value.to_string().replace('\0', "\\0"))
 }
 
-fn view(view: ViewStatus) -> Row {
-    let (state, error) = match view.state {
-        ViewState::Queued => ("queued", None),
-        ViewState::Backfilling { .. } => ("backfilling", None),
-        ViewState::Ready { .. } => ("ready", None),
-        ViewState::Failed(reason) => ("failed", text(reason)),
+fn view(view: ViewStatus, costs: &Costs) -> Row {
+    let cost = costs.get(&view.id);
+    vec![
+        text(view.name),
+        text(view.state.name()),
+        text(view.rows_scanned),
+        text(view.rows_total),
+        view.eta_seconds.and_then(text),
+        view.throttled_by,
+        if let ViewState::Failed(reason) = view.state { text(reason) } else { None },
+        cost.and_then(|cost| text(format_args!("{:.6}", cost.spent.total.as_secs_f64()))),
+        cost.and_then(|cost| text(format_args!("{:.6}", cost.spent.cores))),
+        cost.and_then(|cost| text(cost.bytes)),
+    ]
+}
+
+/// A row for each relation and each other that it reads, or one if there is none. Each comes after those.
+fn dependencies(catalog: &Catalog) -> Vec<Row> {
+    let rows = |(_, relation): (_, &Arc<Relation>)| {
+        let upstream =
+            BTreeSet::from_iter(relation.needs()).into_iter().filter_map(|id| Some(text(&catalog.get(id)?.name)));
+        let mut upstream = Vec::from_iter(upstream);
+        upstream.resize(upstream.len().max(1), None);
+        Vec::from_iter(upstream.into_iter().map(|upstream| vec![text(&relation.name), text(relation.noun()), upstream]))
     };
-    let eta = view.eta_seconds.and_then(text);
-    vec![text(view.name), text(state), text(view.rows_scanned), text(view.rows_total), eta, view.throttled_by, error]
+    catalog.iter().flat_map(rows).collect()
 }
 
 fn scan(scan: PartitionScan) -> Row {
@@ -169,6 +205,7 @@ fn node(node: NodeStatus) -> Row {
         text(addresses.peer),
         addresses.sql,
         addresses.flight,
+        addresses.http,
         error.and_then(text),
     ]
 }

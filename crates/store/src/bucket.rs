@@ -182,7 +182,7 @@ impl Bucket {
     }
 
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes> {
-        let (path, range) = (path(extent.object), extent.offset..extent.offset + extent.len);
+        let (path, range) = (path(extent.object), extent.offset..extent.offset.saturating_add(extent.len));
         let mut wrong_checksums = Vec::new();
         let error = loop {
             match self.hedged(extent.len, || self.objects.get_range(&path, range.clone())).await {
@@ -235,7 +235,7 @@ impl Bucket {
             (object_store::Error::NotFound { .. }, Err(object_store::Error::NotFound { .. })) => {
                 SqlState::MISSING.error(format!("object {} is missing from the store", extent.object))
             }
-            (_, Ok(found)) if found.size < extent.offset + extent.len => damaged(extent),
+            (_, Ok(found)) if found.size < extent.offset.saturating_add(extent.len) => damaged(extent),
             (error, _) => unavailable(error),
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::{Epoch, Extent, RelationId, Result};
+use seamline_core::{Epoch, Extent, RelationId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::run::{FETCHES_AT_ONCE, Hold, Listed, Run};
@@ -69,9 +69,11 @@ impl Manifest {
         let listings: BTreeMap<_, Vec<Arc<Run>>> =
             stream::iter(listings).map(fetch).buffered(FETCHES_AT_ONCE).try_collect().await?;
         for (id, listed) in long {
-            let run = listings[&listed.listing][listed.index].clone();
+            let found = manifest.traces.get_mut(&id).zip(listings[&listed.listing].get(listed.index));
+            let (trace, run) =
+                found.ok_or_else(|| SqlState::CORRUPT.error("a manifest names a run that isn't there"))?;
             run.listed.get_or_init(|| (listed, Arc::new(listed.listing.object)));
-            manifest.traces.get_mut(&id).expect("a run's trace").runs.push(run);
+            trace.runs.push(run.clone());
         }
         Ok(manifest)
     }

@@ -89,7 +89,11 @@ impl Store {
     pub(crate) async fn block(&self, extent: Extent) -> Result<Block> {
         match self.cache.get(extent) {
             Some(block) => Ok(block),
-            None => self.cache.put_block(extent, self.bucket.get(extent).await?),
+            None => {
+                let bytes = self.bucket.get(extent).await?;
+                Block::open(bytes.clone())?.check_strings()?;
+                self.cache.put_block(extent, bytes)
+            }
         }
     }
 }

@@ -301,7 +301,7 @@ impl Story {
 }
 
 fn introduce(name: &str, role: Role) -> Introduction {
-    Introduction { name: name.into(), role, addresses: Addresses { peer: name.into(), sql: None, flight: None } }
+    Introduction { name: name.into(), role, addresses: Addresses { peer: name.into(), ..Addresses::default() } }
 }
 
 fn describe(state: &ViewState) -> String {

@@ -31,7 +31,6 @@ use seamline_core::cluster::{Acknowledgement, Cluster};
 use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::Target;
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -41,10 +40,11 @@ use tonic::{Code, Request, Response, Status, Streaming};
 use self::decode::Decoder;
 pub(crate) use self::messages::Intake;
 use self::messages::Messages;
+use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::joined;
 use crate::login::Login;
-use crate::port::{LOGIN_TIMEOUT, Port, Tls};
+use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 
 /// Enough for a thousand batches a second while commits stall for four minutes. The queue holds no rows.
 const MAX_UNACKNOWLEDGED: usize = 1 << 18;
@@ -65,7 +65,7 @@ pub async fn serve_flight(port: Port, gateway: Arc<Gateway>) -> Infallible {
 }
 
 /// Every call passes the gate before any of its messages is read.
-async fn serve(socket: TcpStream, tls: Tls, gateway: Arc<Gateway>) {
+async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>) {
     let Ok(socket) = tls.secure(socket).await else { return };
     let ingest = FlightServiceServer::new(Ingest { cluster: gateway.cluster.clone() });
     let ingest = TowerToHyperService::new(ingest);
@@ -122,6 +122,7 @@ async fn receive(
     let mut producer = cluster.produce(target.table, &name).await?;
     loop {
         if let Some((offset, put)) = batch {
+            COUNTERS.streamed_rows.inc_by(put.rows.num_rows() as u64);
             let acknowledgement = producer.send(offset, put).await?;
             if unacknowledged.send((offset, acknowledgement)).await.is_err() {
                 return Ok(());

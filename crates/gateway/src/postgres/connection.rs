@@ -111,7 +111,8 @@ impl<'a> Connection<'a> {
                 let settled = self.settle().await.map_err(Failure::from);
                 self.send_notices();
                 if let Err(Failure::Statement(error, place)) = settled.and(handled) {
-                    self.wire.send_error(error, self.session.fail(), place);
+                    let detail = self.session.fail(&error);
+                    self.wire.send_error(error, detail, place);
                     self.skipping = true;
                 }
                 if ends_request { self.end_request().await? } else { self.wire.flush().await? }

@@ -15,7 +15,6 @@ use pgwire::messages::response::{GssEncResponse, SslResponse};
 use pgwire::messages::startup::{NegotiateProtocolVersion, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
 use seamline_core::{Result, SqlState};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use self::cancel::Registry;
@@ -23,7 +22,7 @@ use self::connection::Connection;
 use self::wire::{Failure, Wire, violation};
 use crate::gateway::Gateway;
 use crate::login::Login;
-use crate::port::{LOGIN_TIMEOUT, Port, Tls};
+use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 use crate::session::Settings;
 
 const INVALID_AUTHORIZATION: SqlState = SqlState::new("28000");
@@ -34,7 +33,7 @@ pub async fn serve_sql(port: Port, gateway: Arc<Gateway>) -> Infallible {
     port.serve("postgresql", |socket, tls| serve(socket, tls, gateway.clone(), registry.clone())).await
 }
 
-async fn serve(socket: TcpStream, tls: Tls, gateway: Arc<Gateway>, registry: Arc<Registry>) {
+async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>, registry: Arc<Registry>) {
     let mut wire = Wire::new(socket);
     let served = async {
         let greeted = timeout(LOGIN_TIMEOUT, async {

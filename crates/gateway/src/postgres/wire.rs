@@ -10,7 +10,6 @@ use pgwire::messages::{
 };
 use seamline_core::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::copy::BadData;
@@ -66,11 +65,11 @@ pub struct Wire {
 }
 
 impl Wire {
-    pub fn new(socket: TcpStream) -> Self {
+    pub fn new(socket: Box<dyn Socket>) -> Self {
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         context.authentication_in_progress = true;
         let (input, output) = Default::default();
-        Self { socket: Box::new(socket), context, input, output, sql_encoding: Ok(()) }
+        Self { socket, context, input, output, sql_encoding: Ok(()) }
     }
 
     pub async fn start_tls(&mut self, tls: &Tls) -> Result<(), Failure> {

@@ -28,6 +28,7 @@ pub use self::rows::Rows;
 pub use self::settings::Settings;
 pub use self::transaction::Block;
 use self::transaction::{Pin, Transaction};
+use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::{compute, joined};
 use crate::login::Login;
@@ -177,7 +178,8 @@ impl Session {
     }
 
     /// Takes note of an error. Returns a warning if the client may wrongly think that it undid earlier statements.
-    pub fn fail(&mut self) -> Option<String> {
+    pub fn fail(&mut self, error: &Error) -> Option<String> {
+        COUNTERS.errors.get_or_create(&[("sqlstate", error.state.as_str().into())]).inc();
         if self.block() == Block::Outside {
             return self.roll_back();
         }
@@ -232,6 +234,7 @@ impl Session {
     }
 
     async fn plan(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Statement, Arc<dyn Snapshot>)> {
+        COUNTERS.statements.inc();
         let (snapshot, tag, parsed) = (self.snapshot().await?, parsed.tag(), parsed.clone());
         let statement = self.in_context(&*snapshot, move |context| parsed.plan(context, &parameters)).await?;
         self.login.require(snapshot.catalog(), statement.role(self.login.name()))?;

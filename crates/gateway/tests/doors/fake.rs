@@ -283,7 +283,7 @@ impl Client {
 pub async fn port() -> (Port, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    (Port { listener, tls: None }, address)
+    (Port::new(listener, None), address)
 }
 
 /// A runtime for queries, which any one of them can take up entirely.

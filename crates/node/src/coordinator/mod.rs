@@ -17,7 +17,7 @@ use seamline_store::{Bucket, Catalogs};
 use tokio::time::sleep;
 
 use crate::Environment;
-use crate::network::Purpose;
+use crate::network::{Purpose, unavailable};
 
 /// How often a standby looks for signs of life, and how many looks in a row must find none.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -75,8 +75,21 @@ impl Coordinator {
         }
     }
 
+    /// The addresses of a worker of the last commit that answers now.
+    pub async fn find_worker(&self) -> Result<Addresses> {
+        let commit = self.environment.log.latest().await?.and_then(|entry| entry.commit);
+        for member in commit.iter().flat_map(|commit| &commit.members) {
+            if let Ok(mut link) = self.environment.dial(&member.address, Purpose::Locate).await
+                && let Ok(addresses) = link.receiver.recv().await
+            {
+                return Ok(addresses);
+            }
+        }
+        Err(unavailable("no worker answers"))
+    }
+
     fn introduction(&self) -> Introduction {
-        let addresses = Addresses { peer: self.me.address.clone(), sql: None, flight: None };
+        let addresses = Addresses { peer: self.me.address.clone(), ..Addresses::default() };
         Introduction { name: self.me.name.clone(), role: Role::Standby, addresses }
     }
 

@@ -59,6 +59,8 @@ pub(crate) enum Purpose {
     Produce(Generation, RelationId, String),
     /// To make calls, one at a time.
     Call,
+    /// To learn a worker's other addresses.
+    Locate,
 }
 
 impl Environment {

@@ -9,9 +9,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use seamline_core::cluster::PartitionScan;
+use seamline_core::cluster::{Costs, PartitionScan};
 use seamline_core::write::Write;
-use seamline_core::{Result, SqlState};
+use seamline_core::{Extent, Member, Result, SqlState};
 use seamline_dataflow::{Caller, Host, Request, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ enum Call {
     Scans,
     /// From a worker without a seat. Answered with a `Result<u64>`.
     Write(Write),
+    /// Answered with a `Result<Costs>`, by this manifest of the worker's.
+    Costs(Extent),
 }
 
 pub(super) struct Calls {
@@ -51,6 +53,10 @@ impl Calls {
             links.retain(|(_, since)| since.elapsed() < KEEP_IDLE_FOR);
             !links.is_empty()
         });
+    }
+
+    pub(super) async fn costs(&self, member: &Member) -> Result<Costs> {
+        self.ask(&member.address, Call::Costs(member.manifest)).await
     }
 
     fn reuse(&self, address: &str) -> Option<Link> {
@@ -94,6 +100,7 @@ impl Shared {
         loop {
             let sending = match receiver.recv().await? {
                 Call::Scans => sender.send(&self.own_scans()).await,
+                Call::Costs(manifest) => sender.send(&self.own_costs(manifest).await).await,
                 Call::Write(_) if self.is_scanner() => sender.send(&Err::<u64, _>(recovering())).await,
                 Call::Write(write) => sender.send(&self.write(write).await).await,
                 Call::Dataflow(request) => tokio::select! {

@@ -6,6 +6,7 @@
 //! come from the log. A worker that is only for backfills never has a seat, and passes writes on to those that do.
 
 mod calls;
+mod costs;
 mod exchange;
 mod follow;
 mod grid;
@@ -23,7 +24,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
 use seamline_core::catalog::Kind;
-use seamline_core::cluster::{Cluster, Command, Outcome, PartitionScan, Producer, Snapshot, Status};
+use seamline_core::cluster::{Cluster, Command, Costs, Outcome, PartitionScan, Producer, Snapshot, Status};
 use seamline_core::write::Write;
 use seamline_core::{Addresses, Epoch, Error, Generation, RelationId, Result, SqlState};
 use seamline_dataflow::Host;
@@ -35,6 +36,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Environment;
 use crate::network::{Link, Purpose, unavailable};
 use calls::Calls;
+use costs::LatestCosts;
 use follow::Line;
 use seat::Seat;
 use snapshots::Snapshots;
@@ -62,6 +64,7 @@ struct Shared {
     announced: Notify,
     snapshots: Arc<Snapshots>,
     calls: Arc<Calls>,
+    costs: LatestCosts,
     draining: CancellationToken,
     released: CancellationToken,
 }
@@ -94,6 +97,7 @@ impl Worker {
             seat: watch::Sender::new(None),
             announced: Notify::new(),
             calls,
+            costs: LatestCosts::default(),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
         });
@@ -181,6 +185,7 @@ impl Shared {
             Purpose::Exchange(generation, from) => self.seat_in(generation).await?.arrivals.deliver(from, link),
             Purpose::Produce(generation, table, name) => self.host_producer(generation, (table, name), link).await?,
             Purpose::Call => self.answer_calls(link).await?,
+            Purpose::Locate => link.sender.send(&self.me.addresses).await?,
             Purpose::Follow(..) => {}
         }
         Ok(())
@@ -257,6 +262,10 @@ impl Cluster for Worker {
 
     async fn scans(&self) -> Result<Vec<PartitionScan>> {
         self.0.patiently(|| self.0.listed_scans()).await
+    }
+
+    async fn costs(&self) -> Arc<Costs> {
+        self.0.costs().await
     }
 }
 

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use seamline_control::message::{Progress, Start};
 use seamline_core::{Barrier, Epoch, Result, SqlState, WorkerIndex};
-use seamline_dataflow::{Assignment, Brake, Dataflow, Host, Scans};
+use seamline_dataflow::{Assignment, Brake, Dataflow, Host, Scans, Spending};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -34,6 +34,7 @@ pub(super) struct Seat {
     pub(super) scans: Mutex<Option<Scans>>,
     /// Once the dataflow is open.
     pub(super) brake: OnceLock<Brake>,
+    pub(super) spending: OnceLock<Spending>,
     /// Bounded by the leader, which has two epochs in flight at most.
     barriers: mpsc::UnboundedSender<Barrier>,
     committed: watch::Sender<Epoch>,
@@ -59,6 +60,7 @@ impl Seat {
             arrivals,
             scans: Mutex::default(),
             brake: OnceLock::new(),
+            spending: OnceLock::new(),
             barriers,
             ended: CancellationToken::new(),
         });
@@ -66,6 +68,7 @@ impl Seat {
         let calls = worker.calls.clone();
         seat.spawn(&worker.host.foreground, async move {
             let dataflow = this.open(&host, &environment, calls, arriving).await?;
+            this.spending.get_or_init(|| dataflow.spending());
             match this.run(&host, &environment.probes, dataflow, to_run).await? {}
         });
         seat

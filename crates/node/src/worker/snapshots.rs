@@ -207,7 +207,8 @@ impl Snapshot for Pinned {
 
     async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>> {
         let snapshots = &self.pin.snapshots;
-        let adding_up = seamline_dataflow::storage(&snapshots.host, &self.commit);
+        let manifests: Vec<_> = self.commit.members.iter().map(|member| member.manifest).collect();
+        let adding_up = seamline_dataflow::storage(&snapshots.host, &manifests);
         adding_up.or_else(|error| snapshots.judge(self.commit.epoch, error)).await
     }
 }

@@ -1,6 +1,7 @@
 //! `seamline coordinator`: it leads or stands by until it is stopped.
 
 use anyhow::Result;
+use futures::{FutureExt, TryFutureExt};
 use seamline_node::Coordinator;
 
 use super::process::{self, Pool};
@@ -24,9 +25,9 @@ pub fn run(Options { workers, identity, cadence }: Options) -> Result<()> {
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(1)?);
     let Footing { doors: [_, _, http], peer_address, bucket, environment, .. } =
         identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle(), clients.handle())?;
-    clients.spawn(seamline_gateway::serve_http(http, None));
-    peers.block_on(async {
-        let coordinator = Coordinator::new(identity.name, peer_address, cadence.settings(workers), bucket, environment);
-        Err(coordinator.run().await.into())
-    })
+    let coordinator = Coordinator::new(identity.name, peer_address, cadence.settings(workers), bucket, environment);
+    let coordinator = &*Box::leak(Box::new(coordinator));
+    let find_worker = || coordinator.find_worker().map_ok(|worker| worker.http.unwrap_or_default()).boxed();
+    clients.spawn(seamline_gateway::serve_signpost(http, find_worker));
+    Err(peers.block_on(coordinator.run()).into())
 }

@@ -75,7 +75,7 @@ impl Identity {
 
         let door = |listener| {
             let _context = clients.enter();
-            anyhow::Ok(Port { listener: TcpListener::from_std(listener)?, tls: tls.clone().map(|tls| tls.server) })
+            anyhow::Ok(Port::new(TcpListener::from_std(listener)?, tls.clone().map(|tls| tls.server)))
         };
         let doors = [door(sql)?, door(flight)?, door(http)?];
 

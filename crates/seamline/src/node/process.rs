@@ -93,7 +93,11 @@ pub fn release_memory_near(memory_bytes: u64) -> Result<()> {
 pub fn prepare() {
     let filter = EnvFilter::try_from_env("SEAMLINE_LOG").unwrap_or_else(|_| EnvFilter::new("warn,seamline=info"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
+    let log = log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
+    match std::env::var("SEAMLINE_LOG_FORMAT").as_deref() {
+        Ok("json") => log.json().flatten_event(true).init(),
+        _ => log.init(),
+    }
 
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use seamline_core::Addresses;
-use seamline_core::cluster::Cluster;
 use seamline_dataflow::{Host, Pages, Tuning};
 use seamline_gateway::{Gateway, serve_flight, serve_http, serve_sql};
 use seamline_node::Worker;
@@ -59,15 +58,20 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         tuning,
     };
     let address = |port| Some(identity.access.address(port));
-    let addresses = Addresses { peer: peer_address, sql: address(ports.sql()), flight: address(ports.flight()) };
+    let addresses = Addresses {
+        peer: peer_address,
+        sql: address(ports.sql()),
+        flight: address(ports.flight()),
+        http: address(ports.http()),
+    };
 
     clients.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let start = if backfill_only { Worker::start_backfill_only } else { Worker::start };
         let worker = start(identity.name, addresses, host, environment);
-        let cluster: Arc<dyn Cluster> = Arc::new(worker.clone());
-        let gateway = Gateway::new(cluster.clone(), queries.handle().clone(), admin_password, resources.memory);
         sources.spawn(seamline_connectors::run(worker.inlets(), identity.dir));
+        let gateway =
+            Gateway::new(Arc::new(worker.clone()), queries.handle().clone(), admin_password, resources.memory);
         let leave = async {
             terminate.recv().await;
             tracing::info!("handing its partitions over");
@@ -78,8 +82,8 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         tokio::select! {
             () = leave => Ok(()),
             never = serve_sql(sql, gateway.clone()) => match never {},
-            never = serve_flight(flight, gateway) => match never {},
-            never = serve_http(http, Some(cluster)) => match never {},
+            never = serve_flight(flight, gateway.clone()) => match never {},
+            never = serve_http(http, gateway, identity.access.host()) => match never {},
         }
     })
 }

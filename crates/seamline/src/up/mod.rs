@@ -160,7 +160,7 @@ async fn start(wards: &mut [Ward], dir: &Path) -> Result<()> {
         dir.display()
     ));
     let quote = if urls[0].contains('&') { "'" } else { "" };
-    say(format!("\n    psql {quote}{}{quote}\n", urls[0]));
+    say(format!("\n    psql {quote}{}{quote}\n    console: {}\n", urls[0], wards[0].entry.http));
     Ok(())
 }
 

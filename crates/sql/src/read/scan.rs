@@ -93,8 +93,9 @@ impl Sources {
                 self.snapshot.read(Read { relation: *id, selection, columns: indices }).await?
             }
             (Rel::Scan(Source::System(view), scanned), []) => {
-                let all = view.read(&*self.cluster, &*self.snapshot).await?;
-                once(batch_of(scanned.iter().map(|&(_, index)| all[index].clone()).collect(), all[0].len()))
+                let wanted: Vec<_> = scanned.iter().map(|&(_, index)| index).collect();
+                let all = view.read(&*self.cluster, &*self.snapshot, &wanted).await?;
+                once(batch_of(wanted.iter().map(|&index| all[index].clone()).collect(), all[0].len()))
             }
             (&Rel::Scan(Source::Series { start, stop, step }, _), []) => vec![series(start, stop, step)],
             (Rel::Values(vars, rows), []) => {

@@ -80,7 +80,7 @@ impl Type {
     }
 
     /// The value at `row` as text, or `None` for NULL.
-    pub(crate) fn to_text(self, array: &dyn Array, row: usize) -> Option<String> {
+    pub fn to_text(self, array: &dyn Array, row: usize) -> Option<String> {
         array.is_valid(row).then(|| {
             let mut text = String::new();
             self.print(array, row, &mut text);

@@ -36,6 +36,12 @@ impl Plane {
         plane
     }
 
+    /// Whether `count` of them can be read from a block of `len` bytes.
+    pub fn fits(self, count: usize, len: usize) -> bool {
+        (self.bits <= MAX_UNALIGNED_BITS || self.bits == u64::BITS)
+            && self.start.saturating_add((count * self.bits as usize).div_ceil(8) + 8) <= len
+    }
+
     /// `block` must go on for eight bytes after the plane.
     pub fn of(self, block: &[u8]) -> Integers<'_> {
         Integers {

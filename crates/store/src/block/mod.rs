@@ -7,6 +7,7 @@
 //!   column 0 | column 1 | ... | weights | 8 spare bytes | footer | the footer's length
 //! ```
 
+mod check;
 mod integers;
 mod strings;
 mod unpack;
@@ -132,7 +133,8 @@ impl Block {
         let footer = bytes.split_last_chunk().and_then(|(rest, len)| {
             postcard::from_bytes(&rest[rest.len().checked_sub(u32::from_le_bytes(*len) as usize)?..]).ok()
         });
-        Ok(Self::new(bytes.clone(), footer.ok_or_else(|| SqlState::CORRUPT.error("a block has no footer"))?))
+        let footer = footer.filter(|footer: &Footer| footer.fits(bytes.len()));
+        Ok(Self::new(bytes, footer.ok_or_else(|| SqlState::CORRUPT.error("a block's footer is malformed"))?))
     }
 
     pub(crate) fn size(&self) -> Size {

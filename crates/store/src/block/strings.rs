@@ -35,6 +35,12 @@ impl StringPlanes {
         Self { offsets, entries, codes: Some(Plane::pack(&codes, None, out)) }
     }
 
+    pub fn fits(self, rows: usize, len: usize) -> bool {
+        self.entries <= rows
+            && self.offsets.fits(self.entries + 1, len)
+            && self.codes.map_or(self.entries == rows, |codes| codes.fits(rows, len))
+    }
+
     pub fn of(self, block: &[u8]) -> Strings<'_> {
         Strings {
             offsets: self.offsets.of(block),
@@ -67,6 +73,16 @@ impl<'a> Strings<'a> {
     #[inline]
     pub fn get(self, row: usize) -> &'a [u8] {
         &self.block[self.place(row)]
+    }
+
+    pub(super) fn is_sound(self, rows: usize, is_text: bool) -> bool {
+        let offsets = (0..=self.entries).map(|entry| self.offsets.get(entry) as usize);
+        let start = self.offsets.get(0) as usize;
+        let Some(bytes) = self.block.get(start..self.offsets.get(self.entries) as usize) else { return false };
+        offsets.clone().is_sorted()
+            && self.codes.is_none_or(|codes| (0..rows).all(|row| (codes.get(row) as usize) < self.entries))
+            && (!is_text
+                || str::from_utf8(bytes).is_ok_and(|text| offsets.clone().all(|at| text.is_char_boundary(at - start))))
     }
 
     /// Appends the strings of all `ranges` to `bytes`, and tells `ended` the length of `bytes` after each.

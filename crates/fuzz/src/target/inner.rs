@@ -1,0 +1,118 @@
+//! What nodes say to each other, and what they store. The valid inputs are those of a cluster at work.
+//!
+//! Here it is the decoding that is tried. A message that decodes is not acted on: it comes from a node that knows the
+//! secret, and if it is false then an invariant is broken, for which a crash is the right answer.
+
+use std::any::type_name;
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use seamline_control::message::{FromLeader, ToLeader};
+use seamline_core::cluster::PartitionScan;
+use seamline_core::write::Write;
+use seamline_core::{Extent, Generation, ObjectName, Result};
+use seamline_dataflow::{Frame, Request, Response};
+use seamline_store::log::Entry;
+use seamline_store::{Bucket, Catalogs, Store};
+use serde::de::DeserializeOwned;
+
+use super::postgres::run;
+use crate::mutate::Input;
+use crate::rig::Rig;
+
+/// The version, a nonce and a proof.
+const HANDSHAKE_BYTES: usize = 8 + 16 + 32;
+
+type Decoder = fn(&[u8]) -> Result<(), String>;
+
+/// One for each kind of message. An input's first byte says which.
+const DECODERS: [Decoder; 8] = [
+    decode::<ToLeader>,
+    decode::<FromLeader>,
+    decode::<Frame>,
+    decode::<(u8, Request)>,
+    decode::<(u8, Write)>,
+    decode::<Result<Response>>,
+    decode::<Result<Vec<PartitionScan>>>,
+    decode::<Entry>,
+];
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(), String> {
+    match postcard::take_from_bytes::<T>(bytes) {
+        Ok((_, [])) => Ok(()),
+        Ok(_) => Err("too long".into()),
+        Err(error) => Err(format!("{} {error}", type_name::<T>().replace(|c: char| !c.is_alphabetic(), ""))),
+    }
+}
+
+async fn work(rig: &Rig) {
+    let rows: Vec<_> = (0..600).map(|n| format!("({n}, {}, 'text {n}', {n}.5)", n % 3)).collect();
+    run(rig, &format!("INSERT INTO t (c0, c1, c8, c6) VALUES {}", rows.join(", "))).await;
+    let view = "SELECT a.c1, sum(b.c6), min(b.c8) FROM t a JOIN t b ON a.c1 = b.c0 GROUP BY 1";
+    run(rig, &format!("SET backfill_placement = 'other'; CREATE MATERIALIZED VIEW v AS {view}")).await;
+    run(rig, "SET background_ddl = on; SET backfill_rate_limit = 1; CREATE MATERIALIZED VIEW w AS SELECT * FROM t")
+        .await;
+    run(rig, "UPDATE t SET c1 = c1 + 1 WHERE c0 < 9; SELECT * FROM t; SELECT * FROM seamline.backfill_partitions")
+        .await;
+    rig.flush().await;
+}
+
+pub async fn messages(rig: &Rig) -> Vec<Input> {
+    work(rig).await;
+    let entry = rig.log.latest().await.expect("the log").expect("an entry");
+    let (mut messages, mut all) = (vec![postcard::to_stdvec(&entry).expect("writing to memory")], Vec::new());
+    for recording in rig.recordings() {
+        let Some((handshake, mut rest)) = recording.split_at_checked(HANDSHAKE_BYTES) else { continue };
+        all.push(vec![[&[u8::MAX], handshake].concat()]);
+        while let Some((len, after)) = rest.split_first_chunk()
+            && let Some((message, after)) = after.split_at_checked(u32::from_le_bytes(*len) as usize)
+        {
+            messages.push(message.to_vec());
+            rest = after;
+        }
+    }
+    // Most are barriers and their reports, of which a few will do.
+    messages.sort_by_key(Vec::len);
+    messages.dedup_by_key(|message| message.len());
+    for (kind, decode) in (0..).zip(DECODERS) {
+        let valid = messages.iter().filter(|message| decode(message).is_ok());
+        all.extend(valid.map(|message| vec![[&[kind], &message[..]].concat()]));
+    }
+    all
+}
+
+pub async fn message(rig: &Rig, input: &Input) -> String {
+    let bytes = input.concat();
+    let Some((&kind, message)) = bytes.split_first() else { return String::new() };
+    match DECODERS.get(usize::from(kind)) {
+        Some(decode) => decode(message).err().unwrap_or_default(),
+        None => "a ".repeat(rig.peer().exchange(message).await.len() / 8),
+    }
+}
+
+fn path(object: ObjectName) -> Path {
+    format!("objects/{object}").into()
+}
+
+pub async fn documents(rig: &Rig) -> Vec<Input> {
+    work(rig).await;
+    let commit = rig.log.latest().await.expect("the log").and_then(|entry| entry.commit).expect("a commit");
+    let mut all = Vec::new();
+    for extent in commit.members.iter().map(|member| member.manifest).chain(commit.catalog) {
+        let bytes = rig.objects.get_range(&path(extent.object), extent.offset..extent.offset + extent.len).await;
+        all.push(vec![bytes.expect("a stored object").into()]);
+        assert!(document(rig, &all[all.len() - 1]).await.contains("readable"));
+    }
+    all
+}
+
+/// It is stored beside the cluster's own objects, to which it may point.
+pub async fn document(rig: &Rig, input: &Input) -> String {
+    let (bytes, object) = (input.concat(), ObjectName { generation: Generation(u64::MAX), writer: 0, sequence: 0 });
+    let extent = Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) };
+    rig.objects.put(&path(object), bytes.into()).await.expect("writing to memory");
+    let store = Store::new(Bucket::new(rig.objects.clone()), None).expect("no folder is needed");
+    let catalog = Catalogs::default().read(store.bucket(), &[extent]).await;
+    let outcomes = [store.manifest(extent).await.err(), catalog.err()];
+    outcomes.map(|error| error.map_or("readable".into(), |error| error.message)).join(" ")
+}

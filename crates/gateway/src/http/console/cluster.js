@@ -1,0 +1,65 @@
+// All that the console knows, it asks in SQL of the system views, as anyone could.
+
+const MOST_BACKFILLS = 6;
+const PATIENCE_MS = 10_000;
+
+/** The cluster wants a password, or another one. */
+export class Unauthenticated extends Error {}
+
+/** The credentials last as long as the tab, and no other site's request carries them. */
+export const account = {
+  user: () => sessionStorage.user,
+  signIn(user, password) {
+    const utf8 = new TextEncoder().encode(`${user}:${password}`);
+    Object.assign(sessionStorage, { user, authorization: `Basic ${btoa(String.fromCharCode(...utf8))}` });
+  },
+  signOut: () => sessionStorage.clear(),
+};
+
+export async function run(sql, { limit, signal = AbortSignal.timeout(PATIENCE_MS) } = {}) {
+  const { authorization } = sessionStorage;
+  const headers = { "content-type": "application/json", ...(authorization && { authorization }) };
+  const response = await fetch("api/sql", { method: "POST", headers, body: JSON.stringify({ sql, limit }), signal });
+  if (response.ok) return response.json();
+  throw new (response.status === 401 ? Unauthenticated : Error)(await response.text());
+}
+
+/** The rows of each query, as objects. */
+async function select(...queries) {
+  const { results, error } = await run(queries.join("; "));
+  if (error) throw new Error(error.message);
+  const named = (columns, row) => Object.fromEntries(columns.map((name, index) => [name, row[index]]));
+  return results.map(({ columns, rows }) => rows.map((row) => named(columns, row)));
+}
+
+export async function overview() {
+  const [[{ now }], commits, nodes, views, edges, sources] = await select(
+    "SELECT extract(epoch FROM clock_timestamp()) AS now",
+    `SELECT epoch, extract(epoch FROM barrier_at) AS barrier, extract(epoch FROM committed_at) AS committed, row_count
+     FROM seamline.commits ORDER BY epoch`,
+    "SELECT * FROM seamline.nodes ORDER BY role, length(name), name",
+    "SELECT * FROM seamline.views",
+    "SELECT * FROM seamline.dependencies",
+    "SELECT table_name, state, error FROM seamline.sources WHERE error IS NOT NULL",
+  );
+  // Each comes after those that it reads.
+  const relations = new Map();
+  for (const { name, kind, upstream } of edges) {
+    if (!relations.has(name)) relations.set(name, { name, kind, upstream: [] });
+    if (upstream !== null) relations.get(name).upstream.push(upstream);
+  }
+  for (const view of views) Object.assign(relations.get(view.name) ?? {}, { state: view.state });
+
+  const backfills = views.filter((view) => view.state === "backfilling").slice(0, MOST_BACKFILLS);
+  const names = backfills.map((view) => `'${view.name.replaceAll("'", "''")}'`);
+  const partitions = `SELECT view_name, upstream, rows_scanned, done FROM seamline.backfill_partitions
+    WHERE view_name IN (${names}) ORDER BY partition_id`;
+  // Every worker has to answer this one, and the rest is worth showing without it.
+  const [scans] = backfills.length ? await select(partitions).catch(() => [[]]) : [[]];
+  return { now: +now, commits, nodes, views, relations, sources, backfills, scans };
+}
+
+export async function definition({ name, kind }) {
+  const [[row]] = await select(`SHOW CREATE ${kind} "${name.replaceAll('"', '""')}"`);
+  return Object.values(row).at(-1);
+}

@@ -1,0 +1,152 @@
+//! `/metrics`, for Prometheus. Those of the cluster are asked for at each scrape, and are the same on every worker.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, SystemTime};
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use seamline_core::catalog::ViewState;
+use seamline_core::cluster::{Costs, Status};
+use seamline_core::user::Role;
+use tokio::time::timeout;
+
+use super::{PROBE_TIMEOUT, Refusal, Site, refusal};
+use crate::counters::COUNTERS;
+use crate::login::Login;
+
+const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Throughput is measured over the commits of this long.
+const RECENT: Duration = Duration::from_secs(10);
+
+type Labels = Vec<(&'static str, String)>;
+
+pub(super) async fn scrape(State(site): State<Arc<Site>>, login: Login) -> Result<impl IntoResponse, Refusal> {
+    let (cluster, mut metrics) = (&site.gateway.cluster, Metrics(Registry::default()));
+    metrics.of_process();
+    let (snapshot, status, costs) = tokio::join!(
+        timeout(PROBE_TIMEOUT, cluster.snapshot()),
+        timeout(PROBE_TIMEOUT, cluster.status()),
+        cluster.costs()
+    );
+    // What the cluster says is shown only to a login that its catalog confirms.
+    let snapshot = snapshot.ok().and_then(Result::ok);
+    snapshot.as_ref().map_or(Ok(()), |snapshot| login.require(snapshot.catalog(), Role::Reader)).map_err(refusal)?;
+    let status = status.ok().and_then(Result::ok).filter(|_| snapshot.is_some());
+    metrics.gauge("seamline_leader_reachable", "Whether the leader answered", u8::from(status.is_some()).into());
+    if let Some(snapshot) = snapshot {
+        metrics.gauge("seamline_committed_epoch", "The latest commit", snapshot.epoch().0 as f64);
+    }
+    if let Some(status) = status {
+        metrics.of_cluster(&status);
+        metrics.of_views(&status, &costs);
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("writing to memory");
+    Ok(([(CONTENT_TYPE, FORMAT)], text))
+}
+
+struct Metrics(Registry);
+
+impl Metrics {
+    fn of_process(&mut self) {
+        self.0.register("seamline_connections", "Clients' open connections", COUNTERS.connections.clone());
+        self.0.register("seamline_refused_passwords", "Wrong names or passwords", COUNTERS.refused_passwords.clone());
+        self.0.register("seamline_statements", "Statements that read or change something", COUNTERS.statements.clone());
+        self.0.register("seamline_errors", "Statements that failed", COUNTERS.errors.clone());
+        self.0.register("seamline_streamed_rows", "Rows taken over Flight", COUNTERS.streamed_rows.clone());
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        let seconds = Duration::try_from(time).unwrap_or_default().as_secs_f64();
+        self.counters("process_cpu_seconds", "Processor time", [(Labels::new(), seconds)]);
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let kib = status
+            .lines()
+            .find_map(|line| line.strip_prefix("RssAnon:")?.split_whitespace().next()?.parse::<f64>().ok());
+        self.gauge(
+            "seamline_memory_bytes",
+            "Resident memory, mapped cache files aside",
+            kib.unwrap_or(f64::NAN) * 1024.0,
+        );
+    }
+
+    fn of_cluster(&mut self, Status { nodes, commits, sources_down, .. }: &Status) {
+        let nodes = nodes.iter().map(|node| {
+            let labels = vec![label("node", &node.name), label("role", &node.role), label("state", &node.state)];
+            (labels, node.partitions as f64)
+        });
+        self.gauges("seamline_node_partitions", "Each node that the leader hears, and what it owns", nodes);
+        self.gauge("seamline_sources_down", "Tables whose source can't be reached", sources_down.len() as f64);
+        let Some(last) = commits.last() else { return };
+        let seconds = |from: SystemTime, to: SystemTime| to.duration_since(from).unwrap_or_default().as_secs_f64();
+        self.gauge(
+            "seamline_staleness_seconds",
+            "The age of what reads see",
+            seconds(last.barrier_at, SystemTime::now()),
+        );
+        self.gauge(
+            "seamline_commit_seconds",
+            "From the last barrier to its commit",
+            seconds(last.barrier_at, last.committed_at),
+        );
+        let first = commits.iter().rposition(|commit| commit.barrier_at + RECENT <= last.barrier_at).unwrap_or(0);
+        let changes: u64 = commits[first + 1..].iter().map(|commit| commit.row_count).sum();
+        let rate = changes as f64 / seconds(commits[first].barrier_at, last.barrier_at).max(f64::MIN_POSITIVE);
+        self.gauge("seamline_changes_per_second", "Changes to tables that were committed lately", rate);
+    }
+
+    fn of_views(&mut self, Status { views, .. }: &Status, costs: &Costs) {
+        let count = |state| views.iter().filter(|view| view.state.name() == state).count() as f64;
+        self.gauges(
+            "seamline_views",
+            "Views",
+            ViewState::NAMES.map(|state| (vec![label("state", state)], count(state))),
+        );
+
+        let views = views.iter().map(|view| (vec![label("view", &view.name)], view));
+        let costs = views.clone().filter_map(|(labels, view)| Some((labels, costs.get(&view.id)?)));
+        let spent = costs.clone().map(|(labels, cost)| (labels, cost.spent.total.as_secs_f64()));
+        self.counters("seamline_view_cpu_seconds", "Processor time since the workers last changed", spent);
+        self.gauges(
+            "seamline_view_stored_bytes",
+            "Its rows and its state",
+            costs.map(|(labels, cost)| (labels, cost.bytes as f64)),
+        );
+
+        let backfills = views.filter(|(_, view)| matches!(view.state, ViewState::Backfilling { .. }));
+        let scanned = backfills.clone().map(|(labels, view)| (labels, view.rows_scanned as f64));
+        self.gauges("seamline_backfill_scanned_rows", "Upstream rows scanned so far", scanned);
+        let total = backfills.clone().map(|(labels, view)| (labels, view.rows_total as f64));
+        self.gauges("seamline_backfill_upstream_rows", "An estimate of all that there are", total);
+        let left = backfills.filter_map(|(labels, view)| Some((labels, view.eta_seconds?)));
+        self.gauges("seamline_backfill_eta_seconds", "An estimate of the time left", left);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, prometheus_client::metrics::gauge::ConstGauge::new(value));
+    }
+
+    fn gauges(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        for (labels, value) in values {
+            family.get_or_create(&labels).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn counters(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Counter<f64, AtomicU64>>::default();
+        for (labels, value) in values {
+            family.get_or_create(&labels).inc_by(value);
+        }
+        self.0.register(name, help, family);
+    }
+}
+
+fn label(name: &'static str, value: &str) -> (&'static str, String) {
+    (name, value.into())
+}

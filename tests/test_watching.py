@@ -1,0 +1,203 @@
+"""The HTTP port: metrics and probes through stock clients, and the console in headless Chromium."""
+
+import base64
+import json
+import shutil
+import signal
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+from harness import PATIENCE_S, in_background, until
+from harness.cluster import BINARY
+from harness.keys import Keys
+from playwright.sync_api import expect, sync_playwright
+from prometheus_client.openmetrics.parser import text_string_to_metric_families
+
+expect.set_options(timeout=1000 * PATIENCE_S)
+
+ORDERS = [
+    "CREATE TABLE orders (id int PRIMARY KEY, customer int)",
+    "INSERT INTO orders SELECT n, n % 100 FROM generate_series(1, 20000) n",
+    "CREATE MATERIALIZED VIEW totals AS SELECT customer, count(*) FROM orders GROUP BY 1",
+]
+
+
+def fetch(url, sql=None, context=None, **headers):
+    """The status and the body."""
+    body = sql and json.dumps({"sql": sql}).encode()
+    request = urllib.request.Request(url, body, {"Content-Type": "application/json"} | headers)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    try:
+        with opener.open(request, timeout=PATIENCE_S) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def metrics(node):
+    """Each sample's value, by its name and the values of its labels."""
+    families = text_string_to_metric_families(fetch(f"{node.http}/metrics")[1])
+    return {(it.name, *it.labels.values()): it.value for family in families for it in family.samples}
+
+
+@pytest.fixture
+def page():
+    """It fails the test if a script throws. Every name under `.example` leads to this machine."""
+    flags = ["--disable-gpu", "--disable-quic", "--no-proxy-server", "--host-resolver-rules=MAP *.example 127.0.0.1"]
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=flags)
+        page, errors = browser.new_page(ignore_https_errors=True), []
+        page.set_default_timeout(1000 * PATIENCE_S)
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert not errors
+
+
+def run(page, sql):
+    page.fill("#sql", sql)
+    page.press("#sql", "Control+Enter")
+    return page.locator("#results")
+
+
+def test_metrics_and_costs_follow_what_happens(cluster):
+    worker = cluster.workers[0]
+    cluster.sql(*ORDERS, "CREATE TABLE still (id int)", "CREATE MATERIALIZED VIEW idle AS SELECT * FROM still")
+    cluster.create_view('"a ""slow\\"" one"', "SELECT * FROM orders", rate=0)
+    with pytest.raises(Exception, match="division by zero"):
+        cluster.sql("SELECT 1 / 0")
+
+    built = until(lambda: (view := cluster.view("totals")).stored_bytes and view, "the costs are known")
+    stored = "SELECT rows_bytes + state_bytes FROM seamline.storage WHERE name = 'totals'"
+    until(lambda: cluster.view("totals").stored_bytes == cluster.value(stored), "all workers' bytes are counted")
+    idle = cluster.view("idle").cpu_seconds
+    cluster.sql("UPDATE orders SET customer = customer + 1")
+    until(lambda: cluster.view("totals").cpu_seconds > built.cpu_seconds > 0, "upkeep is charged to the view")
+    assert idle is not None and cluster.view("idle").cpu_seconds == idle
+
+    seen = metrics(worker)
+    assert seen["seamline_views", "ready"] == 2 and seen["seamline_errors_total", "22012"] == 1
+    assert seen["seamline_backfill_scanned_rows", 'a "slow\\" one'] == 0
+    assert seen["seamline_view_cpu_seconds_total", "totals"] > 0 < seen[("seamline_changes_per_second",)]
+    assert seen["seamline_node_partitions", "worker-2", "worker", "active"] == 4
+    with cluster.commits_held():
+        until(lambda: metrics(worker)[("seamline_staleness_seconds",)] > 2, "staleness shows the stall")
+    assert "totals" in subprocess.check_output([BINARY, "status", "--dir", cluster.folder], text=True)
+
+    leader = cluster.leader()
+    cluster.stop(leader, signal.SIGKILL)
+    assert metrics(worker)[("seamline_leader_reachable",)] == 0
+    assert fetch(f"{worker.http}/health")[0] == fetch(f"{worker.http}/ready")[0] == 200
+
+
+def test_logs_can_be_json(launch):
+    cluster = launch(workers=1, environment={"SEAMLINE_LOG_FORMAT": "json"})
+    lines = [json.loads(line) for line in (cluster.folder / "worker-0.log").read_text().splitlines()]
+    assert any(line["message"] == "started" and line["name"] == "worker-0" for line in lines)
+
+
+def test_the_console_shows_a_backfill_from_start_to_end(cluster, page):
+    cluster.sql(*ORDERS)
+    asked = []
+    page.on("request", lambda request: asked.append(request.url))
+    page.goto(cluster.leader().http)
+    expect(page.locator("#health")).to_have_text("Healthy")
+    expect(page.locator("#nodes tbody tr")).to_have_count(4)
+    expect(page.locator("#costs tr", has_text="totals")).to_contain_text("B")
+
+    name = "<img src=x onerror=alert(1)>"
+    created = run(page, f'SET backfill_rate_limit = 200; CREATE MATERIALIZED VIEW "{name}" AS SELECT * FROM orders')
+    expect(created).to_contain_text("CREATE MATERIALIZED VIEW")
+    for words in (name, "throttled by rate limit", "left", "of 12 partitions done"):
+        expect(page.locator(".backfill")).to_contain_text(words)
+    picture = "document.querySelector('.backfill canvas').toDataURL()"
+    page.wait_for_function(f"before => {picture} !== before", arg=page.evaluate(picture))
+    expect(page.locator("#graph path.busy")).to_have_count(1)
+    cluster.set_rate("DEFAULT", f'"{name}"')
+    expect(page.locator("#backfills")).to_contain_text("None now")
+    assert page.locator("main img").count() == 0
+
+    page.locator("#graph g", has_text="totals").click()
+    expect(page.locator("#definition")).to_contain_text("GROUP BY 1")
+    expect(run(page, "SELECT count(*), NULL FROM totals").locator("td")).to_have_text(["100", "NULL"])
+    expect(run(page, "SELECT * FROM orders")).to_contain_text("The first 500 rows")
+    expect(run(page, "SELECT nothing FROM orders")).to_contain_text("42703")
+    with cluster.commits_held():
+        expect(page.locator("#health")).to_contain_text("No commit for")
+        expect(page.locator("#staleness .line.bad")).to_have_count(1)
+    expect(page.locator("#health")).to_have_text("Healthy")
+    assert all(any(url.startswith(node.http) for node in cluster.nodes) for url in asked)
+
+
+def test_the_console_stays_small_with_900_views(launch, page):
+    cluster = launch(workers=1, partitions=4)
+    cluster.sql(*(f"CREATE TABLE t{n} (id int)" for n in range(3)))
+    create = "CREATE MATERIALIZED VIEW v{0} AS SELECT id + {0} AS id FROM {1}"
+    for numbers, upstream in [(range(600), lambda n: f"t{n % 3}"), (range(600, 900), lambda n: f"v{n - 600}")]:
+        batches = [[create.format(n, upstream(n)) for n in numbers[first::30]] for first in range(30)]
+        for creating in [in_background(cluster.sql, *batch) for batch in batches]:
+            creating.result()
+    page.goto(cluster.workers[0].http)
+    expect(page.locator("#summary")).to_contain_text("900 views")
+    expect(page.locator("#graph g", has_text="200 views")).to_have_count(3)
+    assert page.locator("main *").count() < 1500
+    page.fill("#filter", "v899")
+    expect(page.locator("#graph text")).to_have_text(["t2", "v299", "v899"])
+    expect(page.locator("#costs tbody tr")).to_have_count(1)
+
+
+def test_a_page_from_elsewhere_cant_run_sql_on_an_open_cluster(launch, page):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (id int)")
+    own, drop = cluster.workers[0].http, json.dumps({"sql": "DROP TABLE t"})
+    post = """([url, body, type, mode]) => fetch(url, {method: 'POST', body, mode, headers: {'content-type': type}})
+        .then((response) => response.status, () => 'blocked')"""
+
+    # Its own name has come to lead here, so the browser takes the node for the page's own server.
+    page.goto(own.replace("127.0.0.1", "rebound.example"))
+    assert page.evaluate(post, ["/api/sql", drop, "application/json", "cors"]) == 403
+    assert page.evaluate("fetch('/metrics').then((response) => response.status)") == 403
+
+    page.route("http://localhost:1234/", lambda route: route.fulfill(body="elsewhere"))
+    page.goto("http://localhost:1234/")
+    assert page.evaluate(post, [f"{own}/api/sql", drop, "application/json", "cors"]) == "blocked"
+    page.evaluate(post, [f"{own}/api/sql", drop, "text/plain", "no-cors"])
+
+    for headers in ({"Origin": "http://localhost:1234"}, {"Origin": "null"}, {"Host": "rebound.example"}):
+        assert fetch(f"{own}/api/sql", "DROP TABLE t", **headers)[0] == 403
+    assert fetch(f"{own}/api/sql", "DROP TABLE t", **{"Content-Type": "text/plain"})[0] == 400
+    assert fetch(f"{own}/api/sql", "SELECT 1" + " " * (1 << 20))[0] == 413
+    status, answer = fetch(f"{own}/api/sql", "SELECT count(*) FROM t", Origin=own)
+    assert status == 200 and json.loads(answer)["results"][0]["rows"] == [["0"]]
+
+
+def test_http_takes_only_tls_and_a_users_password(launch, page, tmp_path, monkeypatch):
+    keys = Keys(tmp_path)
+    monkeypatch.setenv("PGPASSWORD", keys.password)
+    cluster = launch(workers=1, **keys.flags())
+    cluster.sql("CREATE TABLE t (id int)", "CREATE USER rita PASSWORD 'reads ü'")
+    tls, own = ssl.create_default_context(cafile=keys.ca), cluster.workers[0].http
+    for node in cluster.nodes:
+        assert fetch(f"{node.http}/health", context=tls)[0] == fetch(f"{node.http}/ready", context=tls)[0] == 200
+        with pytest.raises(Exception, match="reset|closed|\\x15"):
+            fetch(f"{node.http.replace('https', 'http')}/health")
+        for credentials, status in [(None, 401), ("rita:wrong", 401), ("nobody:reads ü", 401), ("rita:reads ü", 200)]:
+            headers = {"Authorization": f"Basic {base64.b64encode(credentials.encode()).decode()}"} if credentials else {}
+            assert fetch(f"{node.http}/metrics", context=tls, **headers)[0] == status
+            assert fetch(f"{own}/api/sql", "SELECT 1", tls, **headers)[0] == status
+
+    def sign_in(password):
+        page.fill("[name=user]", "rita")
+        page.fill("[name=password]", password)
+        page.click("#sign-in button")
+
+    page.goto(own)
+    sign_in("wrong")
+    expect(page.locator("#refusal")).to_contain_text("authentication failed")
+    sign_in("reads ü")
+    expect(page.locator("#summary")).to_contain_text("1 table")
+    expect(run(page, "DROP TABLE t")).to_contain_text("42501")
+    cluster.sql("DROP USER rita")
+    expect(page.locator("#sign-in")).to_be_visible()
