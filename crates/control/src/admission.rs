@@ -25,6 +25,10 @@ const COSTLY_CHANGE: Duration = Duration::from_micros(20);
 /// How long a view may go without room: if it is costly, and otherwise.
 const MAX_STRAIN: Duration = Duration::from_secs(8);
 const MAX_WAIT: Duration = Duration::from_secs(60);
+/// A view that could make much of each change is tried for this long, if the tables are this large and this busy.
+const TRIAL: Duration = Duration::from_secs(3);
+const MANY_ROWS: u64 = 100_000;
+const MANY_CHANGES_A_SECOND: f64 = 1000.0;
 /// Producers that are pushed back for this long send as fast as they are let. They would never leave any room.
 const BULK_LOAD: Duration = Duration::from_secs(30);
 /// One epoch counts for no more than this, and averages reach about this far back.
@@ -60,6 +64,7 @@ impl Lap {
 /// What the cluster has had to do lately.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
+    changes_per_second: f64,
     /// The share of the time that it spent in epochs.
     busy: f64,
     /// Those of the smallest worker.
@@ -70,6 +75,7 @@ pub(crate) struct Load {
 
 impl Load {
     pub(crate) fn observe(&mut self, lap: Lap, reports: &[EpochReport]) {
+        lap.average(&mut self.changes_per_second, lap.changes as f64);
         lap.average(&mut self.busy, lap.took.as_secs_f64());
         self.threads = reports.iter().map(|report| report.threads).min().unwrap_or(1);
         lap.count(&mut self.pushing_back, reports.iter().any(|report| report.pushed_back));
@@ -85,6 +91,9 @@ impl Load {
 /// The case for and against one view.
 #[derive(Default)]
 pub(crate) struct Admission {
+    may_fan_out: bool,
+    /// Until when it is tried, counted from the start of its last stage.
+    trial_ends: Duration,
     /// The threads that its upkeep takes on the worker where that is most.
     threads: f64,
     /// All its upkeep so far, and all changes to tables meanwhile.
@@ -98,6 +107,10 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
+    pub(crate) fn new(may_fan_out: bool) -> Self {
+        Self { may_fan_out, ..Self::default() }
+    }
+
     /// Takes every worker's report of the view for one epoch. Returns why it is refused, if it is.
     pub(crate) fn observe(&mut self, lap: Lap, load: Load, parts: &[&BuildProgress], is_built: bool) -> Option<String> {
         let upkeeps = || parts.iter().map(|part| part.upkeep);
@@ -105,6 +118,12 @@ impl Admission {
         (self.upkeep, self.changes) = (self.upkeep + upkeeps().sum(), self.changes + lap.changes);
         let strains = self.is_costly() && self.threads >= HEAVY;
         lap.count(&mut self.strain, strains);
+
+        let is_risky = load.changes_per_second >= MANY_CHANGES_A_SECOND
+            && parts.iter().map(|part| part.rows_total).sum::<u64>() >= MANY_ROWS;
+        if self.may_fan_out && is_risky && (self.trial_ends.is_zero() || parts[0].stage + 1 < parts[0].stages) {
+            self.trial_ends = lap.now + TRIAL;
+        }
 
         let is_trailing = parts.iter().any(|part| part.is_trailing);
         let lacks_room = load.with(self.threads) > MOST_BUSY;
@@ -136,7 +155,7 @@ impl Admission {
     pub(crate) fn admits(&mut self, now: Duration, load: Load) -> bool {
         let is_watched = now >= *self.built_at.get_or_insert(now) + MOMENT * if self.is_costly() { 2 } else { 1 };
         let is_plain = !self.is_costly() && (self.threads < SLIGHT || load.with(self.threads) < AT_EASE);
-        self.strain.is_zero() && !self.is_crowded && (is_plain || is_watched)
+        now >= self.trial_ends && self.strain.is_zero() && !self.is_crowded && (is_plain || is_watched)
     }
 
     fn is_costly(&self) -> bool {

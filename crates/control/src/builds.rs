@@ -11,6 +11,7 @@ use seamline_core::cluster::ViewStatus;
 use seamline_core::{BuildProgress, Catalog, EpochReport, RelationId};
 
 use crate::admission::{self, Admission, Lap, Load};
+use crate::fan_out::may_fan_out;
 use crate::indexes;
 
 /// How far back a backfill's speed is measured.
@@ -112,7 +113,9 @@ impl Builds {
             let Some((view, stage)) = backfilling(catalog, id) else { continue };
             self.show(lap, id, view, stage, &parts);
             let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
-            let (admission, is_last) = (self.admissions.entry(id).or_default(), stage + 1 == parts[0].stages);
+            let admission =
+                self.admissions.entry(id).or_insert_with(|| Admission::new(may_fan_out(&view.plan, catalog)));
+            let is_last = stage + 1 == parts[0].stages;
             let refusal = admission::hopeless(&parts, store_free_bytes)
                 .or_else(|| may_refuse.then(|| admission.observe(lap, self.load, &parts, is_done && is_last))?);
             let state = match refusal {

@@ -12,6 +12,7 @@ mod admission;
 mod balance;
 mod builds;
 mod commands;
+mod fan_out;
 mod garbage;
 mod governor;
 mod leader;

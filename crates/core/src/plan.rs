@@ -109,17 +109,23 @@ impl Plan {
         }
     }
 
-    /// The tables and views that it reads, each once.
-    pub fn upstream(&self) -> Vec<RelationId> {
-        let inputs: Vec<&Plan> = match self {
-            Self::Unit | Self::Now => return Vec::new(),
-            Self::Scan { relation, .. } => return vec![*relation],
+    /// The plans just below it.
+    pub fn inputs(&self) -> Vec<&Self> {
+        match self {
+            Self::Unit | Self::Now | Self::Scan { .. } => Vec::new(),
             Self::Filter(input, _) | Self::Project(input, _) => vec![input],
             Self::Aggregate { input, .. } | Self::TopN { input, .. } | Self::Window { input, .. } => vec![input],
             Self::Join { left, right, .. } | Self::Compare { input: left, bound: right, .. } => vec![left, right],
             Self::Union(inputs) => inputs.iter().collect(),
-        };
-        let mut upstream: Vec<_> = inputs.into_iter().flat_map(Self::upstream).collect();
+        }
+    }
+
+    /// The tables and views that it reads, each once.
+    pub fn upstream(&self) -> Vec<RelationId> {
+        if let Self::Scan { relation, .. } = self {
+            return vec![*relation];
+        }
+        let mut upstream: Vec<_> = self.inputs().into_iter().flat_map(Self::upstream).collect();
         upstream.sort();
         upstream.dedup();
         upstream

@@ -1,3 +1,5 @@
+use seamline_core::plan::JoinKind;
+
 use super::views::backfilling;
 use super::*;
 
@@ -32,6 +34,26 @@ fn a_costly_view_is_refused_even_though_it_is_built() {
     let mut story = backfilling(true);
     story.symptoms(|_, report| upkeep(report, 100, 240)).finish_stages("a", 2).finish_stages("b", 2).wait(11_000);
     assert_eq!(committed_state(&story), "failed");
+}
+
+#[test]
+fn only_a_join_of_many_with_many_has_to_show_what_live_changes_cost_it() {
+    let state_after = |is_grouped: bool, milliseconds| {
+        let rows = || Box::new(Plan::Scan { relation: RelationId(2), columns: vec![0] });
+        let groups = Box::new(Plan::Aggregate { input: rows(), keys: vec![0], aggregates: Vec::new() });
+        let (right, kind) = (if is_grouped { groups } else { rows() }, JoinKind::Inner);
+        let mut story = Story::running(true);
+        story.create("t", None).finish_stages("a", 2).finish_stages("b", 2).symptoms(|_, report| {
+            report.row_count = 10_000;
+            report.builds.iter_mut().for_each(|build| build.rows_total = 1_000_000);
+        });
+        let join = Plan::Join { left: rows(), right, kind, on: vec![(0, 0)], condition: None };
+        committed_state(story.wait(1000).create_as("v", Some(join)).wait(milliseconds))
+    };
+    assert_eq!(
+        [state_after(true, 0), state_after(false, 2500), state_after(false, 3500)],
+        ["ready", "stage1", "ready"]
+    );
 }
 
 /// A view whose upkeep takes half a thread is built, while each epoch takes 400 ms.

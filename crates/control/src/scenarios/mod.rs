@@ -115,9 +115,11 @@ impl Story {
 
     /// A view over `upstream`, or with none, a table.
     fn create(&mut self, name: &str, upstream: Option<u32>) -> &mut Self {
-        let kind = upstream.map_or(Kind::Table { key: Vec::new() }, |id| {
-            Kind::View(View::new(Default::default(), Plan::Scan { relation: RelationId(id), columns: Vec::new() }))
-        });
+        self.create_as(name, upstream.map(|id| Plan::Scan { relation: RelationId(id), columns: Vec::new() }))
+    }
+
+    fn create_as(&mut self, name: &str, plan: Option<Plan>) -> &mut Self {
+        let kind = plan.map_or(Kind::Table { key: Vec::new() }, |plan| Kind::View(View::new(Default::default(), plan)));
         let relation = Relation { name: name.into(), columns: Vec::new(), kind, source: None };
         self.command(Command::Create { relation, if_not_exists: false })
     }
