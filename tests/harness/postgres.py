@@ -58,6 +58,12 @@ class Postgres:
         self.crash()
         shutil.rmtree(self.folder)
 
+    def administer(self, *statements):
+        login = {"host": str(self.folder), "port": self.port, "user": "oracle", "dbname": "postgres"}
+        with psycopg.connect(**login, autocommit=True) as connection:
+            for statement in statements:
+                connection.execute(statement)
+
     def empty_schema(self):
         """A connection that sees no other's tables."""
         connection = psycopg.connect(host=str(self.folder), user="oracle", dbname="postgres", autocommit=True)
@@ -85,12 +91,6 @@ class Upstream(Postgres):
         self.administer(user, "CREATE DATABASE app OWNER app", "SELECT pg_reload_conf()")
         return self
 
-    def administer(self, *statements):
-        login = {"host": str(self.folder), "port": self.port, "user": "oracle", "dbname": "postgres"}
-        with psycopg.connect(**login, autocommit=True) as connection:
-            for statement in statements:
-                connection.execute(statement)
-
     def connect(self):
         options = "-c extra_float_digits=3 -c intervalstyle=postgres"
         return psycopg.connect(self.url, autocommit=True, options=options)
@@ -103,3 +103,17 @@ class Upstream(Postgres):
 
     def source(self, table):
         return f"WITH (connector = 'postgres', url = '{self.url}', table = '{table}')"
+
+
+class Lookalike(Postgres):
+    """Over TCP, with the one user and the one database that Seamline has, so that tools see the same names in both."""
+
+    def __init__(self):
+        [self.port] = free_ports(1)
+        self.settings = ["--listen_addresses=127.0.0.1", f"--port={self.port}"]
+        self.url = f"postgresql://seamline@127.0.0.1:{self.port}/seamline"
+
+    def __enter__(self):
+        super().__enter__()
+        self.administer("CREATE USER seamline SUPERUSER", "CREATE DATABASE seamline OWNER seamline")
+        return self

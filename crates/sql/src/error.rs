@@ -16,6 +16,7 @@ pub const INVALID_NTILE: SqlState = SqlState::new("22014");
 pub const INVALID_REGEX: SqlState = SqlState::new("2201B");
 pub const INVALID_LOGARITHM: SqlState = SqlState::new("2201E");
 pub const INVALID_POWER: SqlState = SqlState::new("2201F");
+pub const INVALID_BUCKETS: SqlState = SqlState::new("2201G");
 pub const INVALID_LIMIT: SqlState = SqlState::new("2201W");
 pub const INVALID_OFFSET: SqlState = SqlState::new("2201X");
 pub const INVALID_CHARACTER: SqlState = SqlState::new("22021");

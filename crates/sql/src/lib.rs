@@ -13,6 +13,7 @@ mod claim;
 mod error;
 mod explain;
 mod parse;
+mod pg_catalog;
 mod read;
 mod rel;
 mod scalar;

@@ -15,6 +15,7 @@ use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
 use seamline_core::{Catalog, RelationId, Result};
 
+use crate::pg_catalog::CatalogTable;
 use crate::value::{Type, time};
 
 /// The last of `seamline.views`, for which all workers are asked.
@@ -24,6 +25,7 @@ type Row = Vec<Option<String>>;
 
 #[derive(Clone, Copy, Debug)]
 pub enum SystemView {
+    Catalog(&'static CatalogTable),
     Views,
     BackfillPartitions,
     Sources,
@@ -36,23 +38,26 @@ pub enum SystemView {
 }
 
 impl SystemView {
+    /// Those in the schema `seamline`.
+    pub const ALL: &[Self] = &[
+        Self::Views,
+        Self::BackfillPartitions,
+        Self::Sources,
+        Self::SourceOffsets,
+        Self::Nodes,
+        Self::Commits,
+        Self::Users,
+        Self::Dependencies,
+        Self::Storage,
+    ];
+
     pub fn named(name: &str) -> Option<Self> {
-        let all = [
-            Self::Views,
-            Self::BackfillPartitions,
-            Self::Sources,
-            Self::SourceOffsets,
-            Self::Nodes,
-            Self::Commits,
-            Self::Users,
-            Self::Dependencies,
-            Self::Storage,
-        ];
-        all.into_iter().find(|view| view.name() == name)
+        Self::ALL.iter().copied().find(|view| view.name() == name)
     }
 
     pub fn name(self) -> &'static str {
         match self {
+            Self::Catalog(table) => &table.name,
             Self::Views => "views",
             Self::BackfillPartitions => "backfill_partitions",
             Self::Sources => "sources",
@@ -68,6 +73,7 @@ impl SystemView {
     pub fn columns(self) -> &'static [(&'static str, Type)] {
         use Type::*;
         match self {
+            Self::Catalog(table) => &table.columns,
             Self::Views => &[
                 ("name", Text),
                 ("state", Text),

@@ -54,6 +54,8 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("lc_collate", "C", Domain::Fixed),
     ("lock_timeout", "0", Domain::Duration),
     ("max_identifier_length", "63", Domain::Fixed),
+    ("max_index_keys", "32", Domain::Fixed),
+    ("default_table_access_method", "heap", Domain::Only(&["heap"])),
     ("password_encryption", "scram-sha-256", Domain::Only(&["scram-sha-256"])),
     ("row_security", "on", Domain::Boolean),
     ("search_path", "public", Domain::Any),

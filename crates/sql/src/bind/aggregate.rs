@@ -97,10 +97,10 @@ impl Folds<'_> {
 
 /// A call's bound arguments.
 pub struct Operands {
-    values: Vec<Scalar>,
-    order: Vec<Sort>,
+    pub values: Vec<Scalar>,
+    pub order: Vec<Sort>,
     /// The type of the list that is being made, if the value is the text of an element.
-    list: Option<Type>,
+    pub list: Option<Type>,
 }
 
 impl Binder<'_> {

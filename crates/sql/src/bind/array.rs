@@ -7,8 +7,12 @@ use super::Binder;
 use super::coerce::{Value, common_type, wider};
 use super::signature::undefined;
 use crate::error::{INDETERMINATE_TYPE, TYPE_MISMATCH, unsupported};
+use crate::parse::fold;
 use crate::scalar::{Arithmetic, Arrays, Comparison, Documents, Function, Scalar};
 use crate::value::Type;
+
+/// `information_schema._pg_expandarray` gives rows of an element and its position. Such a row is an array here.
+pub const EXPANDED_FIELDS: [&str; 2] = ["x", "n"];
 
 fn arrays(function: Arrays, arguments: Vec<Scalar>, ty: Type) -> Scalar {
     Scalar::call(Function::Arrays(function), arguments, ty)
@@ -24,7 +28,7 @@ pub fn array_of(elements: Vec<Scalar>, element: Type) -> Result<Scalar> {
     Ok(if elements.is_empty() { Scalar::literal(ty, "{}") } else { arrays(Arrays::Make, elements, ty) })
 }
 
-pub fn cardinality(array: &Scalar) -> Scalar {
+fn cardinality(array: &Scalar) -> Scalar {
     arrays(Arrays::Length, vec![array.clone()], Type::Int)
 }
 
@@ -71,6 +75,12 @@ impl Binder<'_> {
         for step in rest {
             value = match step {
                 AccessExpr::Subscript(subscript) => self.subscript(value, subscript)?,
+                AccessExpr::Dot(Expr::Identifier(field))
+                    if let Some(place) = EXPANDED_FIELDS.iter().position(|own| *own == fold(field))
+                        && value.ty.element() == Some(Type::Int) =>
+                {
+                    arrays(Arrays::At, vec![value, int(place as i32 + 1)], Type::Int)
+                }
                 AccessExpr::Dot(_) => return Err(unsupported("a field of a row")),
             };
         }

@@ -7,7 +7,7 @@ use seamline_core::Result;
 use super::Binder;
 use crate::error::{CANNOT_COERCE, TYPE_MISMATCH};
 use crate::scalar::{Function, Scalar, Strings};
-use crate::value::Type;
+use crate::value::{Object, Type};
 
 /// An expression, which may still be waiting for its context to give it a type.
 #[derive(Clone)]
@@ -141,6 +141,16 @@ pub fn common_type<'a>(values: impl IntoIterator<Item = &'a Value>, construct: &
 impl Binder<'_> {
     /// Converts to a type that the caller has found fit.
     pub(super) fn convert(&mut self, value: Value, to: Type) -> Result<Scalar> {
+        match (value.ty(), to) {
+            (None | Some(Type::Text | Type::Varchar(_)), Type::Oid(kind)) if kind != Object::Any => {
+                let name = self.convert(value, Type::Text)?;
+                return self.object(kind, name);
+            }
+            (Some(Type::Oid(kind)), _) if kind != Object::Any && to.is_text() => {
+                return Ok(self.name_of(kind, value.settle())?.cast(to));
+            }
+            _ => {}
+        }
         Ok(match value {
             Value::Null => Scalar::null(to),
             Value::Parameter(index) => {

@@ -103,7 +103,13 @@ impl Binder<'_> {
                 Some(comparison) => self.compare_exprs(comparison, left, right),
                 None => {
                     let (left, right) = (self.expr(left)?, self.expr(right)?);
-                    self.operator(&op.to_string(), left, right)
+                    let symbol = match op {
+                        BinaryOperator::PGCustomBinaryOperator(path) if path.len() == 1 || path[0] == "pg_catalog" => {
+                            path[path.len() - 1].clone()
+                        }
+                        _ => op.to_string(),
+                    };
+                    self.operator(&symbol, left, right)
                 }
             },
             Expr::UnaryOp { op, expr } => self.unary(op, expr),
@@ -161,9 +167,15 @@ impl Binder<'_> {
                 self.cast(value, sql_type(&typed.data_type)?)
             }
             Expr::Interval(interval) => self.interval(interval),
-            Expr::AtTimeZone { timestamp, time_zone } => self.at_time_zone(timestamp, time_zone),
+            Expr::AtTimeZone { timestamp, time_zone } => self.named("timezone", [&**time_zone, timestamp]),
+            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                self.named("overlay", [expr, overlay_what, overlay_from].into_iter().chain(overlay_for).map(|it| &**it))
+            }
             Expr::Collate { expr, collation }
-                if matches!(collation.to_string().as_str(), "\"C\"" | "\"POSIX\"" | "\"default\"") =>
+                if matches!(
+                    collation.to_string().trim_start_matches("pg_catalog."),
+                    "\"C\"" | "\"POSIX\"" | "\"default\"" | "default"
+                ) =>
             {
                 self.scalar(expr)
             }
@@ -218,7 +230,17 @@ impl Binder<'_> {
                 _ => {}
             }
         }
-        let is_table = self.scopes.iter().flat_map(|scope| &scope.names).any(|own| own.table.as_ref() == Some(&name));
+        let own =
+            self.scopes.iter().rev().flat_map(|scope| &scope.names).filter(|own| own.table.as_ref() == Some(&name));
+        let own = Vec::from_iter(own.filter(|_| table.is_none()));
+        // The elements of a JSON array go by their alias too.
+        if let [only] = own[..]
+            && only.column == "value"
+            && matches!(only.value.ty, Type::Json | Type::Jsonb | Type::Text)
+        {
+            return Ok(only.value.clone());
+        }
+        let is_table = !own.is_empty();
         let error = match (table, column.quote_style) {
             (Some(table), _) if has_table => UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist")),
             (Some(table), _) => {
@@ -366,18 +388,6 @@ impl Binder<'_> {
         };
         self.convert(text, Type::Interval)
     }
-
-    fn at_time_zone(&mut self, at: &Expr, zone: &Expr) -> Result<Scalar> {
-        let (at, zone) = (self.expr(at)?, self.expr(zone)?);
-        match (at.ty(), &zone) {
-            (_, Value::Quoted(zone, _)) if !zone.eq_ignore_ascii_case("utc") => {
-                Err(unsupported("a time zone other than UTC"))
-            }
-            (Some(Type::Timestamp), Value::Quoted(..)) => self.convert(at, Type::TimestampTz),
-            (Some(Type::TimestampTz | Type::Date), Value::Quoted(..)) => self.convert(at, Type::Timestamp),
-            _ => Err(unsupported("this form of AT TIME ZONE")),
-        }
-    }
 }
 
 pub fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
@@ -392,7 +402,6 @@ pub fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
 fn construct(expr: &Expr) -> &'static str {
     match expr {
         Expr::SimilarTo { .. } => "SIMILAR TO",
-        Expr::Overlay { .. } => "OVERLAY",
         Expr::Collate { .. } => "COLLATE other than \"C\"",
         Expr::Tuple(_) => "a row as a value",
         _ => "this kind of expression",

@@ -1,20 +1,20 @@
 //! `FROM`: tables, subqueries and joins, and the names that they bring into scope.
 
 use datafusion::sql::sqlparser::ast::{
-    self, FunctionArg, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
+    self, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
 };
 use seamline_core::catalog::Kind;
 use seamline_core::{Result, SqlState};
 
-use super::coerce::{Value, common_type};
+use super::coerce::Value;
 use super::function::arguments;
 use super::query::{Output, Table};
-use super::signature::undefined;
 use super::{Binder, Clause, Name, bounded};
 use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, SYNTAX_ERROR, UNDEFINED_COLUMN, refuse, unsupported};
 use crate::parse::fold;
+use crate::pg_catalog::{self, CatalogTable};
 use crate::rel::{JoinKind, Rel, Source};
-use crate::scalar::{Comparison, Function, Scalar, Var};
+use crate::scalar::{Comparison, Function, Scalar};
 use crate::system::SystemView;
 use crate::value::Type;
 
@@ -125,11 +125,12 @@ impl Binder<'_> {
             TableFactor::Table { name, alias, args, with_hints, sample, with_ordinality, partitions, .. } => {
                 refuse([
                     (sample.is_some(), "TABLESAMPLE"),
-                    (*with_ordinality, "WITH ORDINALITY"),
                     (!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table"),
                 ])?;
                 let table = match args {
-                    Some(args) => self.table_function(name, &args.args, alias, earlier)?,
+                    Some(args) => {
+                        self.called(&self.qualified(name)?.1, arguments(&args.args)?, alias, *with_ordinality, earlier)?
+                    }
                     None => self.relation(name, alias.is_some())?,
                 };
                 (table, Some(self.qualified(name)?.1), alias)
@@ -150,7 +151,15 @@ impl Binder<'_> {
                     names.into_iter().filter(|name| !name.merged).map(|name| (name.column, name.value.into()));
                 (self.table(rel, columns.collect())?, None, alias)
             }
-            TableFactor::UNNEST { .. } => return Err(unsupported("unnest")),
+            TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                let name = self.qualified(name)?.1;
+                (self.called(&name, arguments(args)?, alias, *with_ordinality, earlier)?, Some(name), alias)
+            }
+            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => (
+                self.called("unnest", array_exprs.iter().collect(), alias, *with_ordinality, earlier)?,
+                Some("unnest".into()),
+                alias,
+            ),
             _ => return Err(unsupported("this kind of item in FROM")),
         };
         let name = alias.as_ref().map(|alias| fold(&alias.name)).or(name);
@@ -196,6 +205,12 @@ impl Binder<'_> {
                 }
                 Ok(table)
             }
+            (None | Some("pg_catalog"), _) if let Some(table) = CatalogTable::named(&name) => {
+                Ok(self.scan(Source::System(SystemView::Catalog(table)), table.columns.iter().copied()))
+            }
+            _ if let Some(view) = pg_catalog::view(schema.as_deref().unwrap_or("pg_catalog"), &name) => {
+                self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)
+            }
             (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {
                 Ok(self.scan(Source::System(view), view.columns().iter().copied()))
             }
@@ -212,70 +227,19 @@ impl Binder<'_> {
         Table { rel: Rel::Scan(source, columns.iter().map(|column| column.var).zip(0..).collect()), columns }
     }
 
-    fn table_function(
+    /// A function, whose arguments see the `earlier` items.
+    fn called(
         &mut self,
-        name: &ObjectName,
-        list: &[FunctionArg],
+        name: &str,
+        list: Vec<&Expr>,
         alias: &Option<TableAlias>,
+        is_numbered: bool,
         earlier: &[Name],
     ) -> Result<Table> {
-        let (name, list) = (self.qualified(name)?.1, arguments(list)?);
-        let values = self.scoped(Clause::Row("functions in FROM"), |binder| {
+        self.scoped(Clause::Row("functions in FROM"), |binder| {
             binder.scope().names = earlier.to_vec();
-            let values = binder.exprs(list)?;
-            refuse([(!binder.scope().subqueries.is_empty(), "a subquery as the argument of a function in FROM")])?;
-            Ok(values)
-        })?;
-        let column = alias.as_ref().map_or(name.clone(), |alias| fold(&alias.name));
-        let (rel, value) = match name.as_str() {
-            "generate_series" => self.series(values)?,
-            _ => (Rel::unit(), self.plain_function(&name, values)?),
-        };
-        self.table(rel, vec![(column, value.into())])
-    }
-
-    /// `generate_series`, of integers or of timestamps: its rows, and the value in each.
-    pub(super) fn series(&mut self, mut values: Vec<Value>) -> Result<(Rel, Scalar)> {
-        const NAME: &str = "generate_series";
-        let ty = match (values.len(), common_type(values.iter().take(2), NAME)) {
-            (2 | 3, Ok(ty)) if ty.is_number() => match common_type(&values, NAME)? {
-                Type::SmallInt | Type::Int => Type::Int,
-                Type::BigInt => Type::BigInt,
-                _ => return Err(unsupported("generate_series of numerics")),
-            },
-            (2 | 3, Ok(Type::Text)) if values.iter().all(|value| matches!(value, Value::Parameter(_))) => Type::Int,
-            (3, Ok(Type::Timestamp)) => Type::Timestamp,
-            (3, Ok(Type::Date | Type::TimestampTz)) => Type::TimestampTz,
-            _ => return Err(undefined(NAME, &values)),
-        };
-        if values.len() == 2 {
-            values.push(Scalar::literal(Type::Int, 1).into());
-        }
-        let mut bounds = Vec::new();
-        for (index, value) in values.into_iter().enumerate() {
-            let value = match ty.is_integer() {
-                true => self.convert(value, ty)?.into(),
-                false => self.microseconds(value, if index == 2 { Type::Interval } else { ty })?,
-            };
-            bounds.extend(self.count_of(value, Type::BigInt, NAME)?);
-        }
-        let source = match bounds[..] {
-            [_, _, 0] => return Err(SqlState::INVALID_ARGUMENT.error("step size cannot equal zero")),
-            [start, stop, step] => Source::Series { start, stop, step },
-            _ => Source::Series { start: 1, stop: 0, step: 1 },
-        };
-        let var: Var = self.ids.var(Type::BigInt);
-        Ok((Rel::Scan(source, vec![(var, 0)]), Scalar::from(var).cast(ty)))
-    }
-
-    /// A timestamp, or an interval without months, as a number.
-    fn microseconds(&mut self, value: Value, ty: Type) -> Result<Value> {
-        let value =
-            self.assign(value, ty, |given| format!("generate_series takes type {ty} here, not type {given}"))?;
-        let printed = value.as_literal().flatten().unwrap_or_default();
-        refuse([(printed.contains("mon") || printed.contains("year"), "generate_series by months or years")])?;
-        let seconds = self.resolve("extract", vec![value.into(), Scalar::literal(Type::Text, "epoch").into()])?;
-        self.operator("*", seconds.into(), Scalar::literal(Type::Int, 1_000_000).into()).map(Value::from)
+            binder.table_function(name, list, alias, is_numbered)
+        })
     }
 }
 

@@ -10,10 +10,12 @@ use seamline_core::Result;
 use super::Binder;
 use super::aggregate::is_aggregate;
 use super::coerce::Value;
-use super::signature::{signatures, undefined};
+use super::library::signatures;
+use super::operator::compute;
+use super::signature::undefined;
 use super::window::is_window_function;
 use crate::error::{UNDEFINED_OBJECT, refuse, unmaintainable, unsupported};
-use crate::scalar::{Comparison, Function, Scalar, Strings};
+use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
 use crate::value::{Type, time};
 
 /// Functions whose value depends on more than their arguments.
@@ -22,9 +24,8 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
     random session_user statement_timestamp timeofday transaction_timestamp user version";
 
 /// The better known of PostgreSQL's functions that we lack, and the beginnings of whole families of them.
-const MISSING: &str = "age array* bit_* corr covar_* cot current_* decode div encode factorial format gcd gen_random_uuid \
-    generate_series isfinite json* justify_* lcm localtime make_* mode nextval num_* percentile_* pg_* quote_* \
-    regexp_* regr_* row row_to_json set_config sha* string_to_* timeofday timezone to_* txid_* unnest width_bucket";
+const MISSING: &str = "array* bit_* corr cosh covar_* cot current_* factorial has_* json* localtime make_* mode nextval \
+    percentile_* pg_* regexp_* regr_* row row_to_json set_config sha* sinh tanh timeofday to_* txid_*";
 
 /// A call's parts.
 pub struct Call<'a> {
@@ -57,8 +58,11 @@ impl Binder<'_> {
             (!function.within_group.is_empty(), &format!("{name} WITHIN GROUP")),
             (function.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
             (!matches!(function.parameters, FunctionArguments::None), "a second list of arguments"),
-            (matches!(function.args, FunctionArguments::Subquery(_)), "an array"),
         ])?;
+        if let FunctionArguments::Subquery(query) = &function.args {
+            refuse([(name != "array", "a subquery without parentheses of its own")])?;
+            return self.array_subquery(query);
+        }
         let mut call = Call {
             name,
             arguments: Vec::new(),
@@ -87,7 +91,10 @@ impl Binder<'_> {
             }
             over => {
                 let arguments = self.exprs(call.arguments)?;
-                let value = self.plain_function(name, arguments)?;
+                let value = match self.set_in_list(name, &arguments)? {
+                    Some(column) => column,
+                    None => self.plain_function(name, arguments)?,
+                };
                 if over.is_some() || call.star || call.distinct || call.filter.is_some() || !call.order.is_empty() {
                     return Err(wrong_kind.error(format!("{name} is not an aggregate function")));
                 }
@@ -126,7 +133,7 @@ impl Binder<'_> {
                 };
                 Ok(equal.choose(Scalar::null(ty), self.convert(value.clone(), ty)?))
             }
-            ("concat", [_, ..]) | ("concat_ws", [_, _, ..]) => {
+            ("concat" | "format", [_, ..]) | ("concat_ws", [_, _, ..]) => {
                 // Unlike a cast, these print a boolean as one letter.
                 let parts = arguments.into_iter().map(|part| match part.settle() {
                     part if part.ty == Type::Boolean => Scalar::call(
@@ -137,7 +144,30 @@ impl Binder<'_> {
                     part => part.cast(Type::Text),
                 });
                 let parts = (name == "concat").then(|| text("")).into_iter().chain(parts).collect();
-                Ok(Scalar::call(Function::Strings(Strings::Join), parts, Type::Text))
+                let function = if name == "format" {
+                    Function::Templates(Templates::Format)
+                } else {
+                    Function::Strings(Strings::Join)
+                };
+                Ok(Scalar::call(function, parts, Type::Text))
+            }
+            ("num_nulls" | "num_nonnulls", [_, ..]) => {
+                let counts = |value: Value| {
+                    value.settle().is_null().compare(Comparison::Equal, Scalar::boolean(name == "num_nulls"))
+                };
+                let ones = arguments.into_iter().map(|value| counts(value).cast(Type::Int));
+                Ok(ones.reduce(|sum, one| compute(Arithmetic::Add, sum, one)).expect("an argument"))
+            }
+            ("age", [then]) => {
+                let today = self.changing("current_date", Vec::new())?.cast(Type::Timestamp);
+                self.resolve(name, vec![today.into(), then.clone()])
+            }
+            ("to_regclass" | "to_regtype" | "to_regnamespace", [written]) => {
+                let (written, Type::Oid(kind)) = (self.convert(written.clone(), Type::Text)?, Type::named(&name[3..])?)
+                else {
+                    unreachable!("a kind of OID")
+                };
+                self.find_object(kind, written)
             }
             ("mod", [left, right]) => self.operator(name, left.clone(), right.clone()),
             ("pi", []) => Ok(Scalar::literal(Type::Double, std::f64::consts::PI)),

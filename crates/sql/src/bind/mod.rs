@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod array;
+mod catalog;
 mod coerce;
 mod copy;
 mod define;
@@ -14,9 +15,11 @@ mod expr;
 mod from;
 mod function;
 mod group;
+mod library;
 mod operator;
 mod query;
 mod select;
+mod sets;
 mod signature;
 mod subquery;
 mod window;
@@ -91,6 +94,8 @@ struct Scope {
     windows: Vec<(Var, Window)>,
     named_windows: Vec<NamedWindowDefinition>,
     subqueries: Vec<Subquery>,
+    /// The arrays that the list's set-returning functions spread into rows.
+    sets: Vec<(Var, Scalar)>,
 }
 
 /// A column that expressions can name.
@@ -141,7 +146,7 @@ impl<'a> Binder<'a> {
             Syntax::Command(command) => Statement::Command(command.clone()),
             Syntax::Query(query) => {
                 self.now = self.context.epoch_time;
-                let table = self.query(query)?;
+                let table = self.query(query).and_then(|table| self.with_names(table))?;
                 Statement::Query(self.finish(table))
             }
             Syntax::Insert(insert) => Statement::Mutation(self.insert(insert)?),
@@ -153,7 +158,7 @@ impl<'a> Binder<'a> {
                 Statement::CopyIn(CopyIn { target, style })
             }
             Syntax::CopyOut(query, options) => {
-                let table = self.query(query)?;
+                let table = self.query(query).and_then(|table| self.with_names(table))?;
                 Statement::CopyOut(self.finish(table), copy::style(options)?)
             }
             Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {

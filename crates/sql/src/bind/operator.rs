@@ -6,7 +6,8 @@ use seamline_core::Result;
 use super::Binder;
 use super::array::{array_of, is_array};
 use super::coerce::{Value, wider};
-use super::signature::{describe, signatures, undefined};
+use super::library::signatures;
+use super::signature::{describe, undefined};
 use crate::error::{AMBIGUOUS_FUNCTION, unsupported};
 use crate::scalar::{Arithmetic, Calendar, Comparison, Function, Node, Scalar, Strings};
 use crate::value::Type;
@@ -85,7 +86,9 @@ impl Binder<'_> {
             }
             _ if is_array(&left) || is_array(&right) => self.array_operator(symbol, left, right),
             "<@" => self.resolve("@>", vec![right, left]),
-            "||" if types.contains(&Some(Type::Jsonb)) && !types.into_iter().flatten().any(Type::is_text) => {
+            "||" if types.into_iter().flatten().map(|ty| matches!(ty, Type::Jsonb | Type::Bytea)).min()
+                == Some(true) =>
+            {
                 self.resolve(symbol, vec![left, right])
             }
             "+" => self.arithmetic(symbol, Arithmetic::Add, left, right),
@@ -93,9 +96,6 @@ impl Binder<'_> {
             "*" => self.arithmetic(symbol, Arithmetic::Multiply, left, right),
             "/" => self.arithmetic(symbol, Arithmetic::Divide, left, right),
             "%" | "mod" => self.arithmetic(symbol, Arithmetic::Remainder, left, right),
-            "||" if [&left, &right].iter().any(|side| side.ty() == Some(Type::Bytea)) => {
-                Err(unsupported("|| of bytea"))
-            }
             "||" if [&left, &right].iter().any(|side| side.ty().is_none_or(Type::is_text)) => {
                 let sides = vec![self.convert(left, Type::Text)?, self.convert(right, Type::Text)?];
                 Ok(Scalar::call(Function::Strings(Strings::Append), sides, Type::Text))

@@ -55,6 +55,8 @@ impl Binder<'_> {
             grouping.is_some() || having.is_some() || !scope.aggregates.is_empty() || !scope.groupings.is_empty();
         refuse([
             (series.is_some() && grouping.is_some(), "generate_series in the list of a query with GROUP BY"),
+            (!scope.sets.is_empty() && is_grouped, "a set-returning function in the list of a grouped query"),
+            (!scope.sets.is_empty() && series.is_some(), "generate_series beside another set-returning function"),
             (outputs.is_empty() && select.distinct.is_some(), "DISTINCT without columns"),
         ])?;
         if is_grouped {
@@ -75,6 +77,9 @@ impl Binder<'_> {
         }
         let operands = windows.iter_mut().flat_map(|(_, window)| window.operands()).map(|operand| &*operand);
         rel = bounded(self.attach(rel, operands)?.windows(windows))?;
+        if let sets @ [_, ..] = mem::take(&mut self.scope().sets).as_slice() {
+            rel = Rel::Unnest(Box::new(self.attach(rel, sets.iter().map(|set| &set.1))?), sets.to_vec());
+        }
         if let Some(series) = series {
             rel = rel.join(JoinKind::Inner, series, Vec::new());
         }
@@ -160,10 +165,11 @@ impl Binder<'_> {
         };
         let value = match expr {
             Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), over: None, .. })
-                if series.is_none() && self.qualified(name)?.1 == "generate_series" =>
+                if series.is_none()
+                    && self.qualified(name)?.1 == "generate_series"
+                    && let ends = self.exprs(arguments(&list.args)?)?
+                    && let Some((rel, value)) = self.series(ends)? =>
             {
-                let bounds = self.exprs(arguments(&list.args)?)?;
-                let (rel, value) = self.series(bounds)?;
                 *series = Some(rel);
                 value.into()
             }
@@ -233,6 +239,7 @@ fn column_name(expr: &Expr) -> Option<(String, bool)> {
         Expr::Extract { .. } => firm("extract"),
         Expr::Ceil { .. } => firm("ceil"),
         Expr::Floor { .. } => firm("floor"),
+        Expr::Overlay { .. } => firm("overlay"),
         Expr::Position { .. } => firm("position"),
         Expr::AtTimeZone { .. } => firm("timezone"),
         Expr::Substring { shorthand, .. } => firm(if *shorthand { "substr" } else { "substring" }),

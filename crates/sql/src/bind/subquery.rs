@@ -8,11 +8,12 @@ use std::collections::BTreeSet;
 use datafusion::sql::sqlparser::ast::{Expr, Query};
 use seamline_core::Result;
 
+use super::aggregate::{Folds, Operands, expand};
 use super::expr::unnest;
 use super::{Binder, bounded};
 use crate::error::{SYNTAX_ERROR, refuse, unsupported};
 use crate::rel::{Aggregate, JoinKind, Rel, Source};
-use crate::scalar::{Comparison, Fold, Function, Id, Node, Scalar, Var};
+use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
 
 #[derive(Clone)]
@@ -174,6 +175,18 @@ impl Binder<'_> {
     pub(super) fn exists(&mut self, query: &Query) -> Result<Scalar> {
         let table = self.query(query)?;
         Ok(self.has_match(table.rel, Vec::new()))
+    }
+
+    /// `ARRAY(...)`.
+    pub(super) fn array_subquery(&mut self, query: &Query) -> Result<Scalar> {
+        let mut table = self.query(query)?;
+        let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
+        let (ty, order) = (var.ty.array()?, table.rel.expose_order(&mut self.ids));
+        let element = Scalar::call(Function::Arrays(Arrays::Quote), vec![var.into()], Type::Text);
+        let mut column = |aggregate| self.summarize(table.rel.clone(), [aggregate]).remove(0);
+        let operands = Operands { values: vec![element], order, list: Some(ty) };
+        Ok(expand("array_agg", operands, Folds { distinct: false, column: &mut column })?
+            .or_else(Scalar::literal(ty, "{}")))
     }
 
     pub(super) fn scalar_subquery(&mut self, query: &Query) -> Result<Scalar> {

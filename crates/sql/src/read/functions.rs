@@ -4,7 +4,8 @@ use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, Int64Array, ListArray, RecordBatch, RecordBatchOptions};
+use arrow::buffer::OffsetBuffer;
 use arrow::compute::partition;
 use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
@@ -25,8 +26,8 @@ use tokio_util::sync::CancellationToken;
 use super::{Batches, external};
 use crate::rel::Window;
 use crate::scalar::{Frame, Scalar, WindowFunction};
-use crate::value::Type;
 use crate::value::rows::Rows;
+use crate::value::{Lists, Type};
 
 /// A stream that is already open.
 pub struct Opened {
@@ -144,6 +145,18 @@ pub fn unless_abandoned(abandoned: CancellationToken) -> ScalarUDF {
         false => Ok(test[0].clone()),
     };
     create_udf("unless_abandoned", vec![DataType::Boolean], DataType::Boolean, Volatility::Volatile, Arc::new(pass))
+}
+
+/// Our arrays of this type as Arrow's lists. NULL has no elements.
+pub fn as_list(ty: Type) -> ScalarUDF {
+    let field = Arc::new(Field::new_list_field(ty.element().expect("an array").data_type(), true));
+    let gives = DataType::List(field.clone());
+    let convert = move |arrays: &[ColumnarValue]| {
+        let Lists { values, rows } = Lists::new(ty, &arrays[0].to_array(1)?).map_err(external)?;
+        let offsets = OffsetBuffer::from_lengths(rows.into_iter().map(|row| row.map_or(0, |row| row.len())));
+        Ok(ColumnarValue::Array(Arc::new(ListArray::new(field.clone(), offsets, values, None))))
+    };
+    create_udf("as_list", vec![DataType::Utf8], gives, Volatility::Volatile, Arc::new(convert))
 }
 
 /// The sum of a column of terms.

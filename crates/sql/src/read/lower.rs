@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use datafusion::catalog::streaming::StreamingTable;
-use datafusion::common::{Column, NullEquality, Result, ScalarValue};
+use datafusion::common::{Column, NullEquality, Result, ScalarValue, UnnestOptions};
 use datafusion::datasource::provider_as_source;
 use datafusion::functions_aggregate::{count, min_max, string_agg, sum};
 use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, row_number};
+use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::expr::{self, AggregateFunction};
 use datafusion::logical_expr::{
     AggregateUDF, Expr, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder, SortExpr, WindowFrame,
@@ -20,7 +21,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::plan::Ranking;
 
-use super::functions::{Opened, opaque, opaque_window, sum_of_terms, unless_abandoned};
+use super::functions::{Opened, as_list, opaque, opaque_window, sum_of_terms, unless_abandoned};
 use super::{Batches, Sources, external};
 use crate::rel::{Aggregate, JoinKind, Rel, Sort, Window};
 use crate::scalar::{Fold, Frame, Function, Id, Scalar, Unit, Var, WindowFunction};
@@ -118,6 +119,13 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
             let nulls = NullEquality::NullEqualsNothing;
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
             conform(LogicalPlan::Join(join), rel)
+        }
+        Rel::Unnest(own, arrays) => {
+            let kept = own.columns().into_iter().map(|var| (var, column(var.id)));
+            let lists = arrays.iter().map(|(var, array)| (*var, as_list(array.ty).call(vec![value(array)])));
+            let spread = arrays.iter().map(|(var, _)| Column::new_unqualified(name(var.id))).collect();
+            let options = UnnestOptions::new().with_preserve_nulls(false);
+            conform(unnest_with_options(project(input, kept.chain(lists))?, spread, options)?, rel)
         }
         Rel::Window(below, calls) => {
             // Where DataFusion knows keys to be equal or constant it leaves them out of the sort, and then misses them.

@@ -50,6 +50,8 @@ pub enum Rel {
     },
     /// The input's columns and some more, whose windows have one partition and one order.
     Window(Box<Rel>, Vec<(Var, Window)>),
+    /// The input's columns, and side by side the elements of some arrays. The shorter are padded with NULL.
+    Unnest(Box<Rel>, Vec<(Var, Scalar)>),
     Sort {
         input: Box<Rel>,
         order: Vec<Sort>,
@@ -284,6 +286,11 @@ impl Rel {
         match self {
             Self::Sort { order, .. } => order.clone(),
             Self::Filter(input, _) | Self::Window(input, ..) => input.expose_order(ids),
+            Self::Unnest(input, arrays) => {
+                let place = ids.var(Type::BigInt);
+                arrays.push((place, arrays[0].1.positions(Type::BigInt)));
+                input.expose_order(ids).into_iter().chain([Sort::ascending(place.into())]).collect()
+            }
             Self::Project(input, columns) => {
                 let mut order = input.expose_order(ids);
                 for sort in &mut order {
@@ -313,6 +320,7 @@ impl Rel {
                 keys.iter().map(|key| key.0).chain(aggregates.iter().map(|aggregate| aggregate.0)).collect()
             }
             Self::Join { left, right, kind, .. } => [left.columns(), kind.columns(right)].concat(),
+            Self::Unnest(input, arrays) => input.columns().into_iter().chain(arrays.iter().map(|it| it.0)).collect(),
             Self::Window(input, windows) => input.columns().into_iter().chain(windows.iter().map(|it| it.0)).collect(),
         }
     }
@@ -324,7 +332,9 @@ impl Rel {
     pub fn inputs(&self) -> Vec<&Self> {
         match self {
             Self::Values(..) | Self::Scan(..) => Vec::new(),
-            Self::Filter(input, _) | Self::Project(input, _) | Self::Window(input, ..) => vec![input],
+            Self::Filter(input, _) | Self::Project(input, _) | Self::Window(input, ..) | Self::Unnest(input, _) => {
+                vec![input]
+            }
             Self::Aggregate { input, .. } | Self::Sort { input, .. } => vec![input],
             Self::Join { left, right, .. } => vec![left, right],
             Self::Union(_, inputs) => inputs.iter().collect(),
@@ -340,7 +350,7 @@ impl Rel {
             Self::Scan(..) | Self::Union(..) => Vec::new(),
             Self::Values(_, rows) => rows.iter().flatten().collect(),
             Self::Filter(_, tests) => tests.iter().collect(),
-            Self::Project(_, columns) => columns.iter().map(|column| &column.1).collect(),
+            Self::Project(_, columns) | Self::Unnest(_, columns) => columns.iter().map(|column| &column.1).collect(),
             Self::Aggregate { keys: own, aggregates, .. } => {
                 let operands = aggregates.iter().flat_map(|(_, call)| call.arguments.iter().chain(keys(&call.order)));
                 own.iter().map(|key| &key.1).chain(operands).collect()

@@ -49,6 +49,10 @@ impl Rel {
                 let inputs = inputs.collect();
                 Self::Union(columns, inputs)
             }
+            Self::Unnest(input, arrays) => {
+                let own = take(&mut tests, &input.ids());
+                Self::Unnest(Box::new(input.push(own)), arrays)
+            }
             Self::Window(input, windows) => {
                 let partition = windows[0].1.partition.iter().filter_map(|key| Some(key.as_var()?.id)).collect();
                 Self::Window(Box::new(input.push(take(&mut tests, &partition))), windows)

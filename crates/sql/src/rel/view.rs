@@ -156,6 +156,7 @@ impl Rel {
                 return Err(too_complex());
             }
             Self::Join { left, right, kind, keys, tests } => join(left, right, *kind, keys, tests)?,
+            Self::Unnest(..) => return Err(unmaintainable("a set-returning function")),
             Self::Window(input, windows) => window(input, windows)?,
             Self::Sort { input, offset: 0, limit: None, .. } => input.to_plan()?,
             Self::Sort { input, order, offset, limit } if !order.is_empty() => {

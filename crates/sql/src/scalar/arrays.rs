@@ -1,5 +1,7 @@
 //! Functions of arrays. Positions count from 1.
 
+use std::collections::HashMap;
+
 use arrow::array::{Array, ArrayRef};
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,8 @@ pub enum Arrays {
     Split,
     /// The `bigint`s from a start to a stop, by a step.
     Series,
+    /// The text that follows another in a constant array of pairs.
+    Lookup,
 }
 
 /// The keys of the elements of a column or a constant.
@@ -111,6 +115,12 @@ impl Arrays {
                     )
                 };
                 rows.each(|row| Ok(texts(row).map(|text| array(row, text))))
+            }
+            Self::Lookup => {
+                let pairs = split(text(1)(0).expect("a constant"))?;
+                let pairs = pairs.as_chunks().0.iter().rev().map(|[key, value]| (key.as_deref(), value.as_deref()));
+                let (known, keys): (HashMap<_, _>, _) = (pairs.collect(), text(0));
+                rows.each(|row| Ok(known.get(&keys(row)).copied().flatten()))
             }
             Self::Series => rows.map3(series),
             _ => self.search(first, rows),

@@ -1,13 +1,13 @@
 //! Functions of dates, timestamps and intervals.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use chrono::{Datelike, NaiveDate, Timelike};
+use chrono::{Datelike, NaiveDate};
 use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{DATETIME_OVERFLOW, division_by_zero, unsupported};
 use crate::value::rows::{Input, Rows, from_natives, natives};
-use crate::value::time::{self, DAY, HOUR, MINUTE, SECOND, checked_date, checked_timestamp, date_of, midnight};
+use crate::value::time::{DAY, HOUR, MINUTE, SECOND, checked_date, checked_timestamp, date_of, midnight};
 use crate::value::{Interval, Numeric, Type};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,8 +28,13 @@ pub enum Calendar {
     MakeDate,
     /// From seconds since 1970.
     FromEpoch,
-    /// `to_char`.
-    Format,
+    Age,
+    Justify {
+        hours: bool,
+        days: bool,
+    },
+    /// `AT TIME ZONE`.
+    Zone,
 }
 
 impl Calendar {
@@ -73,7 +78,9 @@ impl Calendar {
                 let micros = ((seconds - Y2K as f64) * 1e6).round_ties_even();
                 checked_timestamp((micros as i64).checked_add(Y2K * SECOND).filter(|_| micros.is_finite()))
             }),
-            (Self::Format, _) => rows.map2(format),
+            (Self::Age, _) => rows.map2(age),
+            (Self::Justify { hours, days }, _) => rows.map(|interval| justify(interval, hours, days)),
+            (Self::Zone, _) => super::zones::convert(rows),
         }
     }
 }
@@ -213,60 +220,26 @@ fn extract_from_interval(interval: Interval, field: &str) -> Result<Scaled> {
     Ok(scaled(whole, 0))
 }
 
-/// `to_char`, for the common patterns. Any other letter outside quotes is refused, as it may be a pattern.
-fn format(at: i64, mut template: &str) -> Result<String> {
-    let date = date_of(at);
-    let clock = chrono::NaiveTime::MIN + chrono::TimeDelta::microseconds(at.rem_euclid(DAY));
-    let (month, day) = (time::month_name(date), time::day_name(date));
-    let digits = |value: u32, width: usize| format!("{value:0width$}");
-    let mut out = String::new();
-    while let Some(first) = template.chars().next() {
-        let patterns = "yyyy iyyy yy month mon mm mi ms us ddd dd day dy hh24 hh12 hh ss iw id am pm q d";
-        let is_next =
-            |pattern: &&str| template.get(..pattern.len()).is_some_and(|next| next.eq_ignore_ascii_case(pattern));
-        let Some(pattern) =
-            patterns.split(' ').find(is_next).filter(|_| !template.to_ascii_lowercase().starts_with("ssss"))
-        else {
-            let literal = match first {
-                '"' => template[1..].split_once('"'),
-                'T' if !template[1..].starts_with(['H', 'Z', 'M']) => Some(template.split_at(1)),
-                _ if first.is_ascii_alphabetic() => None,
-                _ => Some(template.split_at(first.len_utf8())),
-            };
-            let (literal, rest) =
-                literal.ok_or_else(|| unsupported(format!("the to_char pattern at \"{template}\"")))?;
-            out.push_str(literal);
-            template = rest;
-            continue;
-        };
-        let (written, rest) = template.split_at(pattern.len());
-        let text = match pattern {
-            "yyyy" => digits(date.year_ce().1, 4),
-            "iyyy" => digits(date.iso_week().year().unsigned_abs(), 4),
-            "yy" => digits(date.year_ce().1 % 100, 2),
-            "month" => format!("{month:9}"),
-            "mon" => month[..3].into(),
-            "mm" => digits(date.month(), 2),
-            "ddd" => digits(date.ordinal(), 3),
-            "dd" => digits(date.day(), 2),
-            "day" => format!("{day:9}"),
-            "dy" => day[..3].into(),
-            "d" => digits(date.weekday().number_from_sunday(), 1),
-            "id" => digits(date.weekday().number_from_monday(), 1),
-            "iw" => digits(date.iso_week().week(), 2),
-            "q" => digits(date.quarter(), 1),
-            "hh24" => digits(clock.hour(), 2),
-            "hh12" | "hh" => digits(clock.hour12().1, 2),
-            "mi" => digits(clock.minute(), 2),
-            "ss" => digits(clock.second(), 2),
-            "ms" => digits(clock.nanosecond() / 1_000_000, 3),
-            "us" => digits(clock.nanosecond() / 1000, 6),
-            _ => if clock.hour12().0 { "pm" } else { "am" }.into(),
-        };
-        // A word takes the case of its pattern's first two letters.
-        let upper = |index: usize| written.as_bytes()[index.min(written.len() - 1).min(1)].is_ascii_uppercase();
-        out.extend(text.chars().enumerate().map(|(index, c)| if upper(index) { c.to_ascii_uppercase() } else { c }));
-        template = rest;
+/// Whole months, then days, then the rest. A month that is borrowed is as long as the earlier time's.
+fn age(later: i64, earlier: i64) -> Result<Interval> {
+    if later < earlier {
+        return age(earlier, later)?.negate();
     }
-    Ok(out)
+    let (a, b, micros) = (date_of(later), date_of(earlier), later.rem_euclid(DAY) - earlier.rem_euclid(DAY));
+    let days = a.day() as i32 - b.day() as i32 - i32::from(micros < 0);
+    let months = (a.year() - b.year()) * 12 + a.month() as i32 - b.month() as i32 - i32::from(days < 0);
+    Ok(Interval {
+        months,
+        days: days + if days < 0 { b.num_days_in_month().into() } else { 0 },
+        micros: micros.rem_euclid(DAY),
+    })
+}
+
+/// Carries whole days out of the hours, whole months out of the days, or both; the parts concerned get one sign.
+fn justify(interval: Interval, hours: bool, days: bool) -> Result<Interval> {
+    let ([months, own_days, micros], day) = (interval.parts(), i128::from(DAY));
+    let part = |is_part: bool, value: i128| if is_part { value } else { 0 };
+    let span = (part(days, months) * 30 + own_days) * day + part(hours, micros);
+    let carried = part(days, span / day / 30);
+    Interval::checked([part(!days, months) + carried, span / day - carried * 30, part(!hours, micros) + span % day])
 }

@@ -190,6 +190,9 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         Function::Calendar(function) => function.apply(first, rows),
         Function::Sums(function) => function.apply(first, rows),
         Function::Arrays(function) => function.apply(first, rows),
+        Function::Bytes(function) => function.apply(rows),
+        Function::Patterns(function) => function.apply(rows),
+        Function::Templates(function) => function.apply(first, rows),
         Function::Documents(function) => function.apply(first, rows),
         Function::Window(function, frame) => function.apply(frame, rows),
         Function::And

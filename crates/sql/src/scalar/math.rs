@@ -5,8 +5,9 @@ use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::arithmetic::check_float;
-use crate::error::{INVALID_LOGARITHM, INVALID_POWER};
-use crate::value::rows::{Rows, reader};
+use crate::error::{INVALID_BUCKETS, INVALID_POWER};
+use crate::value::exponential::{check_logarithm, check_power};
+use crate::value::rows::{Input, Rows, reader};
 use crate::value::{Numeric, Rounding, Type};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,6 +40,11 @@ pub enum Math {
     BitXor,
     ShiftLeft,
     ShiftRight,
+    /// To a base, which comes first.
+    Log,
+    Gcd,
+    /// `width_bucket`.
+    Bucket,
 }
 
 macro_rules! integers {
@@ -47,6 +53,9 @@ macro_rules! integers {
         match $function {
             Math::Negate => rows.map(|a: $native| a.checked_neg().ok_or_else(overflow)),
             Math::Abs => rows.map(|a: $native| a.checked_abs().ok_or_else(overflow)),
+            Math::Gcd => {
+                rows.map2(|a: $native, b: $native| <$native>::try_from(gcd(a.into(), b.into())).map_err(|_| overflow()))
+            }
             Math::BitAnd => rows.map2(|a: $native, b: $native| Ok(a & b)),
             Math::BitOr => rows.map2(|a: $native, b: $native| Ok(a | b)),
             Math::BitXor => rows.map2(|a: $native, b: $native| Ok(a ^ b)),
@@ -60,6 +69,21 @@ macro_rules! integers {
 impl Math {
     pub(super) fn apply(self, ty: Type, rows: Rows) -> Result<ArrayRef> {
         match (ty, self) {
+            (Type::Double, Self::Bucket) => buckets(rows, |[x, from, to]: [f64; 3], count| {
+                let part = (x - from) / (to - from);
+                let inside = f64::from(count) * (x - from) / (to - from);
+                Ok((
+                    part.is_nan() || !from.is_finite() || !to.is_finite() || from == to,
+                    if part >= 1.0 { f64::INFINITY } else { inside },
+                ))
+            }),
+            (_, Self::Bucket) => buckets(rows, |[x, from, to]: [Numeric; 3], count| {
+                let (offset, span) = (x.add(&from.clone().negate()), to.add(&from.negate()));
+                if span.sign() == 0.0 || span.scale().is_none() || offset.sign().is_nan() {
+                    return Ok((true, 0.0));
+                }
+                Ok((false, offset.multiply(&Numeric::new(count, 0)).divide(&span)?.round(0, Rounding::Down).roughly()))
+            }),
             (Type::SmallInt, _) => integers!(self, rows, i16, 31),
             (Type::Int, _) => integers!(self, rows, i32, 31),
             (Type::BigInt, _) => integers!(self, rows, i64, 63),
@@ -85,6 +109,9 @@ impl Math {
             Self::TrimScale => rows.map(|a: Numeric| Ok(a.trim_scale())),
             Self::Sqrt if rows.0.len() == 1 => rows.map(|a: Numeric| a.square_root(None)),
             Self::Sqrt => rows.map2(|a: Numeric, scale: i32| a.square_root(Some(scale as u32))),
+            Self::Exp => rows.map(|a: Numeric| a.exp()),
+            Self::Ln => rows.map(|a: Numeric| a.ln()),
+            Self::Log => rows.map2(|base: Numeric, a: Numeric| a.log(&base)),
             Self::Power => rows.map2(|a: Numeric, b: Numeric| a.power(&b)),
             other => unreachable!("{other:?} of a numeric"),
         }
@@ -104,12 +131,8 @@ impl Math {
             Self::Sqrt => a.sqrt(),
             Self::Cbrt => a.cbrt(),
             Self::Exp => check_float(a.exp(), a.is_infinite(), a.is_infinite())?,
-            Self::Ln | Self::Log10 if a <= 0.0 => {
-                let what = if a == 0.0 { "zero" } else { "a negative number" };
-                return Err(INVALID_LOGARITHM.error(format!("cannot take logarithm of {what}")));
-            }
-            Self::Ln => a.ln(),
-            Self::Log10 => a.log10(),
+            Self::Ln => check_logarithm(a).map(|()| a.ln())?,
+            Self::Log10 => check_logarithm(a).map(|()| a.log10())?,
             Self::Sin | Self::Cos | Self::Tan if a.is_infinite() => return out_of_range(),
             Self::Sin => a.sin(),
             Self::Cos => a.cos(),
@@ -126,11 +149,28 @@ impl Math {
 }
 
 fn power(base: f64, exponent: f64) -> Result<f64> {
-    if base == 0.0 && exponent < 0.0 {
-        return Err(INVALID_POWER.error("zero raised to a negative power is undefined"));
-    } else if base < 0.0 && !exponent.is_nan() && exponent.floor() != exponent {
-        return Err(INVALID_POWER.error("a negative number raised to a non-integer power yields a complex result"));
-    }
+    check_power(base, exponent, exponent.floor() == exponent)?;
     let infinite = base.is_infinite() || exponent.is_infinite();
     check_float(base.powf(exponent), infinite, infinite || base == 0.0)
+}
+
+fn gcd(a: i128, b: i128) -> i128 {
+    if b == 0 { a.abs() } else { gcd(b, a % b) }
+}
+
+/// `place` says whether the bounds are unfit, and how many buckets' widths a value lies beyond the first.
+fn buckets<'a, A: Input<'a>>(rows: Rows<'a>, place: impl Fn([A; 3], i32) -> Result<(bool, f64)>) -> Result<ArrayRef> {
+    let ([x, from, to], counts) = ([0, 1, 2].map(|index| reader::<A>(&rows.0[index])), reader::<i32>(&rows.0[3]));
+    rows.each(|row| {
+        let (Some(x), Some(from), Some(to), Some(count)) = (x(row), from(row), to(row), counts(row)) else {
+            return Ok(None);
+        };
+        match place([x, from, to], count)? {
+            (false, widths) if count > 0 => {
+                let bucket = widths.floor().clamp(-1.0, count.into()) as i32;
+                bucket.checked_add(1).map(Some).ok_or_else(|| Type::Int.overflow())
+            }
+            _ => Err(INVALID_BUCKETS.error("width_bucket needs two finite bounds that differ, and a count above zero")),
+        }
+    })
 }

@@ -5,15 +5,19 @@
 
 mod arithmetic;
 mod arrays;
+mod bytes;
 mod calendar;
 mod cast;
 mod code;
 mod documents;
 mod evaluate;
 mod math;
+mod patterns;
 mod strings;
 mod sums;
+mod templates;
 mod window;
+mod zones;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -24,12 +28,15 @@ use serde::{Deserialize, Serialize};
 
 pub use self::arithmetic::Arithmetic;
 pub use self::arrays::Arrays;
+pub use self::bytes::Bytes;
 pub use self::calendar::Calendar;
 pub use self::code::SqlCompiler;
 pub use self::documents::Documents;
 pub use self::math::Math;
+pub use self::patterns::Patterns;
 pub use self::strings::Strings;
 pub use self::sums::Sums;
+pub use self::templates::Templates;
 pub use self::window::{Fold, Frame, Unit, WindowFunction};
 use crate::value::Type;
 
@@ -93,12 +100,15 @@ pub enum Function {
     OrNull,
     /// Not of one row, but of whole partitions.
     Window(WindowFunction, Frame),
+    Bytes(Bytes),
+    Patterns(Patterns),
+    Templates(Templates),
 }
 
 impl Function {
     /// Whether it is one of those that compute a value, and so give NULL for any NULL argument.
     fn is_strict(self) -> bool {
-        matches!(self, Self::Arithmetic(_) | Self::Math(_) | Self::Calendar(_) | Self::Strings(_))
+        matches!(self, Self::Arithmetic(_) | Self::Math(_) | Self::Calendar(_) | Self::Strings(_) | Self::Patterns(_))
             && self != Self::Strings(Strings::Join)
     }
 }
@@ -239,6 +249,13 @@ impl Scalar {
     pub fn or_null(self) -> Self {
         let ty = self.ty;
         if self.can_fail() { Self::call(Function::OrNull, vec![self], ty) } else { self }
+    }
+
+    /// The positions in this array, from 1, as an array of integers of this type.
+    pub fn positions(&self, ty: Type) -> Self {
+        let length = Self::call(Function::Arrays(Arrays::Length), vec![self.clone()], Type::Int).cast(Type::BigInt);
+        let one = Self::literal(Type::BigInt, 1);
+        Self::call(Function::Arrays(Arrays::Series), vec![one.clone(), length, one], ty.array().expect("an integer"))
     }
 
     /// The value as another type. Where nothing about it changes, a column stays a column.

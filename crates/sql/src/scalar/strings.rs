@@ -1,17 +1,14 @@
 //! Functions of text, in the `C` collation: only ASCII letters have a case, and positions count characters from 1.
 
-use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::ArrayRef;
 use arrow::compute::kernels::comparison::like;
-use md5::{Digest, Md5};
-use regex::{Regex, RegexBuilder};
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::evaluate::Operand;
-use crate::error::{INVALID_ESCAPE, INVALID_REGEX, LIMIT_EXCEEDED, SUBSTRING_ERROR, unsupported};
+use crate::error::{INVALID_ESCAPE, LIMIT_EXCEEDED, SUBSTRING_ERROR};
 use crate::value::rows::{Rows, check_bytes, reader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,14 +41,12 @@ pub enum Strings {
     StartsWith,
     Ascii,
     Chr,
-    Md5,
     /// Of a text and a pattern that `Escape` has checked.
     Like,
     /// A pattern with this escape character, as one with a backslash.
     Escape,
-    Matches {
-        any_case: bool,
-    },
+    /// `to_hex`.
+    Hex,
 }
 
 /// Where the character after the first `count` starts.
@@ -139,21 +134,9 @@ impl Strings {
                 None | Some('\0') => Err(LIMIT_EXCEEDED.error(format!("requested character not valid: {code}"))),
                 Some(c) => Ok(c.to_string()),
             }),
-            Self::Md5 => rows.map(|text: &str| {
-                let mut hex = String::with_capacity(32);
-                Md5::digest(text).iter().for_each(|byte| write!(hex, "{byte:02x}").expect("writing to memory"));
-                Ok(hex)
-            }),
+            Self::Hex => rows.map(|number: i64| Ok(format!("{number:x}"))),
             Self::Like => Ok(Arc::new(like(&Operand(&rows.0[0]), &Operand(&rows.0[1]))?)),
             Self::Escape => rows.map2(escape),
-            Self::Matches { any_case } => match rows.0[1].as_string::<i32>() {
-                patterns if patterns.len() == 1 && patterns.is_valid(0) => {
-                    // Compiled once, but a bad pattern fails only the rows that reach it.
-                    let regex = regex(patterns.value(0), any_case);
-                    rows.map(|text| regex.as_ref().map(|regex| regex.is_match(text)).map_err(Clone::clone))
-                }
-                _ => rows.map2(|text, pattern| Ok(regex(pattern, any_case)?.is_match(text))),
-            },
         }
     }
 }
@@ -181,33 +164,4 @@ fn escape(pattern: &str, escape: &str) -> Result<String> {
         out.extend((c == '\\' || escaped && "%_".contains(c)).then_some('\\').into_iter().chain([c]));
     }
     Ok(out)
-}
-
-/// Compiles a pattern that keeps to what PostgreSQL's dialect and the `regex` crate's have in common.
-fn regex(pattern: &str, any_case: bool) -> Result<Regex> {
-    let foreign = |what: &str| Err(unsupported(format!("{what} in a regular expression")));
-    if let Some(what) =
-        ["(?=", "(?!", "(?<", "&&", "--", "~~", "[[.", "[[="].iter().find(|what| pattern.contains(**what))
-    {
-        return foreign(what);
-    } else if any_case && !pattern.is_ascii() {
-        return foreign("ignoring the case of letters beyond ASCII");
-    }
-    let (mut translated, mut chars) = (String::new(), pattern.chars());
-    while let Some(c) = chars.next() {
-        match (c == '\\').then(|| chars.next()).flatten() {
-            None => translated.push(c),
-            Some('d') => translated.push_str("[0-9]"),
-            Some('D') => translated.push_str("[^0-9]"),
-            Some('s') => translated.push_str("[[:space:]]"),
-            Some('S') => translated.push_str("[^[:space:]]"),
-            Some('w') => translated.push_str("[[:word:]]"),
-            Some('W') => translated.push_str("[^[:word:]]"),
-            Some(c @ ('n' | 'r' | 't')) => translated.extend(['\\', c]),
-            Some(c) if c.is_alphanumeric() => return foreign(&format!("\\{c}")),
-            Some(c) => translated.push_str(&regex::escape(&c.to_string())),
-        }
-    }
-    let regex = RegexBuilder::new(&translated).case_insensitive(any_case).dot_matches_new_line(true).build();
-    regex.map_err(|_| INVALID_REGEX.error(format!("invalid regular expression: \"{pattern}\"")))
 }

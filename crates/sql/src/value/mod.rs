@@ -6,6 +6,7 @@
 
 mod accept;
 pub mod array;
+pub mod exponential;
 mod interval;
 pub mod json;
 mod numeric;

@@ -68,7 +68,7 @@ fn leading(value: &BigInt, scale: u32) -> (i64, u32) {
     (exponent.div_euclid(4), first.fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0')))
 }
 
-fn inexact_scale(whole_digits: i64, least: u32) -> u32 {
+pub(super) fn inexact_scale(whole_digits: i64, least: u32) -> u32 {
     (SIGNIFICANT_DIGITS - whole_digits).max(least.into()).min(MAX_INEXACT_SCALE) as u32
 }
 
@@ -267,24 +267,15 @@ impl Numeric {
         Ok(Self::Finite(root, scale + 1).round(scale as i32, Rounding::Nearest))
     }
 
-    pub fn power(&self, exponent: &Self) -> Result<Self> {
-        let whole = match exponent.clone().trim_scale() {
-            Self::Finite(exponent, 0) => exponent.to_i16(),
-            _ => None,
-        };
-        let (Self::Finite(base, base_scale), Some(exponent)) = (self, whole) else {
-            return Err(unsupported("a numeric power other than a small whole one (cast to double precision)"));
-        };
-        if base.is_zero() && exponent < 0 {
-            return Err(INVALID_POWER.error("zero raised to a negative power is undefined"));
-        }
+    /// Computed exactly, and then rounded.
+    pub(super) fn whole_power(base: &BigInt, base_scale: u32, exponent: i16) -> Result<Self> {
         let times = u32::from(exponent.unsigned_abs());
-        if base.bits().max(u64::from(*base_scale) * 3) * u64::from(times) > 4 * MAX_WHOLE_DIGITS as u64 {
+        if base.bits().max(u64::from(base_scale) * 3) * u64::from(times) > 4 * MAX_WHOLE_DIGITS as u64 {
             return Err(Type::Numeric.overflow());
         }
         let (raised, unit) = (base.pow(times), power_of_ten(base_scale * times));
         let (dividend, divisor) = if exponent < 0 { (unit, raised) } else { (raised, unit) };
-        let scale = inexact_scale(0, *base_scale);
+        let scale = inexact_scale(0, base_scale);
         Ok(Self::Finite(divide(&(dividend * power_of_ten(scale)), &divisor, Rounding::Nearest), scale))
     }
 }

@@ -128,4 +128,4 @@ macro_rules! files {
     )*};
 }
 
-files!(arrays, json, numbers, strings, times, queries, views, statements);
+files!(arrays, functions, sets, json, numbers, strings, times, queries, views, statements);

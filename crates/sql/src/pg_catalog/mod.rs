@@ -1,0 +1,68 @@
+//! `pg_catalog` and `information_schema`: the catalog of one epoch, in the shape that PostgreSQL's clients know.
+//!
+//! They are tables and views like any others, so a client's query is simply run. `schema.sql` declares them, [`rows`]
+//! fills the tables, and [`names`] answers for the functions that turn an OID into a name or a definition.
+
+pub mod names;
+mod objects;
+mod rows;
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption, Expr, ObjectName};
+
+use crate::parse::{NewView, Syntax, fold, parse};
+use crate::value::Type;
+
+const SCHEMA: &str = include_str!("schema.sql");
+
+static STATEMENTS: LazyLock<Vec<Arc<Syntax>>> =
+    LazyLock::new(|| parse(SCHEMA).expect("our own SQL").into_iter().map(|parsed| parsed.syntax).collect());
+
+static TABLES: LazyLock<Vec<CatalogTable>> = LazyLock::new(|| {
+    let tables = STATEMENTS.iter().filter_map(|statement| match &**statement {
+        Syntax::CreateTable { name, columns, .. } => Some(CatalogTable::new(name, columns)),
+        _ => None,
+    });
+    tables.collect()
+});
+
+/// A table of `pg_catalog`.
+#[derive(Debug)]
+pub struct CatalogTable {
+    pub name: String,
+    pub columns: Vec<(&'static str, Type)>,
+    defaults: Vec<Option<String>>,
+}
+
+impl CatalogTable {
+    fn new(name: &ObjectName, columns: &'static [ColumnDef]) -> Self {
+        let ty = |column: &ColumnDef| Type::named(&column.data_type.to_string().to_lowercase()).expect("our own SQL");
+        let default = |column: &ColumnDef| match &column.options.first()?.option {
+            ColumnOption::Default(Expr::Value(text)) => text.value.clone().into_string(),
+            _ => None,
+        };
+        Self {
+            name: split(name).1,
+            columns: columns.iter().map(|column| (column.name.value.as_str(), ty(column))).collect(),
+            defaults: columns.iter().map(default).collect(),
+        }
+    }
+
+    pub fn named(name: &str) -> Option<&'static Self> {
+        TABLES.iter().find(|table| table.name == name)
+    }
+}
+
+fn split(name: &ObjectName) -> (String, String) {
+    let part = |index: usize| fold(name.0[index].as_ident().expect("our own SQL"));
+    (part(0), part(1))
+}
+
+/// The view with this name in `pg_catalog` or `information_schema`.
+pub fn view(schema: &str, name: &str) -> Option<&'static NewView> {
+    STATEMENTS.iter().find_map(|statement| match &**statement {
+        Syntax::CreateView(view) if split(&view.name) == (schema.into(), name.into()) => Some(view),
+        _ => None,
+    })
+}

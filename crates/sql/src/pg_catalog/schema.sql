@@ -1,0 +1,188 @@
+-- The parts of PostgreSQL's catalog that clients ask about. A DEFAULT is what every row has unless `rows.rs` says
+-- otherwise; it is always a string.
+
+CREATE TABLE pg_catalog.pg_namespace (oid oid, nspname text, nspowner oid DEFAULT '10', nspacl text[]);
+
+CREATE TABLE pg_catalog.pg_class (
+    oid oid, relname text, relnamespace oid, reltype oid DEFAULT '0', reloftype oid DEFAULT '0',
+    relowner oid DEFAULT '10', relam oid, relfilenode oid DEFAULT '0', reltablespace oid DEFAULT '0',
+    relpages int DEFAULT '0', reltuples real DEFAULT '-1', reltoastrelid oid DEFAULT '0', relhasindex bool,
+    relisshared bool DEFAULT 'f', relpersistence text DEFAULT 'p', relkind text, relnatts smallint,
+    relchecks smallint DEFAULT '0', relhasrules bool, relhastriggers bool DEFAULT 'f', relhassubclass bool DEFAULT 'f',
+    relrowsecurity bool DEFAULT 'f', relforcerowsecurity bool DEFAULT 'f', relispopulated bool,
+    relreplident text DEFAULT 'd', relispartition bool DEFAULT 'f', relacl text[], reloptions text[], relpartbound text
+);
+
+CREATE TABLE pg_catalog.pg_attribute (
+    attrelid oid, attname text, atttypid oid, attstattarget int DEFAULT '-1', attlen smallint, attnum smallint,
+    attndims int, atttypmod int, attstorage text, attcompression text DEFAULT '', attnotnull bool, atthasdef bool,
+    atthasmissing bool DEFAULT 'f', attidentity text DEFAULT '', attgenerated text DEFAULT '',
+    attisdropped bool DEFAULT 'f', attislocal bool DEFAULT 't', attinhcount int DEFAULT '0',
+    attcollation oid DEFAULT '0', attacl text[], attoptions text[], attfdwoptions text[]
+);
+
+CREATE TABLE pg_catalog.pg_attrdef (adrelid oid, adnum smallint, adbin text);
+
+CREATE TABLE pg_catalog.pg_type (
+    oid oid, typname text, typnamespace oid DEFAULT '11', typowner oid DEFAULT '10', typlen smallint,
+    typtype text DEFAULT 'b', typcategory text, typisdefined bool DEFAULT 't', typdelim text DEFAULT ',',
+    typrelid oid DEFAULT '0', typelem oid DEFAULT '0', typarray oid DEFAULT '0', typinput regproc DEFAULT '0',
+    typnotnull bool DEFAULT 'f', typbasetype oid DEFAULT '0', typtypmod int DEFAULT '-1', typndims int DEFAULT '0',
+    typcollation oid DEFAULT '0', typdefault text, typacl text[]
+);
+
+CREATE TABLE pg_catalog.pg_index (
+    indexrelid oid, indrelid oid, indnatts smallint, indnkeyatts smallint, indisunique bool,
+    indnullsnotdistinct bool DEFAULT 'f', indisprimary bool, indisexclusion bool DEFAULT 'f',
+    indimmediate bool DEFAULT 't', indisclustered bool DEFAULT 'f', indisvalid bool, indisready bool DEFAULT 't',
+    indislive bool DEFAULT 't', indisreplident bool DEFAULT 'f', indkey int2vector, indcollation oidvector,
+    indclass oidvector, indoption int2vector, indexprs text, indpred text
+);
+
+CREATE TABLE pg_catalog.pg_constraint (
+    oid oid, conname text, connamespace oid DEFAULT '2200', contype text DEFAULT 'p', condeferrable bool DEFAULT 'f',
+    condeferred bool DEFAULT 'f', convalidated bool DEFAULT 't', conrelid oid, contypid oid DEFAULT '0', conindid oid,
+    conparentid oid DEFAULT '0', confrelid oid DEFAULT '0', confupdtype text DEFAULT ' ', confdeltype text DEFAULT ' ',
+    confmatchtype text DEFAULT ' ', conislocal bool DEFAULT 't', conkey smallint[], confkey smallint[], conbin text
+);
+
+CREATE TABLE pg_catalog.pg_rewrite (
+    oid oid, rulename text DEFAULT '_RETURN', ev_class oid, ev_type text DEFAULT '1', ev_enabled text DEFAULT 'O'
+);
+
+CREATE TABLE pg_catalog.pg_depend (
+    classid oid, objid oid, objsubid int DEFAULT '0', refclassid oid, refobjid oid, refobjsubid int DEFAULT '0',
+    deptype text
+);
+
+CREATE TABLE pg_catalog.pg_am (oid oid, amname text, amtype text);
+
+CREATE TABLE pg_catalog.pg_database (
+    oid oid DEFAULT '5', datname text DEFAULT 'seamline', datdba oid DEFAULT '10', encoding int DEFAULT '6',
+    datlocprovider text DEFAULT 'c', datistemplate bool DEFAULT 'f', datallowconn bool DEFAULT 't',
+    datconnlimit int DEFAULT '-1', dattablespace oid DEFAULT '0', datcollate text DEFAULT 'C',
+    datctype text DEFAULT 'C', daticulocale text, datacl text[]
+);
+
+CREATE TABLE pg_catalog.pg_roles (
+    rolname text, rolsuper bool, rolinherit bool DEFAULT 't', rolcreaterole bool, rolcreatedb bool DEFAULT 'f',
+    rolcanlogin bool DEFAULT 't', rolreplication bool DEFAULT 'f', rolconnlimit int DEFAULT '-1',
+    rolvaliduntil timestamptz, rolbypassrls bool DEFAULT 'f', oid oid
+);
+
+-- What Seamline has none of.
+
+CREATE TABLE pg_catalog.pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
+CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid);
+CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid int, description text);
+CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
+CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
+CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
+CREATE TABLE pg_catalog.pg_opclass (oid oid, opcname text, opcdefault bool);
+CREATE TABLE pg_catalog.pg_policy (
+    oid oid, polname text, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text, polwithcheck text
+);
+CREATE TABLE pg_catalog.pg_proc (
+    oid oid, proname text, pronamespace oid, proowner oid, prokind text, prorettype oid, proargtypes oidvector,
+    proallargtypes oid[], proargmodes text[], proargnames text[]
+);
+CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, puballtables bool);
+CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
+CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector);
+CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
+CREATE TABLE pg_catalog.pg_sequence (
+    seqrelid oid, seqtypid oid, seqstart bigint, seqincrement bigint, seqmax bigint, seqmin bigint, seqcache bigint,
+    seqcycle bool
+);
+CREATE TABLE pg_catalog.pg_statistic_ext (
+    oid oid, stxrelid oid, stxname text, stxnamespace oid, stxstattarget int, stxkind text[]
+);
+CREATE TABLE pg_catalog.pg_tablespace (oid oid, spcname text);
+CREATE TABLE pg_catalog.pg_trigger (oid oid, tgrelid oid, tgname text, tgenabled text, tgisinternal bool);
+
+-- Views.
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL AS tablespace,
+    relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
+FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
+    pg_get_viewdef(c.oid) AS definition
+FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
+
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT 'public' AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL AS tablespace,
+    relhasindex AS hasindexes, relispopulated AS ispopulated, pg_get_viewdef(oid) AS definition
+FROM pg_catalog.pg_class WHERE relkind = 'm';
+
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT 'public' AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL AS tablespace,
+    pg_get_indexdef(indexrelid) AS indexdef
+FROM pg_catalog.pg_index JOIN pg_catalog.pg_class t ON t.oid = indrelid JOIN pg_catalog.pg_class i ON i.oid = indexrelid;
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper FROM pg_catalog.pg_roles;
+
+CREATE VIEW information_schema.schemata AS
+SELECT 'seamline' AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner
+FROM pg_catalog.pg_namespace;
+
+-- As in PostgreSQL, these leave materialized views out.
+CREATE VIEW information_schema.tables AS
+SELECT 'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name,
+    CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+    CASE WHEN relkind = 'r' AND nspname = 'public' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
+FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.views AS
+SELECT 'seamline' AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition,
+    'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
+FROM pg_catalog.pg_views;
+
+CREATE VIEW information_schema.columns AS
+SELECT 'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
+    attnum::int AS ordinal_position, adbin AS column_default,
+    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
+    CASE WHEN attndims > 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
+    CASE typname WHEN 'varchar' THEN nullif(atttypmod, -1) - 4 END AS character_maximum_length,
+    CASE typname WHEN 'varchar' THEN (nullif(atttypmod, -1) - 4) * 4 END AS character_octet_length,
+    CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) / 65536 WHEN typname = 'float4' THEN 24
+        WHEN typname = 'float8' THEN 53 WHEN typname LIKE 'int_' THEN typlen * 8 END AS numeric_precision,
+    CASE WHEN typname = 'numeric' THEN 10 WHEN typname LIKE 'int_' OR typname LIKE 'float_' THEN 2 END
+        AS numeric_precision_radix,
+    CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 WHEN typname LIKE 'int_' THEN 0 END
+        AS numeric_scale,
+    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
+    NULL AS collation_name, NULL AS domain_name, 'seamline' AS udt_catalog, 'pg_catalog' AS udt_schema,
+    typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
+FROM pg_catalog.pg_attribute
+    JOIN pg_catalog.pg_class c ON c.oid = attrelid
+    JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+    JOIN pg_catalog.pg_type t ON t.oid = atttypid
+    LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
+WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.table_constraints AS
+SELECT 'seamline' AS constraint_catalog, 'public' AS constraint_schema, conname AS constraint_name,
+    'seamline' AS table_catalog, 'public' AS table_schema, relname AS table_name, 'PRIMARY KEY' AS constraint_type,
+    'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_class c ON c.oid = conrelid;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT 'seamline' AS constraint_catalog, 'public' AS constraint_schema, conname AS constraint_name,
+    'seamline' AS table_catalog, 'public' AS table_schema, relname AS table_name, attname AS column_name,
+    array_position(conkey, attnum) AS ordinal_position, NULL::int AS position_in_unique_constraint
+FROM pg_catalog.pg_constraint
+    JOIN pg_catalog.pg_class c ON c.oid = conrelid
+    JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey);
+
+CREATE VIEW pg_catalog.pg_settings (name, setting) AS
+VALUES ('default_transaction_isolation', current_setting('default_transaction_isolation')),
+    ('max_identifier_length', current_setting('max_identifier_length')),
+    ('max_index_keys', current_setting('max_index_keys')),
+    ('search_path', current_setting('search_path')),
+    ('server_version', current_setting('server_version')),
+    ('server_version_num', current_setting('server_version_num')),
+    ('TimeZone', current_setting('TimeZone'));

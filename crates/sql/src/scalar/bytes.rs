@@ -1,0 +1,79 @@
+//! Functions of `bytea`.
+
+use arrow::array::ArrayRef;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use md5::Md5;
+use seamline_core::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256, Sha512};
+
+use crate::error::{INVALID_CHARACTER, unsupported};
+use crate::value::Type;
+use crate::value::rows::Rows;
+
+const BASE64_LINE: usize = 57;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Bytes {
+    Append,
+    Length,
+    Md5,
+    Sha256,
+    Sha512,
+    Encode,
+    Decode,
+    /// `convert_to`.
+    OfText,
+    /// `convert_from`.
+    ToText,
+}
+
+fn unknown(encoding: &str) -> Error {
+    match encoding.eq_ignore_ascii_case("escape") {
+        true => unsupported("the encoding \"escape\""),
+        false => SqlState::INVALID_ARGUMENT.error(format!("unrecognized encoding: \"{encoding}\"")),
+    }
+}
+
+fn check_utf8(encoding: &str) -> Result<()> {
+    crate::error::refuse([(!encoding.replace('-', "").eq_ignore_ascii_case("utf8"), "an encoding other than UTF8")])
+}
+
+impl Bytes {
+    pub(super) fn apply<'a>(self, rows: Rows<'a>) -> Result<ArrayRef> {
+        match self {
+            Self::Append => rows.map2(|a: &[u8], b: &[u8]| Ok([a, b].concat())),
+            Self::Length => rows.map(|bytes: &[u8]| Ok(bytes.len() as i32)),
+            Self::Md5 => rows.map(|bytes: &[u8]| Ok(hex::encode(Md5::digest(bytes)))),
+            Self::Sha256 => rows.map(|bytes: &[u8]| Ok(Sha256::digest(bytes).to_vec())),
+            Self::Sha512 => rows.map(|bytes: &[u8]| Ok(Sha512::digest(bytes).to_vec())),
+            Self::Encode => rows.map2(|bytes: &[u8], encoding: &str| match encoding.to_ascii_lowercase().as_str() {
+                "hex" => Ok(hex::encode(bytes)),
+                "base64" => {
+                    let line =
+                        |part: &[u8]| BASE64_STANDARD.encode(part) + if part.len() == BASE64_LINE { "\n" } else { "" };
+                    Ok(bytes.chunks(BASE64_LINE).map(line).collect())
+                }
+                _ => Err(unknown(encoding)),
+            }),
+            Self::Decode => rows.map2(|text: &str, encoding: &str| {
+                let text = String::from_iter(text.split_ascii_whitespace());
+                let bytes = match encoding.to_ascii_lowercase().as_str() {
+                    "hex" => hex::decode(text).ok(),
+                    "base64" => BASE64_STANDARD.decode(text).ok(),
+                    _ => return Err(unknown(encoding)),
+                };
+                bytes.ok_or_else(|| SqlState::INVALID_ARGUMENT.error(format!("invalid {encoding} data")))
+            }),
+            Self::OfText => rows.map2(|text: &'a str, encoding| check_utf8(encoding).map(|()| text.as_bytes())),
+            Self::ToText => rows.map2(|bytes: &'a [u8], encoding| {
+                check_utf8(encoding)?;
+                Type::Text.fit(
+                    str::from_utf8(bytes)
+                        .map_err(|_| INVALID_CHARACTER.error("invalid byte sequence for encoding \"UTF8\""))?,
+                )
+            }),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Logarithms and powers of a `numeric`.
+//!
+//! Each is computed on integers, with more digits than it shows, and then rounded. How many it shows is PostgreSQL's
+//! choice: about sixteen significant ones, going by a rough estimate of the result, and no fewer than an argument's.
+
+use std::f64::consts::{LN_10, LOG10_E};
+
+use num_bigint::BigInt;
+use num_traits::{One, Signed, Zero};
+use seamline_core::Result;
+
+use super::numeric::inexact_scale;
+use super::{Numeric, Rounding, Type, power_of_ten};
+use crate::error::{INVALID_LOGARITHM, INVALID_POWER, division_by_zero};
+
+const GUARD_DIGITS: u32 = 25;
+/// `exp` overflows from here on.
+const MAX_EXPONENT: f64 = 6000.0;
+
+/// `ln(a / b)` in units of `1 / one`, by the series of the inverse hyperbolic tangent. The ratio is within 1/2 and 2.
+fn ln_ratio(a: &BigInt, b: &BigInt, one: &BigInt) -> BigInt {
+    let mut power = one * (a - b) / (a + b);
+    let (square, mut sum, mut divisor) = (&power * &power / one, BigInt::ZERO, 1u32);
+    while !power.is_zero() {
+        sum += &power / divisor;
+        (power, divisor) = (power * &square / one, divisor + 2);
+    }
+    sum * 2
+}
+
+/// The logarithm of a positive number, with this many digits after the point.
+fn ln_scaled(value: &BigInt, scale: u32, digits: u32) -> BigInt {
+    let (unit, one) = (power_of_ten(scale), power_of_ten(digits));
+    let doublings = value.bits() as i64 - unit.bits() as i64;
+    let rest = ln_ratio(&(value << (-doublings).max(0)), &(unit << doublings.max(0)), &one);
+    rest + ln_ratio(&2.into(), &1.into(), &one) * doublings
+}
+
+/// `exp` of a number with this many digits after the point, and to as many.
+fn exp_scaled(value: BigInt, digits: u32) -> BigInt {
+    let one = power_of_ten(digits);
+    let halvings = (value.bits() + 4).saturating_sub(one.bits());
+    let (small, mut term, mut sum, mut count) = (value >> halvings, one.clone(), BigInt::ZERO, 0u32);
+    while !term.is_zero() {
+        sum += &term;
+        count += 1;
+        term = term * &small / &one / count;
+    }
+    (0..halvings).fold(sum, |root, _| &root * &root / &one)
+}
+
+/// Roughly the power of ten of the first digit of a logarithm.
+fn ln_magnitude(value: &BigInt, scale: u32) -> i64 {
+    let (excess, unit) = (value - power_of_ten(scale), power_of_ten(scale));
+    if excess.abs() * 10 <= unit {
+        return if excess.is_zero() { 0 } else { excess.magnitude().to_string().len() as i64 - 1 - i64::from(scale) };
+    }
+    let digits = value.to_string();
+    let fraction: f64 = format!("0.{}", &digits[..digits.len().min(17)]).parse().unwrap_or(1.0);
+    (fraction.ln() + (digits.len() as f64 - f64::from(scale)) * LN_10).abs().log10() as i64
+}
+
+/// `exp` of a number that is near `estimate`, given a way to compute that to any number of digits.
+fn exp_of(estimate: f64, least_scale: u32, exact: impl Fn(u32) -> BigInt) -> Result<Numeric> {
+    let magnitude = (estimate.clamp(-MAX_EXPONENT, MAX_EXPONENT) * LOG10_E) as i64;
+    let scale = inexact_scale(magnitude, least_scale);
+    if estimate.abs() >= MAX_EXPONENT {
+        return if estimate > 0.0 { Err(Type::Numeric.overflow()) } else { Ok(Numeric::new(0, scale)) };
+    }
+    let digits = scale + magnitude.max(0) as u32 + GUARD_DIGITS;
+    Ok(Numeric::new(exp_scaled(exact(digits), digits), digits).round(scale as i32, Rounding::Nearest))
+}
+
+/// Fails unless a number with this sign has a logarithm.
+pub fn check_logarithm(sign: f64) -> Result<()> {
+    let what = if sign == 0.0 { "zero" } else { "a negative number" };
+    if sign <= 0.0 { Err(INVALID_LOGARITHM.error(format!("cannot take logarithm of {what}"))) } else { Ok(()) }
+}
+
+/// Fails unless the power is a real number.
+pub fn check_power(base: f64, exponent: f64, is_whole: bool) -> Result<()> {
+    if base == 0.0 && exponent < 0.0 {
+        Err(INVALID_POWER.error("zero raised to a negative power is undefined"))
+    } else if base < 0.0 && !exponent.is_nan() && !is_whole {
+        Err(INVALID_POWER.error("a negative number raised to a non-integer power yields a complex result"))
+    } else {
+        Ok(())
+    }
+}
+
+impl Numeric {
+    /// The nearest float.
+    pub fn roughly(&self) -> f64 {
+        self.to_string().parse().unwrap_or(f64::NAN)
+    }
+
+    pub fn exp(&self) -> Result<Self> {
+        let Self::Finite(value, scale) = self else { return Self::from_float(self.sign().exp(), 1) };
+        exp_of(self.roughly(), *scale, |digits| value * power_of_ten(digits) / power_of_ten(*scale))
+    }
+
+    pub fn ln(&self) -> Result<Self> {
+        check_logarithm(self.sign())?;
+        let Self::Finite(value, own_scale) = self else { return Ok(self.clone()) };
+        let scale = inexact_scale(ln_magnitude(value, *own_scale), *own_scale);
+        let digits = scale + GUARD_DIGITS;
+        Ok(Self::new(ln_scaled(value, *own_scale, digits), digits).round(scale as i32, Rounding::Nearest))
+    }
+
+    pub fn log(&self, base: &Self) -> Result<Self> {
+        check_logarithm(base.sign()).and(check_logarithm(self.sign()))?;
+        let (Self::Finite(a, a_scale), Self::Finite(b, b_scale)) = (self, base) else {
+            return Self::from_float(self.roughly().ln() / base.roughly().ln(), 1);
+        };
+        let (above, below) = (ln_magnitude(a, *a_scale), ln_magnitude(b, *b_scale));
+        let scale = inexact_scale(above - below, *a_scale.max(b_scale));
+        let digits = scale + GUARD_DIGITS + 2 * below.unsigned_abs() as u32;
+        if *b == power_of_ten(*b_scale) {
+            return Err(division_by_zero());
+        }
+        let quotient = ln_scaled(a, *a_scale, digits) * power_of_ten(digits) / ln_scaled(b, *b_scale, digits);
+        Ok(Self::new(quotient, digits).round(scale as i32, Rounding::Nearest))
+    }
+
+    pub fn power(&self, exponent: &Self) -> Result<Self> {
+        let whole = if let Self::Finite(whole, 0) = exponent.clone().trim_scale() { Some(whole) } else { None };
+        check_power(self.sign(), exponent.sign(), whole.is_some() || exponent.scale().is_none())?;
+        let (Self::Finite(base, base_scale), Self::Finite(times, times_scale)) = (self, exponent) else {
+            return Self::from_float(self.roughly().powf(exponent.roughly()), 1);
+        };
+        if let Some(small) = whole.as_ref().and_then(|whole| i16::try_from(whole).ok()) {
+            return Self::whole_power(base, *base_scale, small);
+        } else if base.is_zero() {
+            return Ok(Self::new(0, inexact_scale(0, 0)));
+        }
+        let (magnitude, extra) = (base.abs(), (times / power_of_ten(*times_scale)).to_string().len() as u32);
+        if extra > 1000 {
+            return Err(Type::Numeric.overflow());
+        }
+        let product =
+            |digits| ln_scaled(&magnitude, *base_scale, digits + extra) * times / power_of_ten(times_scale + extra);
+        let power =
+            exp_of(Self::new(product(GUARD_DIGITS), GUARD_DIGITS).roughly(), *base_scale.max(times_scale), product)?;
+        Ok(if base.is_negative() && whole.is_some_and(|whole| (whole.abs() % 2u8).is_one()) {
+            power.negate()
+        } else {
+            power
+        })
+    }
+}

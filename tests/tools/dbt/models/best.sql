@@ -1,0 +1,3 @@
+{{ config(materialized='materialized_view') }}
+
+select max(total) as best from {{ ref('revenue') }}

@@ -1,0 +1,1 @@
+select * from {{ ref('priced') }} where price >= {{ var('least', 0) }}

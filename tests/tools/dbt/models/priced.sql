@@ -1,0 +1,1 @@
+select shop, id, price from {{ source('public', 'items') }} where price is not null
