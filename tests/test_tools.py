@@ -25,6 +25,8 @@ CREATE TABLE items (shop varchar(10), id int, price numeric(8,2) DEFAULT 0.5, ta
 CREATE TABLE "Notes" (n bigint NOT NULL DEFAULT 7, "select" text, day date, weight float8, raw bytea, span interval);
 CREATE VIEW cheap AS SELECT id, price FROM items WHERE price < 10;
 CREATE MATERIALIZED VIEW totals AS SELECT shop, count(*) FROM items GROUP BY shop;
+CREATE INDEX by_price ON items (price, id);
+CREATE INDEX by_count ON totals (count);
 INSERT INTO items VALUES ('north', 1, 2.50, '{a,"b c"}', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '{"k": [1]}', 'epoch'),
     ('north', 2, 20, '{}', NULL, NULL, NULL), ('south', 3, NULL, NULL, NULL, '7', NULL)
 """
@@ -49,7 +51,7 @@ def run(*command, **options):
 
 def test_psql_describes_everything(urls):
     commands = [r"\d", r"\dt", r"\dm", r"\dv", r"\di", r"\dt *tem?", r"\d items", r"\d+ items", r'\d+ "Notes"']
-    commands += [r"\d cheap", r"\d totals", r"\d items_pkey", r"\l seamline", r"\df", r"\dT", r"\ds", r"\dp"]
+    commands += [r"\d cheap", r"\d totals", r"\d items_pkey", r"\d by_price", r"\l seamline", r"\df", r"\dT", r"\ds", r"\dp"]
     for command in commands:
         ours, theirs = [run(program("psql"), "-XA", url, "-c", command) for url in urls]
         assert ours == theirs, command
@@ -119,6 +121,7 @@ def test_sqlalchemy_reflects_and_pandas_reads(urls):
         reflected.reflect(engine, views=True)
         names = [inspector.get_table_names(), inspector.get_view_names(), inspector.get_materialized_view_names()]
         tables = {name: str(sqlalchemy.schema.CreateTable(it).compile(engine)) for name, it in reflected.tables.items()}
+        tables["indexes"] = [(it["name"], it["column_names"]) for it in inspector.get_indexes("items")]
         items = reflected.tables["items"]
         query = sqlalchemy.select(items.c.id, items.c.extra["k"]).where(items.c.tags.contains(["a"]))
         frames = [pandas.read_sql(sql, engine).sort_values("id").to_csv(index=False) for sql in ["items", "cheap", query]]

@@ -14,7 +14,7 @@ public class Metadata {
                 print(data.getColumns(null, "public", table, "%"), "COLUMN_NAME", "DATA_TYPE", "TYPE_NAME",
                     "COLUMN_SIZE", "DECIMAL_DIGITS", "IS_NULLABLE", "COLUMN_DEF", "ORDINAL_POSITION");
                 print(data.getPrimaryKeys(null, "public", table), "COLUMN_NAME", "KEY_SEQ", "PK_NAME");
-                print(data.getIndexInfo(null, "public", table, true, true), "INDEX_NAME", "COLUMN_NAME", "ASC_OR_DESC");
+                print(data.getIndexInfo(null, "public", table, false, true), "INDEX_NAME", "COLUMN_NAME", "ASC_OR_DESC");
                 print(data.getImportedKeys(null, "public", table), "FK_NAME");
             }
             print(data.getFunctions(null, "public", "%"), "FUNCTION_NAME");

@@ -30,6 +30,8 @@ impl SqlState {
     pub const HAS_DEPENDENTS: Self = Self::new("2BP01");
     /// A newer stream of the same producer has taken over.
     pub const FENCED: Self = Self::new("40001");
+    /// Another write has changed what a transaction was told. Nothing of it happened.
+    pub const CONFLICT: Self = Self::new("40001");
     /// A write or a definition may or may not have been committed.
     pub const OUTCOME_UNKNOWN: Self = Self::new("40003");
     /// The user's role doesn't allow it.

@@ -62,6 +62,8 @@ pub struct Edit {
     pub table: RelationId,
     /// What to do.
     pub action: Action,
+    /// How many rows its client has been told that it writes, if it has. With any other count, it does nothing.
+    pub promised: Option<u64>,
 }
 
 /// The kinds of [`Edit`]. A new row is given as one expression for each column of the table.

@@ -89,6 +89,12 @@ pub enum Control {
     Commit,
     /// `ROLLBACK`.
     Rollback,
+    /// `SAVEPOINT`.
+    Save(String),
+    /// `RELEASE`.
+    Release(String),
+    /// `ROLLBACK TO`.
+    RollbackTo(String),
     /// `DEALLOCATE` of a prepared statement, or of all.
     Deallocate(Option<String>),
     /// `DISCARD ALL`.
@@ -159,8 +165,22 @@ impl Parsed {
 
     /// Whether it is an `INSERT` that looks at no rows, and so comes to a `Put` whatever was written before it.
     pub fn is_blind_insert(&self) -> bool {
-        let Syntax::Insert(insert) = &*self.syntax else { return false };
-        insert.on.is_none() && visit_relations(&insert.source, |_| ControlFlow::Break(())).is_continue()
+        matches!(&*self.syntax, Syntax::Insert(insert) if insert.on.is_none()) && !self.reads_relations()
+    }
+
+    /// Whether it has a query with a `FROM` that names anything.
+    pub fn reads_relations(&self) -> bool {
+        let any = |_: &_| ControlFlow::Break(());
+        match &*self.syntax {
+            Syntax::Query(query) | Syntax::CopyOut(query, _) => visit_relations(query, any).is_break(),
+            Syntax::Insert(insert) => visit_relations(&insert.source, any).is_break(),
+            syntax => matches!(syntax, Syntax::ShowCreate(_)),
+        }
+    }
+
+    /// Whether it changes the rows of a table.
+    pub fn writes_rows(&self) -> bool {
+        matches!(*self.syntax, Syntax::Insert(_) | Syntax::Update(_) | Syntax::Delete(_) | Syntax::Copy { .. })
     }
 
     /// Checks it, and infers the types of the parameters for which the client gave none.

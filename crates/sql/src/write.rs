@@ -131,7 +131,14 @@ impl Mutation {
             OnConflict::Skip => None,
             OnConflict::Update(update) => Some(update),
         };
-        Ok((Write::Edit(Edit { table: put.table, action: Action::Insert { rows: put.rows, on_conflict } }), claim))
+        Ok((
+            Write::Edit(Edit {
+                table: put.table,
+                promised: None,
+                action: Action::Insert { rows: put.rows, on_conflict },
+            }),
+            claim,
+        ))
     }
 }
 

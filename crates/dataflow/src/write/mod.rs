@@ -176,7 +176,14 @@ impl Writer<'_> {
             id: rows_of(edit.table),
             latest: changes.iter().fold(self.state.trace(rows_of(edit.table)), |trace, rows| trace.with(rows)),
         };
-        Ok(editor.apply(&edit.action).await?.map(|(row_count, edited)| {
+        let outcome = editor.apply(&edit.action).await?.and_then(|outcome| match edit.promised {
+            Some(promised) if promised != outcome.0 => Err(SqlState::CONFLICT.error(format!(
+                "the statement was to write {promised} rows, but other writes have made that {}; try again",
+                outcome.0
+            ))),
+            _ => Ok(outcome),
+        });
+        Ok(outcome.map(|(row_count, edited)| {
             *edited_bytes += edited.bytes();
             // The puts' changes may be large, so only the edits' are merged as they go.
             let earlier = changes.drain(changes.len().min(1)..);

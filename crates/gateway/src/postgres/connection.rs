@@ -194,7 +194,7 @@ impl<'a> Connection<'a> {
             let (put, claim) = interrupt.guard(self.session.rows_of_insert(statement, parameters)).await?;
             self.gather(put).await?;
             if claim.holds_any() {
-                self.settle().await?;
+                self.settle_under(claim).await?;
             }
             return Ok(None);
         }
@@ -253,10 +253,14 @@ impl<'a> Connection<'a> {
 
     /// Writes the gathered inserts, or takes back their answers.
     pub(super) async fn settle(&mut self) -> Result<()> {
+        self.settle_under(Claim::default()).await
+    }
+
+    async fn settle_under(&mut self, claim: Claim) -> Result<()> {
         let Some(Gathered { table, batches, answers_from, .. }) = self.gathered.take() else { return Ok(()) };
         let answers = self.wire.output.split_off(answers_from);
         let put = Put { table, rows: concat_batches(batches[0].schema_ref(), &batches)?, deletes: Vec::new() };
-        self.session.write(Write::Put(put), batches.len(), &self.interrupt()).await?;
+        self.session.write(Write::Put(put), claim, batches.len(), &self.interrupt()).await?;
         self.send_notices();
         self.wire.output.unsplit(answers);
         Ok(())
@@ -290,7 +294,7 @@ impl<'a> Connection<'a> {
             }
         }
         let put = compute(move || Ok(loader.finish())).await??;
-        let rows = self.session.write(Write::Put(put), 1, interrupt).await?;
+        let rows = self.session.write(Write::Put(put), claim, 1, interrupt).await?;
         self.complete(counted("COPY", rows));
         Ok(())
     }

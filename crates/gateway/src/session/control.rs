@@ -7,17 +7,31 @@ use futures::{StreamExt, stream};
 use seamline_core::{Result, SqlState, ipc};
 use seamline_sql::{Control, Field, Type};
 
-use super::{Block, Response, Rows, Session};
+use super::{Block, Interrupt, Response, Rows, Session};
 
 const ACTIVE_TRANSACTION: SqlState = SqlState::new("25001");
 const NO_ACTIVE_TRANSACTION: SqlState = SqlState::new("25P01");
 
 impl Session {
-    pub(super) fn control(&mut self, control: &Control, tag: &'static str) -> Result<Response> {
+    pub(super) async fn control(
+        &mut self,
+        control: &Control,
+        tag: &'static str,
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
         match *control {
             Control::Show(ref name) => return self.show(name),
             Control::Set { ref name, ref value, local } => self.settings_mut().set(name, value.as_deref(), local)?,
             Control::ResetAll | Control::DiscardAll => self.settings_mut().reset_all(),
+            Control::Save(_) | Control::Release(_) | Control::RollbackTo(_) if self.block() == Block::Outside => {
+                return Err(NO_ACTIVE_TRANSACTION.error("savepoints can only be used in transaction blocks"));
+            }
+            Control::Save(ref name) => {
+                let settings = self.settings.clone();
+                self.transaction().save(name, settings);
+            }
+            Control::Release(ref name) => self.transaction().release(name)?,
+            Control::RollbackTo(ref name) => self.settings = self.transaction().roll_back_to(name)?,
             Control::Begin(_) if self.block() == Block::Open => {
                 self.warn(ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
             }
@@ -36,18 +50,21 @@ impl Session {
                     self.settings_mut().set("default_transaction_isolation", Some(isolation(repeatable)), false)?;
                 }
             }
-            Control::Commit | Control::Rollback => return self.end_block(*control == Control::Commit),
+            Control::Commit | Control::Rollback => return self.end_block(*control == Control::Commit, interrupt).await,
             // Prepared statements belong to the protocol.
             Control::Deallocate(_) => {}
         }
         Ok(Response::Done(tag.into()))
     }
 
-    fn end_block(&mut self, commit: bool) -> Result<Response> {
+    async fn end_block(&mut self, commit: bool, interrupt: &Interrupt) -> Result<Response> {
         if self.block() == Block::Outside {
             self.warn(NO_ACTIVE_TRANSACTION.error("there is no transaction in progress"));
         }
         if commit && self.block() != Block::Failed {
+            self.transaction().block = Block::Outside;
+            let held = std::mem::take(&mut self.transaction().held);
+            self.release(held, interrupt).await?;
             self.commit();
             return Ok(Response::Done("COMMIT".into()));
         }

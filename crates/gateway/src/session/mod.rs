@@ -1,11 +1,12 @@
 //! One SQL client's state, and what each of its statements does. It knows no socket and no wire format.
 //!
 //! A statement is planned against one snapshot, and reads that one alone. A statement that changes something answers
-//! only once the change is committed, or says that its outcome is unknown.
+//! only once the change is committed, or says that its outcome is unknown; in a block, `COMMIT` answers for it.
 
 mod control;
 mod create_source;
 mod create_view;
+mod held;
 mod interrupt;
 mod rows;
 mod settings;
@@ -23,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::held::{Change, refusal};
 pub use self::interrupt::Interrupt;
 pub use self::rows::Rows;
 pub use self::settings::Settings;
@@ -107,7 +109,7 @@ impl Session {
         let tag = parsed.tag();
         self.admit(parsed)?;
         if let Some(control) = parsed.control() {
-            return self.control(control, tag);
+            return self.control(control, tag, interrupt).await;
         }
         let (statement, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
         self.recent = None;
@@ -124,12 +126,23 @@ impl Session {
                 return Ok(Response::CopyOut(self.read(query, snapshot, interrupt).await?, style));
             }
             Statement::Mutation(mutation) => {
-                let (write, _claim) =
+                let (write, claim) =
                     interrupt.guard(self.evaluate(mutation.into_write(self.cluster.clone(), snapshot))).await?;
-                let rows = self.write(write, 1, interrupt).await?;
+                let rows = self.write(write, claim, 1, interrupt).await?;
                 return Ok(Response::Done(counted(tag, rows)));
             }
             Statement::CopyIn(copy) => return Ok(Response::CopyIn(copy)),
+            Statement::CreateSource { .. } if self.is_atomic() => {
+                return Err(refusal("create a table with a connector"));
+            }
+            Statement::CreateView(command) if self.is_atomic() => {
+                self.transaction().held.add(Change::CreateView(command)).await?
+            }
+            Statement::Command(command)
+                if self.is_atomic() && !matches!(command, Command::Flush | Command::HoldCommits(_)) =>
+            {
+                self.transaction().held.add(Change::Command(command)).await?;
+            }
             Statement::Command(command) => {
                 drop(snapshot);
                 self.command(command, interrupt).await?;
@@ -165,7 +178,12 @@ impl Session {
     }
 
     /// Applies the write of one or more `statements`, and returns how many rows it wrote.
-    pub async fn write(&mut self, write: Write, statements: usize, interrupt: &Interrupt) -> Result<u64> {
+    pub async fn write(&mut self, write: Write, claim: Claim, statements: usize, interrupt: &Interrupt) -> Result<u64> {
+        if self.is_atomic() {
+            // The block has a claim of its own, which must not wait for this one.
+            drop(claim);
+            return interrupt.guard(self.hold(write)).await;
+        }
         let cluster = self.cluster.clone();
         self.apply(async move { cluster.write(write).await }, statements, interrupt).await
     }
@@ -184,8 +202,17 @@ impl Session {
             return self.roll_back();
         }
         let transaction = self.transaction();
-        (transaction.block, transaction.pin) = (Block::Failed, None);
+        transaction.block = Block::Failed;
+        if transaction.savepoints.is_empty() {
+            (transaction.pin, transaction.held) = Default::default();
+        }
         None
+    }
+
+    /// Whether changes are held until `COMMIT`.
+    fn is_atomic(&self) -> bool {
+        let has_held = self.transaction.as_ref().is_some_and(|transaction| !transaction.held.changes.is_empty());
+        self.block() == Block::Open && (has_held || self.settings.atomic_blocks())
     }
 
     fn commit(&mut self) {
@@ -209,12 +236,12 @@ impl Session {
     }
 
     fn admit(&mut self, parsed: &Parsed) -> Result<()> {
-        let ends_block = matches!(parsed.control(), Some(Control::Commit | Control::Rollback));
+        let ends_block = matches!(parsed.control(), Some(Control::Commit | Control::Rollback | Control::RollbackTo(_)));
         if self.transaction().block == Block::Failed && !ends_block {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(IN_FAILED_TRANSACTION.error(message));
         }
-        Ok(())
+        self.transaction().held.admit(parsed)
     }
 
     async fn snapshot(&mut self) -> Result<Arc<dyn Snapshot>> {

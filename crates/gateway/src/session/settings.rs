@@ -31,6 +31,7 @@ const ISOLATION_LEVELS: &[&str] = &["read uncommitted", "read committed", "repea
 const MESSAGE_LEVELS: &[&str] = &["debug", "debug1", "log", "info", "notice", "warning", "error"];
 
 const KNOWN: &[(&str, &str, Domain)] = &[
+    ("atomic_blocks", "on", Domain::Boolean),
     ("backfill_placement", "owner", Domain::OneOf(&["owner", "other"])),
     ("backfill_rate_limit", "unlimited", Domain::Rate),
     ("background_ddl", "off", Domain::Boolean),
@@ -147,6 +148,10 @@ impl Settings {
 
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
         REPORTED.iter().map(|&name| (name, self.value(name)))
+    }
+
+    pub fn atomic_blocks(&self) -> bool {
+        self.value("atomic_blocks") == "on"
     }
 
     pub fn background_ddl(&self) -> bool {

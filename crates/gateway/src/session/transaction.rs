@@ -1,7 +1,8 @@
-//! What a transaction can mean where each statement commits by itself.
+//! What a transaction can mean where the cluster commits one write, or one command, at a time.
 //!
-//! One that only reads is honoured in full: all its statements read one pinned commit. One that writes is not atomic,
-//! so it counts the statements that took effect, and is never reported as rolled back once any has.
+//! One that only reads can have all its statements read one pinned commit. A block's changes are [`Held`] until its
+//! end. Outside a block, or with `atomic_blocks` off, each statement commits by itself; the transaction then counts
+//! those that took effect, and is never reported as rolled back once any has.
 //!
 //! As in PostgreSQL, every statement is in a transaction. Outside a block, that is an implicit one, which lasts for one
 //! request: a string of statements, or a pipeline up to its `Sync`.
@@ -16,8 +17,10 @@ use seamline_sql::TransactionMode;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::held::Held;
 use super::settings::Settings;
 
+const INVALID_SAVEPOINT: SqlState = SqlState::new("3B001");
 const ACTIVE_TRANSACTION: SqlState = SqlState::new("25001");
 const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
 
@@ -44,6 +47,16 @@ pub struct Transaction {
     /// What a rollback restores.
     pub settings_before: Arc<Settings>,
     pub pin: Option<Pin>,
+    pub held: Held,
+    pub savepoints: Vec<Savepoint>,
+}
+
+/// How a block stood.
+pub struct Savepoint {
+    name: String,
+    held: usize,
+    applied: usize,
+    settings: Arc<Settings>,
 }
 
 impl Transaction {
@@ -56,6 +69,8 @@ impl Transaction {
             applied: 0,
             settings_before: settings.clone(),
             pin: None,
+            held: Held::default(),
+            savepoints: Vec::new(),
         }
     }
 
@@ -73,13 +88,43 @@ impl Transaction {
         Ok(())
     }
 
+    pub fn save(&mut self, name: &str, settings: Arc<Settings>) {
+        self.savepoints.push(Savepoint {
+            name: name.into(),
+            held: self.held.changes.len(),
+            applied: self.applied,
+            settings,
+        });
+    }
+
+    fn savepoint(&self, name: &str) -> Result<usize> {
+        let place = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        place.ok_or_else(|| INVALID_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist")))
+    }
+
+    pub fn release(&mut self, name: &str) -> Result<()> {
+        self.savepoint(name).map(|place| self.savepoints.truncate(place))
+    }
+
+    /// Returns the settings as they were then.
+    pub fn roll_back_to(&mut self, name: &str) -> Result<Arc<Settings>> {
+        self.savepoints.truncate(self.savepoint(name)? + 1);
+        let savepoint = self.savepoints.last().expect("just found");
+        if let Some(not_undone) = self.not_undone().filter(|_| self.applied > savepoint.applied) {
+            return Err(SqlState::NOT_SUPPORTED.error(format!("cannot roll back: {not_undone}")));
+        }
+        self.held.changes.truncate(savepoint.held);
+        self.block = Block::Open;
+        Ok(savepoint.settings.clone())
+    }
+
     /// Refuses a statement that changes something, if this transaction can't.
     pub fn allow_write(&self, tag: &str) -> Result<()> {
         if self.read_only {
             return Err(READ_ONLY_TRANSACTION.error(format!("cannot execute {tag} in a read-only transaction")));
         }
         if self.reads_one_epoch() {
-            let reason = "each statement commits by itself, so a write can't be isolated with the reads before it";
+            let reason = "a write can't be isolated with the reads before it";
             let message = format!("cannot execute {tag} in a REPEATABLE READ or SERIALIZABLE transaction: {reason}");
             return Err(SqlState::NOT_SUPPORTED.error(message));
         }

@@ -52,6 +52,7 @@ async fn a_pin_expires_while_its_client_is_idle() {
 #[tokio::test]
 async fn a_write_is_never_reported_as_rolled_back() {
     let (fake, client) = Fake::start(TABLE).await;
+    client.rows("SET atomic_blocks = off").await;
     client.rows("BEGIN; INSERT INTO t VALUES (2)").await;
     client.notice("will not undo").await;
     assert_eq!(client.error("ROLLBACK").await, "0A000");

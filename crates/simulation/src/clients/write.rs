@@ -93,7 +93,9 @@ impl Session {
         }
         self.world.audit().ledger.increments_possible += 1;
         let row = vec![Expr::Column(0), Op::Add.of(&[1, 2]), Expr::Column(2)];
-        let outcome = self.write(Write::Edit(Edit { table, action: Action::Update(Selection::default(), row) })).await;
+        let outcome = self
+            .write(Write::Edit(Edit { table, promised: None, action: Action::Update(Selection::default(), row) }))
+            .await;
 
         let ledger = &mut self.world.audit().ledger;
         ledger.increments_acknowledged += i64::from(outcome.is_ok());

@@ -231,7 +231,7 @@ impl Binder<'_> {
             self.selection(update.selection.as_ref(), &row)?,
             self.new_row(&target, &update.assignments, &row)?,
         );
-        Ok(Mutation(Change::Edit(Edit { table: target.table, action })))
+        Ok(Mutation(Change::Edit(Edit { table: target.table, promised: None, action })))
     }
 
     pub(super) fn delete(&mut self, delete: &ast::Delete) -> Result<Mutation> {
@@ -246,7 +246,7 @@ impl Binder<'_> {
         ])?;
         let (target, row) = self.edited(&tables[0])?;
         let action = Action::Delete(self.selection(delete.selection.as_ref(), &row)?);
-        Ok(Mutation(Change::Edit(Edit { table: target.table, action })))
+        Ok(Mutation(Change::Edit(Edit { table: target.table, promised: None, action })))
     }
 
     fn of_one_row<T>(&mut self, clause: &'static str, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

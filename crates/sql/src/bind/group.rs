@@ -234,7 +234,12 @@ impl Binder<'_> {
 
     /// No aggregate of a view depends on an order, and those of a read can have only one. So where that isn't enough, a
     /// window gives one row of each group the whole result.
-    fn group_once(&mut self, mut rel: Rel, keys: Vec<(Var, Scalar)>, mut aggregates: Vec<(Var, Aggregate)>) -> Rel {
+    pub(super) fn group_once(
+        &mut self,
+        mut rel: Rel,
+        keys: Vec<(Var, Scalar)>,
+        mut aggregates: Vec<(Var, Aggregate)>,
+    ) -> Rel {
         let mut ordered =
             Vec::from_iter(aggregates.iter_mut().map(|it| &mut it.1).filter(|it| it.function == Fold::Concatenate));
         if !self.in_view && ordered.iter().all(|call| !call.distinct && call.order == ordered[0].order) {

@@ -130,15 +130,23 @@ impl Binder<'_> {
     fn summarize(&mut self, rel: Rel, aggregates: impl IntoIterator<Item = Aggregate>) -> Vec<Scalar> {
         let aggregates = Vec::from_iter(aggregates.into_iter().map(|it| (self.ids.var(it.ty()), it)));
         let columns = aggregates.iter().map(|(var, aggregate)| aggregate.or_of_nothing(*var)).collect();
-        let summary = |keys| rel.clone().aggregate(keys, aggregates.clone());
-        if summary(Vec::new()).free().is_empty() {
-            self.set_aside(summary(Vec::new()), JoinKind::Inner, Vec::new());
+        let whole = self.summary(rel.clone(), Vec::new(), aggregates.clone());
+        if whole.free().is_empty() {
+            self.set_aside(whole, JoinKind::Inner, Vec::new());
         } else {
             // With a key, it needs no rows for the outer values that have none.
             let key = self.ids.define(Scalar::boolean(true));
-            self.set_aside(summary(vec![key]), JoinKind::Left, Vec::new());
+            let keyed = self.summary(rel, vec![key], aggregates);
+            self.set_aside(keyed, JoinKind::Left, Vec::new());
         }
         columns
+    }
+
+    fn summary(&mut self, rel: Rel, keys: Vec<(Var, Scalar)>, aggregates: Vec<(Var, Aggregate)>) -> Rel {
+        match aggregates.iter().any(|(_, call)| call.function == Fold::Concatenate) {
+            true => self.group_once(rel, keys, aggregates),
+            false => rel.aggregate(keys, aggregates),
+        }
     }
 
     /// The least or greatest of some values of `rel`, and what else is asked about its rows.

@@ -1,10 +1,9 @@
 //! The statements that concern the session alone.
 
-use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
 
-use super::{Reader, fold};
+use super::Reader;
 use crate::statement::{Control, TransactionMode};
 
 impl Reader<'_> {
@@ -12,6 +11,9 @@ impl Reader<'_> {
         let ends = [("commit", "COMMIT"), ("end", "COMMIT"), ("rollback", "ROLLBACK"), ("abort", "ROLLBACK")];
         if let Some((_, tag)) = ends.into_iter().find(|(word, _)| self.eat(word)) {
             let _ = self.eat("work") || self.eat("transaction");
+            if tag == "ROLLBACK" && (self.eat("to savepoint") || self.eat("to")) {
+                return Ok(Some((tag, Control::RollbackTo(self.identifier()?))));
+            }
             self.eat("and no chain");
             self.no_more(tag)?;
             return Ok(Some((tag, if tag == "COMMIT" { Control::Commit } else { Control::Rollback })));
@@ -36,7 +38,11 @@ impl Reader<'_> {
         } else if self.eat("deallocate prepare all") || self.eat("deallocate all") {
             ("DEALLOCATE ALL", Control::Deallocate(None))
         } else if self.eat("deallocate prepare") || self.eat("deallocate") {
-            ("DEALLOCATE", Control::Deallocate(Some(fold(&self.with(Parser::parse_identifier)?))))
+            ("DEALLOCATE", Control::Deallocate(Some(self.identifier()?)))
+        } else if self.eat("savepoint") {
+            ("SAVEPOINT", Control::Save(self.identifier()?))
+        } else if self.eat("release savepoint") || self.eat("release") {
+            ("RELEASE", Control::Release(self.identifier()?))
         } else if self.eat("discard all") {
             ("DISCARD ALL", Control::DiscardAll)
         } else {

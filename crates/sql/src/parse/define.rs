@@ -132,11 +132,4 @@ impl Reader<'_> {
         let limit = self.assigned()?.map(|value| value.parse().map_err(|_| invalid(&value))).transpose()?;
         Ok(Syntax::SetRateLimit(name, limit))
     }
-
-    fn identifier(&mut self) -> Result<String> {
-        match &self.parser.peek_token_ref().token {
-            Token::Word(word) if !word.value.is_empty() => Ok(fold(&self.with(Parser::parse_identifier)?)),
-            _ => Err(self.unexpected()),
-        }
-    }
 }

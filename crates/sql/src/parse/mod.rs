@@ -27,7 +27,7 @@ const MAX_NAME_BYTES: usize = 63;
 
 /// The first words of PostgreSQL's statements. One of these that we can't read is unsupported, not misspelt.
 const VERBS: &str = "alter analyze call checkpoint close cluster comment create declare discard do drop execute explain \
-    fetch grant import listen load lock merge move notify prepare reassign refresh reindex release revoke savepoint \
+    fetch grant import listen load lock merge move notify prepare reassign refresh reindex revoke \
     security table truncate unlisten vacuum";
 
 /// Words that `sqlparser` lets pass as names, where PostgreSQL's parser would have stopped.
@@ -286,6 +286,13 @@ impl<'a> Reader<'a> {
         }
         self.no_more("COPY")?;
         Ok(options)
+    }
+
+    fn identifier(&mut self) -> Result<String> {
+        match &self.parser.peek_token_ref().token {
+            Token::Word(word) if !word.value.is_empty() => Ok(fold(&self.with(Parser::parse_identifier)?)),
+            _ => Err(self.unexpected()),
+        }
     }
 
     fn name(&mut self) -> Result<ObjectName> {

@@ -3,7 +3,7 @@
 
 use seamline_core::Catalog;
 
-use super::objects::{ARRAY_IN, Class, SCHEMAS, classes, indexes, oid, roles};
+use super::objects::{ARRAY_IN, Class, SCHEMAS, classes, indexes, relations, roles};
 use crate::value::{Object, Type};
 use crate::written::{self, quote};
 
@@ -54,7 +54,7 @@ pub fn role(catalog: &Catalog) -> Entries {
 
 pub fn view_definition(catalog: &Catalog) -> Entries {
     let definition = |sql| format!(" {};", written::query(sql, catalog));
-    catalog.iter().filter_map(|(id, view)| Some(entry(oid(id), definition(view.sql()?)))).collect()
+    relations(catalog).filter_map(|(oid, view)| Some(entry(oid, definition(view.sql()?)))).collect()
 }
 
 pub fn constraint_definition(catalog: &Catalog) -> Entries {

@@ -61,8 +61,17 @@ pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
             let (name, table) = (format!("{}_pkey", relation.name), (oid(id), &**relation));
             Some(Index { oid: oid(id) + 1, name, table, key, is_primary: true, is_ready: true })
         }
-        _ => None,
+        _ => {
+            let index = relation.index().filter(|_| relation.is_named())?;
+            let (name, table) = (relation.name.clone(), (oid(index.on), &**catalog.get(index.on)?));
+            Some(Index { oid: oid(id), name, table, key: &index.key, is_primary: false, is_ready: relation.is_ready() })
+        }
     })
+}
+
+/// The tables and views.
+pub fn relations(catalog: &Catalog) -> impl Iterator<Item = (u32, &Relation)> {
+    catalog.iter().filter(|(_, relation)| relation.index().is_none()).map(|(id, relation)| (oid(id), &**relation))
 }
 
 fn columns(relation: &Relation, indices: impl Iterator<Item = usize>) -> Vec<(&str, Type)> {
@@ -71,14 +80,14 @@ fn columns(relation: &Relation, indices: impl Iterator<Item = usize>) -> Vec<(&s
 
 /// The users' relations come first, as their names hide the system's.
 pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
-    let relations = catalog.iter().map(|(id, relation)| {
+    let relations = relations(catalog).map(|(oid, relation)| {
         let kind = match relation.kind {
             Kind::Table { .. } => 'r',
             Kind::View(_) => 'm',
             Kind::PlainView(_) => 'v',
         };
         let (name, columns) = (relation.name.clone(), columns(relation, 0..relation.columns.len()));
-        Class { oid: oid(id), schema: PUBLIC, name, kind, columns, relation: Some(relation) }
+        Class { oid, schema: PUBLIC, name, kind, columns, relation: Some(relation) }
     });
     let indexes = indexes(catalog).map(|Index { oid, name, table, key, .. }| Class {
         oid,

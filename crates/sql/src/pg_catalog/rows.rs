@@ -1,11 +1,12 @@
 //! The rows of `pg_catalog`'s tables, as text.
 
 use std::collections::BTreeSet;
+use std::iter::repeat;
 
 use seamline_core::Catalog;
 
 use super::CatalogTable;
-use super::objects::{ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SCHEMAS, classes, indexes, oid, roles};
+use super::objects::{ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SCHEMAS, classes, indexes, oid, relations, roles};
 use crate::value::{Type, array};
 
 const HEAP: u32 = 2;
@@ -32,7 +33,7 @@ impl CatalogTable {
 }
 
 fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
-    let views = || catalog.iter().filter_map(|(id, view)| Some((oid(id), view.sql()?)));
+    let views = || relations(catalog).filter_map(|(oid, view)| Some((oid, view.sql()?)));
     match table {
         "pg_namespace" => SCHEMAS.map(|(oid, name)| row![oid: oid, nspname: name]).into(),
         "pg_class" => {
@@ -41,12 +42,12 @@ fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
         }
         "pg_attribute" => classes(catalog).iter().flat_map(attributes).collect(),
         "pg_attrdef" => {
-            let columns =
-                catalog.iter().flat_map(|(id, it)| it.columns.iter().zip(1..).map(move |column| (id, column)));
-            let default = |(id, (column, number)): (_, (&seamline_core::catalog::Column, i16))| {
-                Some(row![adrelid: oid(id), adnum: number, adbin: column.default.as_ref()?])
-            };
-            columns.filter_map(default).collect()
+            let columns = relations(catalog).flat_map(|(oid, it)| repeat(oid).zip(it.columns.iter().zip(1..)));
+            Vec::from_iter(
+                columns.filter_map(|(oid, (it, number))| {
+                    Some(row![adrelid: oid, adnum: number, adbin: it.default.as_ref()?])
+                }),
+            )
         }
         // Drivers read the length of `name` to learn how long a name may be.
         "pg_type" => {

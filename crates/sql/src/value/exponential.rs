@@ -139,8 +139,11 @@ impl Numeric {
         }
         let product =
             |digits| ln_scaled(&magnitude, *base_scale, digits + extra) * times / power_of_ten(times_scale + extra);
-        let power =
-            exp_of(Self::new(product(GUARD_DIGITS), GUARD_DIGITS).roughly(), *base_scale.max(times_scale), product)?;
+        // PostgreSQL estimates from eight digits, which decides the scale where the power is one of ten.
+        let places = (8 - ln_magnitude(&magnitude, *base_scale)).max(0) as u32;
+        let rough = |number: Self| number.round(places as i32, Rounding::Nearest);
+        let ln = Self::new(ln_scaled(&magnitude, *base_scale, places + GUARD_DIGITS), places + GUARD_DIGITS);
+        let power = exp_of(rough(rough(ln).multiply(exponent)).roughly(), *base_scale.max(times_scale), product)?;
         Ok(if base.is_negative() && whole.is_some_and(|whole| (whole.abs() % 2u8).is_one()) {
             power.negate()
         } else {

@@ -46,7 +46,7 @@ impl Memory {
                 self.tables.insert(put.table, stack(&[self.tables[&put.table].clone(), put.rows]));
                 return Ok(());
             }
-            Write::Edit(Edit { table, action }) => (table, action),
+            Write::Edit(Edit { table, action, .. }) => (table, action),
             Write::Replay(_) => panic!("no statement is a replay"),
         };
         let old = &self.tables[&table];
