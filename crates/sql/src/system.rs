@@ -15,7 +15,6 @@ use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
 use seamline_core::{Catalog, RelationId, Result};
 
-use crate::pg_catalog::CatalogTable;
 use crate::value::{Type, time};
 
 /// The last of `seamline.views`, for which all workers are asked.
@@ -25,7 +24,6 @@ type Row = Vec<Option<String>>;
 
 #[derive(Clone, Copy, Debug)]
 pub enum SystemView {
-    Catalog(&'static CatalogTable),
     Views,
     BackfillPartitions,
     Sources,
@@ -57,7 +55,6 @@ impl SystemView {
 
     pub fn name(self) -> &'static str {
         match self {
-            Self::Catalog(table) => &table.name,
             Self::Views => "views",
             Self::BackfillPartitions => "backfill_partitions",
             Self::Sources => "sources",
@@ -73,7 +70,6 @@ impl SystemView {
     pub fn columns(self) -> &'static [(&'static str, Type)] {
         use Type::*;
         match self {
-            Self::Catalog(table) => &table.columns,
             Self::Views => &[
                 ("name", Text),
                 ("state", Text),
@@ -150,9 +146,14 @@ impl SystemView {
             }
             Self::Storage => storage(snapshot).await?,
         };
-        let column = |(index, (_, ty)): (usize, &(_, Type))| ty.parse(rows.iter().map(|row| row[index].as_deref()));
-        self.columns().iter().enumerate().map(column).collect::<Result<_, _>>().map_err(|(_, error)| error)
+        parse_rows(self.columns(), &rows)
     }
+}
+
+/// Rows of text as these columns.
+pub fn parse_rows(columns: &[(&str, Type)], rows: &[Row]) -> Result<Vec<ArrayRef>> {
+    let column = |(index, (_, ty)): (usize, &(_, Type))| ty.parse(rows.iter().map(|row| row[index].as_deref()));
+    columns.iter().enumerate().map(column).collect::<Result<_, _>>().map_err(|(_, error)| error)
 }
 
 fn text(value: impl ToString) -> Option<String> {

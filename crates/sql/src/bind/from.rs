@@ -206,7 +206,7 @@ impl Binder<'_> {
                 Ok(table)
             }
             (None | Some("pg_catalog"), _) if let Some(table) = CatalogTable::named(&name) => {
-                Ok(self.scan(Source::System(SystemView::Catalog(table)), table.columns.iter().copied()))
+                Ok(self.scan(Source::Catalog(table), table.columns.iter().copied()))
             }
             _ if let Some(view) = pg_catalog::view(schema.as_deref().unwrap_or("pg_catalog"), &name) => {
                 self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)

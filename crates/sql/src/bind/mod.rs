@@ -18,6 +18,7 @@ mod group;
 mod library;
 mod operator;
 mod query;
+mod resolve;
 mod select;
 mod sets;
 mod signature;

@@ -7,6 +7,7 @@ use seamline_core::user::Role;
 use seamline_core::{Catalog, RelationId};
 
 use super::TABLES;
+use crate::system::SystemView;
 use crate::value::Type;
 
 pub const PG_CATALOG: u32 = 11;
@@ -98,7 +99,7 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
         relation: None,
     });
     let tables = TABLES.iter().map(|table| (PG_CATALOG, 'r', table.name.as_str(), table.columns.as_slice()));
-    let views = crate::system::SystemView::ALL.iter().map(|view| (SEAMLINE, 'v', view.name(), view.columns()));
+    let views = SystemView::ALL.iter().map(|view| (SEAMLINE, 'v', view.name(), view.columns()));
     let system = tables.chain(views).zip(FIRST_OF_SYSTEM..).map(|((schema, kind, name, columns), oid)| {
         let oid = match name {
             "pg_class" => PG_CLASS,

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::iter::repeat;
 
-use seamline_core::Catalog;
+use arrow::array::ArrayRef;
+use seamline_core::{Catalog, Result};
 
 use super::CatalogTable;
 use super::objects::{ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SCHEMAS, classes, indexes, oid, relations, roles};
+use crate::system::parse_rows;
 use crate::value::{Type, array};
 
 const HEAP: u32 = 2;
@@ -20,7 +22,8 @@ macro_rules! row {
 }
 
 impl CatalogTable {
-    pub fn rows(&self, catalog: &Catalog) -> Vec<Vec<Option<String>>> {
+    /// All its columns.
+    pub fn read(&self, catalog: &Catalog) -> Result<Vec<ArrayRef>> {
         let complete = |given: Row| {
             let mut row = self.defaults.clone();
             for (name, value) in given {
@@ -28,7 +31,7 @@ impl CatalogTable {
             }
             row
         };
-        rows(&self.name, catalog).into_iter().map(complete).collect()
+        parse_rows(&self.columns, &Vec::from_iter(rows(&self.name, catalog).into_iter().map(complete)))
     }
 }
 

@@ -29,6 +29,10 @@ fn once(batch: RecordBatch) -> Vec<Batches> {
     vec![stream::iter([Ok(batch)]).boxed()]
 }
 
+fn picked(all: &[ArrayRef], scanned: &[(Var, usize)]) -> Vec<Batches> {
+    once(batch_of(scanned.iter().map(|&(_, index)| all[index].clone()).collect(), all[0].len()))
+}
+
 fn series(start: i64, stop: i64, step: i64) -> Batches {
     let (start, span, step) = (i128::from(start), i128::from(stop) - i128::from(start), i128::from(step));
     let count = if span.signum() == -step.signum() { 0 } else { span / step + 1 };
@@ -94,9 +98,9 @@ impl Sources {
             }
             (Rel::Scan(Source::System(view), scanned), []) => {
                 let wanted: Vec<_> = scanned.iter().map(|&(_, index)| index).collect();
-                let all = view.read(&*self.cluster, &*self.snapshot, &wanted).await?;
-                once(batch_of(wanted.iter().map(|&index| all[index].clone()).collect(), all[0].len()))
+                picked(&view.read(&*self.cluster, &*self.snapshot, &wanted).await?, scanned)
             }
+            (Rel::Scan(Source::Catalog(table), scanned), []) => picked(&table.read(self.snapshot.catalog())?, scanned),
             (&Rel::Scan(Source::Series { start, stop, step }, _), []) => vec![series(start, stop, step)],
             (Rel::Values(vars, rows), []) => {
                 let column = |(index, var): (usize, &Var)| Scalar::gather(var.ty, rows.iter().map(|row| &row[index]));

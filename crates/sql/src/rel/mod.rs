@@ -20,6 +20,7 @@ use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
+use crate::pg_catalog::CatalogTable;
 use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Sums, Unit, Var, WindowFunction};
 use crate::system::SystemView;
 use crate::value::Type;
@@ -64,6 +65,7 @@ pub enum Rel {
 pub enum Source {
     Relation(RelationId, Arc<Relation>),
     System(SystemView),
+    Catalog(&'static CatalogTable),
     /// In a view, one row with the time of the epoch.
     Clock,
     /// One `bigint` column, from `start` to `stop`.

@@ -134,6 +134,7 @@ impl Rel {
             }
             Self::Scan(Source::Clock, columns) if columns.is_empty() => Plan::Unit,
             Self::Scan(Source::Clock, _) => Plan::Now,
+            Self::Scan(Source::Catalog(table), _) => return Err(unmaintainable(format!("pg_catalog.{}", table.name))),
             Self::Scan(Source::System(view), _) => {
                 return Err(unmaintainable(format!("the system view seamline.{}", view.name())));
             }

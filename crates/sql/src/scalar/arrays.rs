@@ -7,9 +7,9 @@ use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::Comparison;
-use crate::value::Type;
 use crate::value::array::{Lists, join, quote, split};
-use crate::value::rows::{Rows, check_bytes, key, reader};
+use crate::value::rows::{Rows, check_bytes, reader};
+use crate::value::{Type, key};
 
 /// Where one takes an element to look for, that comes as an array of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,9 +3,10 @@
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute;
 use num_traits::NumCast;
-use seamline_core::Result;
+use seamline_core::{Result, SqlState};
 
 use super::arithmetic::check_float;
+use crate::value::json::{Json, Kind};
 use crate::value::rows::{Input, Output, Rows};
 use crate::value::time::DAY;
 use crate::value::{Lists, Numeric, Type};
@@ -33,7 +34,7 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         }
         (Boolean, Text) => rows.map(|value| Ok(if value { "true" } else { "false" })),
         (_, Text) => rows.each(|row| Ok(from.to_text(array, row))),
-        (Jsonb, _) => super::documents::cast(rows),
+        (Jsonb, _) => from_jsonb(rows),
         (Array(own) | Vector(own), Array(element) | Vector(element)) => {
             let mut lists = Lists::new(from, array)?;
             if own != element {
@@ -128,4 +129,20 @@ fn from_float<'a, A: Input<'a> + Into<f64>>(digits: u32, rows: Rows<'a>) -> Resu
         Type::Decimal { .. } => rows.map(|value| number(value)?.to_scaled(to)),
         _ => to_scaled(rows, |value: A| NumCast::from(value.into().round_ties_even()).ok_or_else(|| to.overflow())),
     }
+}
+
+/// A `jsonb` as a boolean or a number.
+fn from_jsonb(rows: Rows) -> Result<ArrayRef> {
+    let to = rows.1;
+    let (kind, by) = if to == Type::Boolean { (Kind::Boolean, to) } else { (Kind::Number, Type::Numeric) };
+    let texts = rows.map(|value: Json| match value.kind() {
+        own if own == kind => Ok(value.text()),
+        own => Err(SqlState::INVALID_ARGUMENT.error(format!(
+            "cannot cast jsonb {} to type {}",
+            own.name(),
+            to.unbounded()
+        ))),
+    })?;
+    let values = cast(Type::Text, Rows(&[texts], by))?;
+    if by == to { Ok(values) } else { cast(by, Rows(&[values], to)) }
 }

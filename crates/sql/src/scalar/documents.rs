@@ -268,15 +268,3 @@ fn from(ty: Type, text: &str) -> Result<String> {
         _ => json::quote(text),
     })
 }
-
-/// A `jsonb` as a boolean or a number.
-pub fn cast(rows: Rows) -> Result<ArrayRef> {
-    let to = rows.1;
-    let (kind, by) = if to == Type::Boolean { (Kind::Boolean, to) } else { (Kind::Number, Type::Numeric) };
-    let texts = rows.map(|value: Json| match value.kind() {
-        own if own == kind => Ok(value.text()),
-        own => Err(wrong(&format!("cannot cast jsonb {} to type {}", own.name(), to.unbounded()))),
-    })?;
-    let values = super::cast::cast(Type::Text, Rows(&[texts], by))?;
-    if by == to { Ok(values) } else { super::cast::cast(by, Rows(&[values], to)) }
-}

@@ -16,8 +16,8 @@ use recursive::recursive;
 use seamline_core::{Result, SqlState};
 
 use super::{Comparison, Function, Node, Scalar, cast};
-use crate::value::Type;
-use crate::value::rows::{self, Input, Output, Rows, key};
+use crate::value::rows::{self, Input, Output, Rows};
+use crate::value::{Type, key};
 
 /// An array for Arrow's kernels, which is a constant if it has one row.
 pub struct Operand<'a>(pub &'a ArrayRef);

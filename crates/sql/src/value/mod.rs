@@ -9,6 +9,7 @@ pub mod array;
 pub mod exponential;
 mod interval;
 pub mod json;
+mod key;
 mod numeric;
 pub mod rows;
 mod text;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::array::{Element, Lists};
 pub use self::interval::Interval;
+pub use self::key::key;
 pub use self::numeric::{Numeric, Rounding, power_of_ten};
 pub use self::text::parse_boolean;
 use crate::error::{UNDEFINED_OBJECT, unsupported};

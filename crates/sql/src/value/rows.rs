@@ -3,7 +3,6 @@
 //! An argument of one row stands for a constant, and a NULL argument gives NULL. The loops are compiled once for each
 //! function, so a row costs no dispatch.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -14,7 +13,7 @@ use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, LargeBinaryTy
 use seamline_core::Result;
 
 use super::json::Json;
-use super::{Interval, Lists, Numeric, Type};
+use super::{Interval, Numeric, Type};
 use crate::error::LIMIT_EXCEEDED;
 
 /// The most bytes of strings in one column of one batch. It bounds what one `repeat` can take of a worker's memory.
@@ -202,26 +201,5 @@ impl<'a> Rows<'a> {
     ) -> Result<ArrayRef> {
         let (a, b, c) = (reader(&self.0[0]), reader(&self.0[1]), reader(&self.0[2]));
         self.each(|row| a(row).zip(b(row)).zip(c(row)).map(|((a, b), c)| f(a, b, c)).transpose())
-    }
-}
-
-/// What values of type `ty` are compared by.
-pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
-    let rows = Rows(std::slice::from_ref(array), ty);
-    match ty {
-        Type::Real => rows.map(|value: f32| Ok(value + 0.0)),
-        Type::Double => rows.map(|value: f64| Ok(value + 0.0)),
-        Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
-        Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
-        Type::Jsonb => rows.map(Json::key),
-        Type::Array(element) | Type::Vector(element) => {
-            let mut lists = Lists::new(ty, array)?;
-            lists.values = key(element.ty(), &lists.values)?;
-            let keys = lists.sortable()?;
-            let joined =
-                |range: Range<usize>| range.flat_map(|index| keys.row(index).data()).copied().collect::<Vec<_>>();
-            rows.each(|row| Ok(lists.rows[row].clone().map(joined)))
-        }
-        _ => Ok(array.clone()),
     }
 }

@@ -1,0 +1,31 @@
+//! Keys: for values that SQL compares otherwise than they are stored, a form in which the two agree.
+
+use std::ops::Range;
+
+use arrow::array::ArrayRef;
+use seamline_core::Result;
+
+use super::json::Json;
+use super::rows::Rows;
+use super::{Interval, Lists, Numeric, Type};
+
+/// What values of type `ty` are compared by.
+pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
+    let rows = Rows(std::slice::from_ref(array), ty);
+    match ty {
+        Type::Real => rows.map(|value: f32| Ok(value + 0.0)),
+        Type::Double => rows.map(|value: f64| Ok(value + 0.0)),
+        Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
+        Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
+        Type::Jsonb => rows.map(Json::key),
+        Type::Array(element) | Type::Vector(element) => {
+            let mut lists = Lists::new(ty, array)?;
+            lists.values = key(element.ty(), &lists.values)?;
+            let keys = lists.sortable()?;
+            let joined =
+                |range: Range<usize>| range.flat_map(|index| keys.row(index).data()).copied().collect::<Vec<_>>();
+            rows.each(|row| Ok(lists.rows[row].clone().map(joined)))
+        }
+        _ => Ok(array.clone()),
+    }
+}
