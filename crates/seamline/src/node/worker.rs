@@ -44,13 +44,15 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         .context("can't make a folder for reads to spill to")?;
     let tuning = Tuning::within(resources.memory);
     seamline_sql::limit_writes(tuning.edit_bytes);
+    // Without partitions there is nothing to give way to, and the owners wait for its scans.
+    let scans = if backfill_only { Pool::Foreground } else { Pool::Background };
     let host = Host {
         store: Store::new(bucket, Some((cache, resources.cache)))
             .context("can't open the cache")?
             .fetching_at_most(resources.memory / 64),
         compiler: Arc::new(SqlCompiler),
         foreground: Pool::Foreground.start(threads)?.handle().clone(),
-        background: Pool::Background.start(threads)?.handle().clone(),
+        background: scans.start(threads)?.handle().clone(),
         threads,
         memory_bytes: resources.memory,
         processor_time: process::processor_time,
