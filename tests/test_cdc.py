@@ -166,6 +166,16 @@ def test_a_transaction_of_many_epochs_is_in_one_commit(launch, upstream):
     epochs = [it.epoch for it in cluster.sql("SELECT epoch FROM seamline.commits ORDER BY epoch")]
     assert max(later - earlier for earlier, later in zip(epochs, epochs[1:])) > 4
 
+    # To undo as much takes as many.
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(id) FROM a")
+    more = "INSERT INTO a SELECT -i, repeat('x', 200) FROM generate_series(1, 100000) i"
+    writer = in_background(upstream.sql, f"{more}; INSERT INTO b VALUES (3); TRUNCATE a; INSERT INTO a VALUES (7)")
+    assert until(lambda: [it for it in cluster.sql("FLUSH", counts) if it != (500000, 2)], "it has come") == [(1, 3)]
+    assert cluster.sql("SELECT * FROM v") == [(1, 7)]
+    writer.result()
+    epochs = [it.epoch for it in cluster.sql(f"SELECT epoch FROM seamline.commits WHERE epoch > {epochs[-1]} ORDER BY 1")]
+    assert max(later - earlier for earlier, later in zip(epochs, epochs[1:])) > 4
+
 
 def test_unchanged_large_values_and_truncation(cluster, upstream):
     filling = f"INSERT INTO t SELECT k, 0, {BIG.format('k')}, {BIG.format('-k')} FROM generate_series(1, 50) k"
@@ -186,15 +196,17 @@ def test_unchanged_large_values_and_truncation(cluster, upstream):
 
 
 def test_a_table_without_a_key_keeps_its_equal_rows(cluster, upstream):
-    filling = ["ALTER TABLE t REPLICA IDENTITY FULL", "INSERT INTO t SELECT i % 3, NULL FROM generate_series(1, 30) i"]
+    filling = ["ALTER TABLE t REPLICA IDENTITY FULL", "INSERT INTO t SELECT i % 3, nullif(i % 2, 0) FROM generate_series(1, 30) i"]
     mirror(cluster, upstream, "t", "n int, s text", *filling)
     pairs = "SELECT a.n, count(*) FROM t a JOIN t b ON a.n = b.n GROUP BY a.n"
-    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {pairs}")
+    equals = "SELECT a.n, count(*) FROM t a JOIN t b ON a.n = b.n AND a.s = b.s GROUP BY a.n"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {pairs}", f"CREATE MATERIALIZED VIEW w AS {equals}")
     one = "ctid = (SELECT min(ctid) FROM t WHERE n = {})"
     upstream.sql(f"DELETE FROM t WHERE {one.format(0)}", f"UPDATE t SET s = {BIG.format(1)} WHERE {one.format(1)}")
     upstream.sql("UPDATE t SET n = n + 1", "UPDATE t SET n = n", "DELETE FROM t WHERE n = 3")
     agree(cluster, upstream, "SELECT * FROM t")
-    assert sorted(cluster.sql("SELECT * FROM v")) == sorted(upstream.sql(pairs))
+    for view, query in {"v": pairs, "w": equals}.items():
+        assert sorted(cluster.sql(f"SELECT * FROM {view}")) == sorted(upstream.sql(query))
 
 
 def test_every_type_arrives_as_it_is_and_a_value_that_does_not_fit_is_kept_aside(cluster, upstream):

@@ -156,6 +156,21 @@ def test_a_source_that_is_down_says_so_and_resumes(cluster, tansu):
     await_state(cluster, "running")
 
 
+def test_new_partitions_are_noticed(cluster, tmp_path):
+    """Neither broker can add partitions to a topic, but an empty one can be made anew with more."""
+    keys = Keys(tmp_path)
+    with Front(keys, "u", "p") as front, Tansu(tmp_path, front) as tansu:
+        tansu.create("t", 2)
+        login = {"security_protocol": "sasl_ssl", "sasl_username": "u", "sasl_password": "p"}
+        cluster.sql(f"CREATE TABLE t (n int) {tansu.source('t', **login, ssl_ca=keys.ca.read_text())}")
+        until(lambda: front.fetches > 10, "the two partitions are being read")
+        tansu.delete("t")
+        tansu.create("t", 7)
+        for partition in range(7):
+            tansu.send("t", [{"n": 1}], partition)
+        await_offsets(cluster, {f"t/{partition}": 0 for partition in range(7)})
+
+
 def test_messages_that_the_broker_deleted_unread_are_accounted_for(cluster, mock):
     cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
     mock.send("t", [{"n": 0}])

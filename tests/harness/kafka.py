@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -84,6 +85,11 @@ class Tansu(Broker):
         admin = AdminClient(self.settings)
         admin.create_topics([NewTopic(topic, partitions)])[topic].result()
 
+    def delete(self, topic):
+        admin = AdminClient(self.settings)
+        admin.delete_topics([topic])[topic].result()
+        self.producer = Producer(self.settings)
+
     @contextlib.contextmanager
     def frozen(self):
         os.kill(self.process.pid, signal.SIGSTOP)
@@ -94,11 +100,12 @@ class Tansu(Broker):
 class Front:
     """Gives a broker the TLS and the SASL PLAIN that Tansu lacks."""
 
-    HANDSHAKE, AUTHENTICATE, VERSIONS = 17, 36, 18
+    FETCH, HANDSHAKE, VERSIONS, AUTHENTICATE = 1, 17, 18, 36
 
     def __init__(self, keys, user, password):
         self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self.context.load_cert_chain(keys.cert, keys.key)
+        self.fetches = 0
         self.credentials = f"\0{user}\0{password}".encode()
         sasl = {"sasl.mechanism": "PLAIN", "sasl.username": user, "sasl.password": password}
         self.settings = sasl | {"security.protocol": "sasl_ssl", "ssl.ca.location": str(keys.ca)}
@@ -134,6 +141,10 @@ class Front:
                         assert is_known or kind == self.VERSIONS
                         server.sendall(struct.pack(">i", len(request)) + request)
                         answer = self._frame(answers)
+                    self.fetches += kind == self.FETCH
+                    if kind == self.VERSIONS:
+                        # Above version 12, Tansu's answer to a fetch from a deleted topic crashes librdkafka.
+                        answer = re.sub(rb"(\0\x01\0[\0-\x04]\0)[\x0d-\x1f]\0", b"\\1\x0c\0", answer, count=1)
                     client.sendall(struct.pack(">i", len(answer)) + answer)
 
     @staticmethod

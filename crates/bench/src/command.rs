@@ -16,6 +16,7 @@ use crate::report::{Line, Report, thousands};
 use crate::run::{Built, Run, interrupted};
 use crate::scenario::Scenario;
 use crate::shard::Shard;
+use crate::sources;
 use crate::storage::Storage;
 use crate::trace::trace;
 use crate::workload::{Table, Variant, View, Workload};
@@ -92,6 +93,13 @@ pub struct Options {
     /// Give each new view this fixed limit, in rows a second
     #[arg(long, value_name = "N")]
     pub(crate) limit: Option<u64>,
+    /// Instead of all that, time a table that takes --changes from mock Kafka brokers ("kafka"), or from the empty
+    /// PostgreSQL database at this URL, whose wal_level is logical
+    #[arg(long, value_name = "kafka|URL", conflicts_with_all = ["connect", "scenario", "export"])]
+    source: Option<String>,
+    /// How many changes come from the --source
+    #[arg(long, default_value_t = 20_000_000, requires = "source", value_parser = RangedU64ValueParser::<u64>::new().range(1..))]
+    changes: u64,
     /// Start the cluster with --protection off, as a control
     #[arg(long, conflicts_with = "connect")]
     unprotected: bool,
@@ -111,6 +119,9 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     let views: Vec<_> = (1..=options.copies).flat_map(|copy| views.iter().map(move |view| view.copy(copy))).collect();
     let cores = if options.connect.is_none() { Cores::set_aside(options.workers * options.threads)? } else { None };
     let runtime = tokio::runtime::Runtime::new()?;
+    if let Some(source) = &options.source {
+        return runtime.block_on(measure_source(source, &options, cores));
+    }
     let report = runtime.block_on(async {
         let interrupted = interrupted()?;
         let measure = async |cluster| {
@@ -157,6 +168,26 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     let is_too_large = options.scenario == Scenario::SmallMemory && report.peak_rss_mib > Some(1280);
     ensure!(!is_too_large, "a worker took more than 1.25 GiB");
     Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn measure_source(source: &str, options: &Options, cores: Option<Cores>) -> Result<ExitCode> {
+    let (&Options { workers, threads, changes, .. }, memory) = (options, options.memory.clone());
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    println!("{workers} workers x {threads} threads with {memory} each, seed {seed}");
+    let mut local = Local::start(&Size { workers, threads, memory, flags: Vec::new() }, cores).await?;
+    let (cluster, interrupted) = (local.cluster().await?, interrupted()?);
+    let measure = async {
+        match source {
+            "kafka" => sources::kafka(&cluster, seed, changes, workers * threads).await,
+            url => sources::postgres(&cluster, seed, changes, workers * threads, url).await,
+        }
+    };
+    let is_exact = tokio::select! {
+        () = interrupted => bail!("interrupted"),
+        is_exact = local.guard(measure) => is_exact?,
+    };
+    println!("exact={is_exact} peak_rss_mib={}", local.peak_rss_mib());
+    Ok(if is_exact { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// The timed views with these names, and those that they read.

@@ -17,6 +17,7 @@ mod report;
 mod run;
 mod scenario;
 mod shard;
+mod sources;
 mod staleness;
 mod storage;
 mod trace;

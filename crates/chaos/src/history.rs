@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::feeds::{Fed, Part, System};
 use crate::model::{Relation, Row, Shape, ViewId};
 
 /// Microseconds since 1970, so that evidence can be found in the nodes' logs.
@@ -160,6 +161,21 @@ pub struct Read {
     pub failed_on: Option<Relation>,
 }
 
+/// A read of a table that a source feeds, in one `READ ONLY` transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FedRead {
+    pub call: Call,
+    pub table: Fed,
+    pub part: Part,
+    /// Where upstream had been told, before the call began, that each of the table's producers would go on.
+    pub told: Rows,
+    /// Where each would, as of the read.
+    pub offsets: Rows,
+    /// How many steps of each lane the rows are after.
+    pub steps: Rows,
+    pub rows: Rows,
+}
+
 /// A row of `seamline.views`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Listed {
@@ -238,6 +254,13 @@ pub enum Event {
         call: Call,
     },
     Read(Read),
+    /// A lane's next step, about to be sent to Kafka or PostgreSQL. A row of only a key is a deletion.
+    Step {
+        system: System,
+        lane: i64,
+        rows: Rows,
+    },
+    FedRead(FedRead),
     Listing {
         views: Vec<Listed>,
         call: Call,

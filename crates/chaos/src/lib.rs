@@ -6,6 +6,7 @@
 //! The `load` and the `nemesis` write a `history`. The `check` is a pure function of that history and of the `model`.
 
 mod check;
+mod feeds;
 mod history;
 mod load;
 mod model;
@@ -20,7 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::history::{Event, Recorder};
-use crate::load::{Load, Size, Worker};
+use crate::load::{Load, Size, Sources, Worker};
 use crate::nemesis::{Cluster, ClusterOptions, Nemesis};
 
 const HISTORY: &str = "history.jsonl";
@@ -51,6 +52,9 @@ pub struct Options {
     /// With --connect, how long the load runs.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     duration: u64,
+    /// Also feed tables from mock Kafka brokers, and from this empty PostgreSQL database, whose wal_level is logical.
+    #[arg(long, value_name = "URL")]
+    sources: Option<String>,
     #[command(flatten)]
     size: Size,
     #[command(flatten)]
@@ -103,25 +107,35 @@ async fn record(options: &Options, dir: &Path, seed: u64) -> Result<()> {
     if options.connect.is_empty() {
         let cluster = Cluster::start(&options.cluster, dir, history.clone()).await?;
         let load = Load::start(history, options.size, seed, cluster.workers()).await?;
+        let sources = start_sources(options, &load).await?;
         let mut nemesis = Nemesis::new(cluster, load.clone(), seed);
         let serving = nemesis.run(options.faults).await?;
-        finish(&load, serving).await;
+        finish(&load, sources, serving).await;
     } else {
         let workers = options.connect.iter().map(|url| remote_worker(url)).collect::<Result<_>>()?;
         let load = Load::start(history, options.size, seed, workers).await?;
+        let sources = start_sources(options, &load).await?;
         println!("the load is running: faults may begin, and go on for {} s", options.duration);
         tokio::time::sleep(Duration::from_secs(options.duration)).await;
         println!("waiting until every worker serves");
         let serving = load.await_service(Duration::from_secs(600)).await && load.await_producers(FINISH).await;
-        finish(&load, serving).await;
+        finish(&load, sources, serving).await;
     }
     Ok(())
 }
 
-async fn finish(load: &Load, serving: bool) {
+async fn start_sources(options: &Options, load: &Arc<Load>) -> Result<Option<Arc<Sources>>> {
+    let Some(postgres) = &options.sources else { return Ok(None) };
+    Sources::start(load.clone(), postgres).await.map(Some)
+}
+
+async fn finish(load: &Load, sources: Option<Arc<Sources>>, serving: bool) {
     load.stop().await;
     if serving {
         load.read_everything(FINISH).await;
+        if let Some(sources) = sources {
+            sources.catch_up(FINISH).await;
+        }
     }
 }
 

@@ -68,7 +68,9 @@ impl Relation {
     pub fn query(self) -> (&'static [&'static str], String) {
         match self {
             Self::Epoch => (&["current_epoch()"], String::new()),
-            Self::Offsets => (&["producer", "last_offset"], "FROM seamline.source_offsets".into()),
+            Self::Offsets => {
+                (&["producer", "last_offset"], "FROM seamline.source_offsets WHERE table_name NOT LIKE 'fed%'".into())
+            }
             Self::Events => (&EVENT_COLUMNS, "FROM events".into()),
             Self::Accounts => (&ACCOUNT_COLUMNS, "FROM accounts".into()),
             Self::Ledger => (&["sheet", "slot", "n"], "FROM ledger WHERE n <> 0".into()),

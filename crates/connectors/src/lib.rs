@@ -13,6 +13,8 @@ mod options;
 mod postgres;
 mod rows;
 mod supervisor;
+#[cfg(test)]
+mod tests;
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
@@ -58,6 +59,21 @@ impl Processes {
             }
         }
         Ok(most)
+    }
+
+    /// How long all nodes have run on processors, so far.
+    pub(crate) fn processor_time(&self) -> Result<Duration> {
+        let mut total = Duration::ZERO;
+        for node in self.running.lock().values() {
+            let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+            // SAFETY: plain system calls, which write only to these two variables.
+            unsafe {
+                check(libc::clock_getcpuclockid(node.pid as i32, &mut clock))?;
+                check(libc::clock_gettime(clock, &mut time))?;
+            }
+            total += Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
+        }
+        Ok(total)
     }
 
     /// Sends a node a signal, and waits until it has ended.

@@ -1,7 +1,7 @@
 //! Randomness without state: a draw is a function of a hash, so any row can be made again alone, on any thread.
 
 /// Mixes `word` into `seed`, with SplitMix64's finaliser.
-pub(super) fn hash(seed: u64, word: u64) -> u64 {
+pub(crate) fn hash(seed: u64, word: u64) -> u64 {
     let mut bits = seed.wrapping_add(word.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -9,18 +9,18 @@ pub(super) fn hash(seed: u64, word: u64) -> u64 {
 }
 
 /// One of `0..count`, each as likely as the others.
-pub(super) fn uniform(hash: u64, count: u64) -> u64 {
+pub(crate) fn uniform(hash: u64, count: u64) -> u64 {
     ((u128::from(hash) * u128::from(count)) >> 64) as u64
 }
 
 /// Zipf(1.1): the k-th most popular value is drawn in proportion to 1 / k^1.1.
-pub(super) struct Zipf {
+pub(crate) struct Zipf {
     /// Hashes up to the k-th of these draw one of the first k values.
     bounds: Vec<u64>,
 }
 
 impl Zipf {
-    pub(super) fn new(count: u64) -> Self {
+    pub(crate) fn new(count: u64) -> Self {
         let weight = |rank: u64| (rank as f64).powf(-1.1);
         let total: f64 = (1..=count).map(weight).sum();
         let mut share = 0.0;
@@ -32,12 +32,12 @@ impl Zipf {
     }
 
     /// One of `0..count`; 0 is the most popular.
-    pub(super) fn draw(&self, hash: u64) -> u64 {
+    pub(crate) fn draw(&self, hash: u64) -> u64 {
         self.bounds.partition_point(|&bound| bound < hash) as u64
     }
 
     /// The same, but 0 is drawn a third of the time.
-    pub(super) fn draw_hot(&self, hash: u64) -> u64 {
+    pub(crate) fn draw_hot(&self, hash: u64) -> u64 {
         if hash.is_multiple_of(3) { 0 } else { self.draw(hash).max(1) }
     }
 }

@@ -6,7 +6,7 @@
 //! several producers share its keys, from one for each.
 
 mod batch;
-mod draw;
+pub(crate) mod draw;
 mod standing;
 mod table;
 mod variant;

@@ -7,6 +7,7 @@ mod contents;
 mod epochs;
 mod errors;
 mod report;
+mod sources;
 mod statements;
 mod streams;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub fn judge(history: &[Event]) -> Report {
     views::check(&index, &mut report);
     errors::check(&index, &mut report);
     timing::check(&index, &mut report);
+    sources::check(&index, &mut report);
     report
 }
 

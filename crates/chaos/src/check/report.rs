@@ -37,6 +37,10 @@ promises! {
     Recovers: "the cluster recovers by itself, and no node crashes",
     ResumesPromptly: "commits resume within 10 s of a kill",
     Fresh: "views stay within 5 s while no node is failing",
+    KafkaExact: "a Kafka table is its topic up to its offsets",
+    PostgresExact: "PostgreSQL's tables hold the same whole transactions",
+    SourceViewsExact: "views over those equal their recomputation",
+    UpstreamHearsAfterCommit: "a group or a slot hears only of what is committed",
 }
 
 #[derive(Default)]
@@ -93,7 +97,7 @@ impl fmt::Display for Report {
                     writeln!(f, "{:>12} {:>10}", tally.observations, tally.violations)?;
                     tally.evidence.iter().try_for_each(|evidence| writeln!(f, "      ! {evidence}"))?;
                 }
-                None if self.excused.contains(promise) => writeln!(f, "not judged: the faults came from outside")?,
+                None if self.excused.contains(promise) => writeln!(f, "not judged in a run of this kind")?,
                 None => writeln!(f, "{:>12}", "UNTESTED")?,
             }
         }

@@ -2,7 +2,8 @@
 
 use super::Promise::{self, *};
 use super::judge;
-use crate::history::{Call, Event, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, Time};
+use crate::feeds::{Fed, Part, System};
+use crate::history::{Call, Event, FedRead, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, Time};
 use crate::model::{Relation, Shape, ViewId, note_rows};
 
 const VIEW: ViewId = ViewId(1);
@@ -297,4 +298,41 @@ fn a_stale_view() {
     let late = |at| [batch(at, 3, Rows::default()), read_but(at + 5, 30, &[(Relation::Offsets, rows(&[[0, 3]]))])];
     assert_breaks(late(30), &[Fresh]);
     assert_breaks(late(50), &[]);
+}
+
+/// Two steps in each system, with a sound read of each kind; and then a read with one thing changed.
+fn fed(system: System, change: impl Fn(&mut FedRead)) -> Vec<Event> {
+    let step = |system, row: [i64; 4]| Event::Step { system, lane: 0, rows: rows(&[row]) };
+    let read = |system, part, found| FedRead {
+        call: call(30, Outcome::Ok),
+        table: Fed { system, is_keyed: true, copy: 0 },
+        part,
+        told: rows(&[[0, 1]]),
+        offsets: rows(&[[0, 2]]),
+        steps: rows(&[[0, 2]]),
+        rows: found,
+    };
+    let mut events = Vec::new();
+    for system in [System::Kafka, System::Postgres] {
+        events.extend([step(system, [4, 0, 1, 10]), step(system, [4, 0, 2, 20])]);
+        events.push(Event::FedRead(read(system, Part::Rows, rows(&[[4, 0, 2, 20]]))));
+        events.push(Event::FedRead(read(system, Part::View, rows(&[[0, 1, 1, 2, 20]]))));
+    }
+    let mut changed = read(system, Part::Rows, rows(&[[4, 0, 2, 20]]));
+    change(&mut changed);
+    events.into_iter().chain([Event::FedRead(changed)]).collect()
+}
+
+#[test]
+fn a_table_that_is_not_what_its_source_sent() {
+    assert_breaks(fed(System::Kafka, |_| ()), &[]);
+    assert_breaks(fed(System::Kafka, |read| read.steps = rows(&[[0, 1]])), &[KafkaExact]);
+    assert_breaks(fed(System::Kafka, |read| read.steps = rows(&[[0, 3]])), &[KafkaExact]);
+    assert_breaks(fed(System::Postgres, |read| read.rows = rows(&[[4, 0, 1, 10]])), &[PostgresExact]);
+    let repeated = |read: &mut FedRead| {
+        (read.table.is_keyed, read.part, read.rows) = (false, Part::View, rows(&[[0, 1, 3, 5, 50]]));
+    };
+    assert_breaks(fed(System::Postgres, repeated), &[SourceViewsExact]);
+    assert_breaks(fed(System::Kafka, |read| read.told = rows(&[[0, 3]])), &[UpstreamHearsAfterCommit]);
+    assert_breaks(fed(System::Postgres, |read| read.call.outcome = error("55000")), &[DocumentedErrors]);
 }

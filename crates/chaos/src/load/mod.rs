@@ -7,6 +7,8 @@ mod builder;
 mod producer;
 mod reader;
 mod session;
+mod sources;
+mod upstreams;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::session::Session;
+pub use self::sources::Sources;
 use crate::history::{Event, Goal, Outcome, Recorder, Statement, Time};
 use crate::model::{PRODUCERS, SHEETS, SLOTS, Shape, TABLES, ViewId};
 

@@ -12,7 +12,7 @@ pub type Reason = String;
 pub fn members<'a>(object: &'a str, mut each: impl FnMut(&str, &'a str) -> Result<(), Reason>) -> Result<(), Reason> {
     items(object, ['{', '}'], |rest| {
         let name = string(value(rest).filter(|name| name.starts_with('"')).ok_or_else(|| flaw(object))?)?;
-        *rest = rest.trim_ascii_start().strip_prefix(':').ok_or_else(|| flaw(object))?;
+        *rest = rest.trim_start_matches(is_space).strip_prefix(':').ok_or_else(|| flaw(object))?;
         each(&name, value(rest).ok_or_else(|| flaw(object))?)
     })
 }
@@ -48,8 +48,8 @@ fn items<'a>(
     [open, close]: [char; 2],
     mut item: impl FnMut(&mut &'a str) -> Result<(), Reason>,
 ) -> Result<(), Reason> {
-    let inside = text.trim_ascii().strip_prefix(open).and_then(|text| text.strip_suffix(close));
-    let mut rest = inside.ok_or_else(|| flaw(text))?.trim_ascii();
+    let inside = text.trim_matches(is_space).strip_prefix(open).and_then(|text| text.strip_suffix(close));
+    let mut rest = inside.ok_or_else(|| flaw(text))?.trim_matches(is_space);
     if rest.is_empty() {
         return Ok(());
     }
@@ -58,18 +58,22 @@ fn items<'a>(
         if rest.is_empty() {
             return Ok(());
         }
-        rest = rest.trim_ascii_start().strip_prefix(',').ok_or_else(|| flaw(text))?;
+        rest = rest.trim_start_matches(is_space).strip_prefix(',').ok_or_else(|| flaw(text))?;
     }
 }
 
 /// Takes one valid value off the front.
 fn value<'a>(rest: &mut &'a str) -> Option<&'a str> {
-    let text = rest.trim_ascii_start();
+    let text = rest.trim_start_matches(is_space);
     let mut values = Deserializer::from_str(text).into_iter::<IgnoredAny>();
     values.next()?.ok()?;
     let value;
     (value, *rest) = text.split_at(values.byte_offset());
     Some(value)
+}
+
+fn is_space(char: char) -> bool {
+    matches!(char, ' ' | '\t' | '\n' | '\r')
 }
 
 #[cold]

@@ -7,6 +7,8 @@ mod consumer;
 mod decode;
 mod json;
 mod settings;
+#[cfg(test)]
+mod tests;
 
 use std::sync::mpsc::channel;
 
@@ -32,6 +34,8 @@ pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined
     let settings = Settings::new(&table.name, &mut options)?;
     if settings.format != Format::Json && matches!(&table.kind, Kind::Table { key } if key.is_empty()) {
         return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
+    } else if table.columns.iter().any(|column| column.default.is_some()) {
+        return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
     }
     table.source = Some(options.into_source(CONNECTOR, &settings, None));
     let (probed, probe) = oneshot::channel();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::Shared;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::cluster::Acknowledgement;
-use seamline_core::source::{Batch, SourceState};
+use seamline_core::source::SourceState;
 use seamline_core::{RelationId, Result};
 use tokio::sync::{Mutex, Notify, mpsc};
 use tokio::time::{Instant, sleep};
@@ -17,14 +17,12 @@ use tokio::time::{Instant, sleep};
 use super::connection::{Connection, Purpose, Reader, Writer};
 use super::log::{Log, Misfit};
 use super::settings::Database;
-use super::spool::Spool;
+use super::spool::{PART_BYTES, Spool};
 use super::wire::{Event, Lsn};
 use crate::job::Job;
 
 const BATCH_BYTES: usize = 2 << 20;
 const BATCH_TIME: Duration = Duration::from_millis(25);
-/// A transaction that is larger than this goes to a [`Spool`], in parts of this size.
-const PART_BYTES: usize = 16 << 20;
 const CONFIRM_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Follow<'a> {
@@ -34,7 +32,7 @@ pub struct Follow<'a> {
     pub unready: Vec<RelationId>,
     /// Whether the slot must stay where it is, as a copy that is under way will need the log from its own start.
     pub keeps_log: bool,
-    /// Locked while commits are held, when to drop this would end the generation.
+    /// Locked while a transaction is admitted. To drop this then could end the generation.
     pub busy: &'a Mutex<()>,
 }
 
@@ -86,13 +84,13 @@ impl Follow<'_> {
         admitted: &mpsc::UnboundedSender<(Shared<Acknowledgement>, Lsn)>,
         level: &Notify,
     ) -> Result<Misfit> {
-        let (mut spool, mut due) = (None::<Spool>, pin!(sleep(Duration::ZERO)));
+        let (mut spool, mut due) = (Spool::new(self.job, self.scratch), pin!(sleep(Duration::ZERO)));
         loop {
             if log.is_level() && !log.has_moved() && !log.in_transaction() {
                 level.notify_one();
             }
             let may_cut = log.has_moved() && !log.in_transaction();
-            let is_due = may_cut && (spool.is_some() || log.bytes() >= BATCH_BYTES);
+            let is_due = may_cut && (!spool.is_empty() || log.bytes() >= BATCH_BYTES);
             tokio::select! {
                 biased;
                 () = std::future::ready(()), if is_due => {}
@@ -101,23 +99,17 @@ impl Follow<'_> {
                     if let Some(misfit) = log.take(Event::parse(&message?)?)? {
                         return Ok(misfit);
                     } else if log.in_transaction() && log.bytes() >= PART_BYTES {
-                        let started = spool.take().map_or_else(|| Spool::new(self.scratch), Ok)?;
-                        spool.insert(started).push(log.cut()?).await?;
+                        spool.push(log.cut()?).await?;
                     }
                     continue;
                 }
             }
-            let _ = admitted.send((self.admit(spool.take(), log.cut()?).await?, log.position()));
+            let last = log.cut()?;
+            spool.prepare(&last).await?;
+            let _busy = self.busy.lock().await;
+            let _ = admitted.send((spool.apply(last).await?, log.position()));
             due.as_mut().reset(Instant::now() + BATCH_TIME);
         }
-    }
-
-    async fn admit(&self, earlier: Option<Spool>, last: Batch) -> Result<Shared<Acknowledgement>> {
-        let Some(spool) = earlier else { return self.job.admit(last).await };
-        let _busy = self.busy.lock().await;
-        let acknowledgement = spool.apply(self.job, last).await?;
-        // Or else large transactions in a row could keep everybody's commits waiting for good.
-        self.job.settled().await.map(|_| acknowledgement)
     }
 }
 

@@ -16,6 +16,8 @@ mod settings;
 mod shape;
 mod slot;
 mod spool;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod wire;
 

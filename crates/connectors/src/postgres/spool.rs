@@ -1,51 +1,115 @@
-//! The parts of a transaction that is too large for one epoch, kept in a nameless file until its end has come.
+//! A transaction on its way into the cluster. One that is too large for an epoch waits, in parts, in a nameless file.
 //!
-//! Commits are held while such a transaction is applied. As it is all here by then, they never wait for upstream.
+//! Commits are held while those parts are applied. As they are all here by then, commits never wait for upstream.
 
+use std::collections::BTreeMap;
 use std::io::{self, SeekFrom};
+use std::mem::take;
 use std::path::Path;
 
 use futures::future::Shared;
-use seamline_core::cluster::Acknowledgement;
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::cluster::{Acknowledgement, Read};
+use seamline_core::expr::Selection;
 use seamline_core::source::Batch;
-use seamline_core::{Error, Result, SqlState};
+use seamline_core::write::Write;
+use seamline_core::{Changes, Error, RelationId, Result, SqlState};
+use seamline_sql::Target;
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
 
 use crate::job::Job;
 
+/// The most of a transaction that is kept in memory, and the size of its parts.
+pub const PART_BYTES: usize = 16 << 20;
+
 const IO_ERROR: SqlState = SqlState::new("58030");
 
-pub struct Spool {
-    file: File,
+pub struct Spool<'a> {
+    job: &'a Job,
+    folder: &'a Path,
+    file: Option<File>,
     /// The size of each part.
     parts: Vec<usize>,
+    /// For each table that is truncated, how many parts came before that, and so needn't touch it.
+    overtaken: BTreeMap<RelationId, usize>,
 }
 
-impl Spool {
-    pub fn new(folder: &Path) -> Result<Self> {
-        Ok(Self { file: File::from_std(tempfile::tempfile_in(folder).map_err(failed)?), parts: Vec::new() })
+impl<'a> Spool<'a> {
+    pub fn new(job: &'a Job, folder: &'a Path) -> Self {
+        Self { job, folder, file: None, parts: Vec::new(), overtaken: BTreeMap::new() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// Takes a part that is not the last.
     pub async fn push(&mut self, part: Batch) -> Result<()> {
-        let bytes = postcard::to_stdvec(&part.writes).expect("writing to memory");
-        self.parts.push(bytes.len());
-        self.file.write_all(&bytes).await.map_err(failed)
+        self.prepare(&part).await?;
+        self.write(&part.writes).await
+    }
+
+    /// Must be called for the last part, before it is applied.
+    pub async fn prepare(&mut self, part: &Batch) -> Result<()> {
+        for write in part.writes.iter().filter(|write| matches!(write, Write::Replay(replay) if replay.truncates)) {
+            self.overtaken.insert(write.table(), self.parts.len());
+            self.thin_out(write.table()).await?;
+        }
+        Ok(())
     }
 
     /// Admits all parts and then the `last`, with no commit in between.
-    pub async fn apply(mut self, job: &Job, last: Batch) -> Result<Shared<Acknowledgement>> {
-        self.file.flush().await.map_err(failed)?;
-        self.file.seek(SeekFrom::Start(0)).await.map_err(failed)?;
-        let release = job.inlet.hold_commits().await?;
-        for size in self.parts {
+    pub async fn apply(&mut self, last: Batch) -> Result<Shared<Acknowledgement>> {
+        let overtaken = take(&mut self.overtaken);
+        let Some(mut file) = self.file.take() else { return self.job.admit(last).await };
+        file.flush().await.map_err(failed)?;
+        file.seek(SeekFrom::Start(0)).await.map_err(failed)?;
+        let release = self.job.inlet.hold_commits().await?;
+        for (number, size) in take(&mut self.parts).into_iter().enumerate() {
             let mut bytes = vec![0; size];
-            self.file.read_exact(&mut bytes).await.map_err(failed)?;
-            let writes = postcard::from_bytes(&bytes).map_err(|error| failed(io::Error::other(error)))?;
-            drop(job.admit(Batch { writes, offsets: Vec::new() }).await?);
+            file.read_exact(&mut bytes).await.map_err(failed)?;
+            let mut writes: Vec<Write> =
+                postcard::from_bytes(&bytes).map_err(|error| failed(io::Error::other(error)))?;
+            writes.retain(|write| overtaken.get(&write.table()).is_none_or(|&until| number >= until));
+            drop(self.job.admit(Batch { writes, offsets: Vec::new() }).await?);
         }
-        let acknowledgement = job.admit(last).await?;
-        release.await.map(|()| acknowledgement)
+        let acknowledgement = self.job.admit(last).await?;
+        release.await?;
+        // Or else large transactions in a row could keep everybody's commits waiting for good.
+        self.job.settled().await.map(|_| acknowledgement)
+    }
+
+    /// A truncation undoes all rows in one epoch. So if a table has many, parts that delete most of them go first.
+    async fn thin_out(&mut self, table: RelationId) -> Result<()> {
+        let snapshot = self.job.inlet.snapshot().await?;
+        let Some(relation) = snapshot.catalog().get(table).filter(|relation| relation.is_ready()) else {
+            return Ok(());
+        };
+        let target = Target::new(table, relation.clone());
+        // Whole rows, so that a part is as large as what it undoes.
+        let read = Read { relation: table, selection: Selection::default(), columns: target.columns.clone() };
+        let (mut batches, mut part, mut bytes) = (stream::iter(snapshot.read(read).await?).flatten(), Vec::new(), 0);
+        while let Some(rows) = batches.try_next().await? {
+            bytes += Changes::of(&rows, 1).bytes();
+            let deletion = target.put(rows.columns().to_vec(), vec![true; rows.num_rows()]);
+            part.push(Write::Put(deletion.map_err(|(_, error)| error)?));
+            if bytes >= PART_BYTES {
+                self.write(&take(&mut part)).await?;
+                bytes = 0;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write(&mut self, writes: &[Write]) -> Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(File::from_std(tempfile::tempfile_in(self.folder).map_err(failed)?)),
+        };
+        let bytes = postcard::to_stdvec(writes).expect("writing to memory");
+        self.parts.push(bytes.len());
+        file.write_all(&bytes).await.map_err(failed)
     }
 }
 

@@ -25,6 +25,10 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<()> {
         let name = relation.name.clone();
+        if if_not_exists && self.cluster.snapshot().await?.catalog().find(&name).is_some() {
+            self.notice(format!("relation \"{name}\" already exists, skipping"));
+            return Ok(());
+        }
         let Defined { relation, slot, notice } =
             interrupt.guard(seamline_connectors::define(relation, options)).await?;
         let is_ready = relation.is_ready();

@@ -1,0 +1,151 @@
+//! The clients of the tables that Kafka and PostgreSQL feed.
+//!
+//! Each kind of table has a first copy, which stays. Further copies are created, given a view with a slow backfill, read
+//! and dropped, one after another. So faults meet tables at every age, and there is nearly always a backfill running.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use tokio::time::{Instant, sleep};
+
+use super::session::Session;
+use super::upstreams::{MAX_STEPS, Upstreams};
+use super::{Load, RETRY, between, rest};
+use crate::feeds::{Fed, LANES, Part, System};
+use crate::history::{Event, FedRead, Goal, Outcome, Rows};
+
+const STEP_EVERY: Duration = Duration::from_millis(50);
+/// About how long a backfill is made to take.
+const BACKFILL_SECONDS: i64 = 4;
+const SYSTEMS: [System; 2] = [System::Kafka, System::Postgres];
+
+pub struct Sources {
+    load: Arc<Load>,
+    upstreams: Upstreams,
+    /// The steps sent to each system, over all its lanes.
+    sent: [AtomicI64; 2],
+}
+
+fn first_copies() -> impl Iterator<Item = Fed> {
+    SYSTEMS.into_iter().flat_map(|system| [true, false].map(|is_keyed| Fed { system, is_keyed, copy: 0 }))
+}
+
+impl Sources {
+    /// Needs a healthy cluster.
+    pub async fn start(load: Arc<Load>, postgres: &str) -> Result<Arc<Self>> {
+        let this = Arc::new(Self { upstreams: Upstreams::start(postgres).await?, load, sent: Default::default() });
+        let (load, mut session) = (&this.load, Session::new(&this.load, &this.load.workers()[0]));
+        session.connect().await;
+        let tables = first_copies().flat_map(|table| [this.upstreams.create(table), create_view(table)]);
+        for sql in [this.upstreams.create_progress()].into_iter().chain(tables) {
+            if let Err(outcome) = session.query(&sql).await {
+                bail!("{sql:.60}: {outcome:?}");
+            }
+        }
+        for (system, lane) in SYSTEMS.into_iter().flat_map(|system| (0..LANES).map(move |lane| (system, lane))) {
+            load.tasks.spawn(this.clone().feed(system, lane, load.rng()));
+        }
+        for first in first_copies() {
+            load.tasks.spawn(this.clone().watch(first, load.rng()));
+            load.tasks.spawn(this.clone().churn(first, load.rng()));
+        }
+        Ok(this.clone())
+    }
+
+    /// Once the clients have stopped: waits until each first copy has all that was sent.
+    pub async fn catch_up(&self, patience: Duration) {
+        let (load, deadline, mut rng) = (&self.load, Instant::now() + patience, self.load.rng());
+        for table in first_copies() {
+            let (from, sent) = (load.history.now(), self.sent[table.system as usize].load(Relaxed));
+            while self.read(table, Part::View, &mut rng).await != Some(sent) && Instant::now() < deadline {
+                sleep(RETRY * 5).await;
+            }
+            load.awaited(Goal::Service, format!("all {sent} steps in {table}"), from, Instant::now() < deadline);
+        }
+    }
+
+    async fn feed(self: Arc<Self>, system: System, lane: i64, mut rng: StdRng) {
+        for step in 1..=MAX_STEPS {
+            if !rest(&self.load.stop, STEP_EVERY).await {
+                return;
+            }
+            self.upstreams.step(&self.load, system, lane, step, &mut rng).await;
+            self.sent[system as usize].fetch_add(1, Relaxed);
+        }
+    }
+
+    async fn watch(self: Arc<Self>, table: Fed, mut rng: StdRng) {
+        while rest(&self.load.stop, between(&mut rng, 100, 500)).await {
+            self.read(table, any_part(table, &mut rng), &mut rng).await;
+        }
+    }
+
+    async fn churn(self: Arc<Self>, first: Fed, mut rng: StdRng) -> Option<()> {
+        for table in (1..).map(|copy| Fed { copy, ..first }) {
+            self.define(&self.upstreams.create(table), &mut rng).await?;
+            let rows = if table.is_keyed { 0 } else { self.sent[table.system as usize].load(Relaxed) };
+            let limit = rows.max(300) / BACKFILL_SECONDS;
+            self.define(&format!("SET backfill_rate_limit = {limit}; {}", create_view(table)), &mut rng).await?;
+            let mut views_read = 0;
+            while views_read < 3 {
+                rest(&self.load.stop, between(&mut rng, 50, 300)).await.then_some(())?;
+                let part = any_part(table, &mut rng);
+                views_read += i32::from(self.read(table, part, &mut rng).await.is_some() && part == Part::View);
+            }
+            self.define(&format!("DROP TABLE IF EXISTS {table} CASCADE"), &mut rng).await?;
+        }
+        None
+    }
+
+    /// Repeats a statement that is safe to repeat, until it is acknowledged or the run ends.
+    async fn define(&self, sql: &str, rng: &mut StdRng) -> Option<()> {
+        while rest(&self.load.stop, RETRY).await {
+            let mut session = Session::new(&self.load, &self.load.any_worker(rng));
+            if session.connect().await && session.query(&format!("SET background_ddl = true; {sql}")).await.is_ok() {
+                return Some(());
+            }
+        }
+        None
+    }
+
+    /// Returns how many steps the rows that it read are after.
+    async fn read(&self, table: Fed, part: Part, rng: &mut StdRng) -> Option<i64> {
+        let mut session = Session::new(&self.load, &self.load.any_worker(rng));
+        session.connect().await.then_some(())?;
+        let is_watched = table.copy == 0 && table.is_keyed;
+        let told = if is_watched { self.upstreams.told(table.system).await } else { Rows::default() };
+        let own_offsets = format!("FROM seamline.source_offsets WHERE table_name = '{table}'");
+        let by_partition = format!("SELECT split_part(producer, '/', 2), last_offset + 1 {own_offsets}");
+        let queries = match table.system {
+            System::Kafka => [by_partition.clone(), by_partition],
+            System::Postgres => [format!("SELECT 0, last_offset {own_offsets}"), "SELECT * FROM fed_progress".into()],
+        };
+        let (began, mut answers) = (session.history.now(), <[Rows; 3]>::default());
+        let read = async {
+            session.query("BEGIN READ ONLY").await?;
+            for (sql, rows) in queries.into_iter().chain([table.query(part)]).zip(&mut answers) {
+                session.query(&sql).await?.iter().for_each(|row| rows.push((0..row.len()).map(|at| row.get(at))));
+            }
+            Ok(())
+        };
+        let outcome = read.await.err().unwrap_or(Outcome::Ok);
+        let [offsets, steps, rows] = answers;
+        let total = (outcome == Outcome::Ok).then(|| steps.parse().iter().filter_map(|lane| lane[1]).sum());
+        let call = session.call(began, outcome);
+        session.history.record(Event::FedRead(FedRead { call, table, part, told, offsets, steps, rows }));
+        total
+    }
+}
+
+fn create_view(table: Fed) -> String {
+    format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {table}_view AS {}", table.query(Part::Summary))
+}
+
+fn any_part(table: Fed, rng: &mut StdRng) -> Part {
+    let own = if table.is_keyed { Part::Rows } else { Part::Summary };
+    *[own, own, Part::View, Part::View, Part::Rejects].choose(rng).expect("there are some")
+}
