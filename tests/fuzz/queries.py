@@ -170,6 +170,9 @@ class Queries:
         name, kind, form = self.pick(choices)
         arguments = "*" if name == "count" and self.chance(0.4) else distinct + value.sql
         arguments += ", '-'" * (name == "string_agg") + order * name.endswith("_agg")
+        if name == "sum" and value.kind == "decimal" and not distinct and self.chance(0.5):
+            wide = self.pick([f"{value.sql}::numeric(38,2)", f"{value.sql}::numeric(30,2) * -123456789012345678901234567.5"])
+            arguments, form = wide, "round({} % 1000, 2)"
         only = f" FILTER (WHERE {self.test(scope, 0)})" if self.chance(0.2) else ""
         return Column(form.format(f"{name}({arguments}){only}{over}"), kind)
 

@@ -10,7 +10,9 @@ use super::signature::undefined;
 use super::{Binder, Clause};
 use crate::error::{GROUPING_ERROR, INVALID_COLUMN_REFERENCE, unsupported};
 use crate::rel::{Aggregate, Sort};
-use crate::scalar::{Arithmetic, Arrays, Calendar, Comparison, Documents, Fold, Function, Math, Scalar, Strings, Sums};
+use crate::scalar::{
+    Arithmetic, Arrays, Calendar, Comparison, Documents, Fold, Function, Math, Node, Scalar, Strings, Sums,
+};
 use crate::value::{Rounding, Type};
 
 /// The widest decimal that is summed as an integer. It leaves 14 digits for the number of rows.
@@ -41,6 +43,8 @@ impl Folds<'_> {
     fn sum(&mut self, value: Scalar) -> Scalar {
         if value.ty.digits().is_some_and(|(precision, _)| precision <= MAX_SUMMED_PRECISION) {
             return self.fold(Fold::Sum, value);
+        } else if let Some(sum) = self.sum_by_limbs(&value) {
+            return sum;
         }
         let ty = if value.ty.is_float() { Type::Double } else { value.ty.unbounded() };
         let mut value = value.cast(ty);
@@ -57,6 +61,37 @@ impl Folds<'_> {
             Some(scale) => Scalar::call(Function::Math(Math::Round(Rounding::Nearest)), vec![sum, scale], ty),
             None => sum,
         }
+    }
+
+    /// The sum of a wide decimal, or of a product of two that is too wide to be one. No row takes a numeric.
+    fn sum_by_limbs(&mut self, value: &Scalar) -> Option<Scalar> {
+        let as_decimal = |factor: &Scalar| {
+            let factor = if let Node::Call(Function::Cast, from) = &factor.node
+                && factor.ty == Type::Numeric
+            {
+                &from[0]
+            } else {
+                factor
+            };
+            factor
+                .ty
+                .digits()
+                .map(|(precision, scale)| (factor.clone().cast(Type::inferred(precision, scale)), precision, scale))
+        };
+        let (a, b) = match &value.node {
+            _ if self.distinct => return None,
+            Node::Call(Function::Arithmetic(Arithmetic::Multiply), factors) => {
+                (as_decimal(&factors[0])?, as_decimal(&factors[1])?)
+            }
+            _ => (as_decimal(value)?, as_decimal(&Scalar::literal(Type::inferred(1, 0), 1))?),
+        };
+        // A limb has over 19 digits.
+        let count = (a.1 + b.1).div_ceil(19);
+        let limbs = (0..count).map(|index| {
+            let limb = Function::Sums(Sums::Limb { index, is_top: index + 1 == count });
+            self.fold(Fold::Sum, Scalar::call(limb, vec![a.0.clone(), b.0.clone()], Type::inferred(20, 0)))
+        });
+        Some(Scalar::call(Function::Sums(Sums::FromLimbs(a.2 + b.2)), limbs.collect(), Type::Numeric))
     }
 
     fn average(&mut self, value: Scalar) -> Scalar {

@@ -378,7 +378,9 @@ impl Scalar {
             Node::Call(Calendar(self::Calendar::Truncate), arguments) => {
                 matches!(arguments[0].as_literal(), Some(Some("day" | "hour" | "minute" | "second")))
             }
-            Node::Call(Sums(sums), _) => *sums == self::Sums::ToTerms,
+            Node::Call(Sums(sums), _) => matches!(sums, self::Sums::ToTerms | self::Sums::Limb { .. }),
+            // The type of its result was chosen to have room.
+            Node::Call(Arithmetic(_), _) => matches!(self.ty, Type::Decimal { .. }),
             Node::Call(function, _) => {
                 matches!(function, And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key)
             }

@@ -2,8 +2,11 @@
 //!
 //! A float is an integer times a power of two, and a numeric is a few integers times powers of ten. Each power has a
 //! bucket. NaNs, infinities and the scales of numerics are counted in buckets of their own, so they can leave again.
+//!
+//! A decimal that is only too wide for a sum of its own is cut into *limbs* instead, each an integer that isn't.
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::i256;
 use num_bigint::BigInt;
 use num_traits::{Float, Signed, ToPrimitive, Zero};
 use seamline_core::Result;
@@ -11,7 +14,7 @@ use seamline_core::terms::{self, Term};
 use serde::{Deserialize, Serialize};
 
 use super::arithmetic::check_float;
-use crate::value::rows::Rows;
+use crate::value::rows::{Rows, reader};
 use crate::value::{Interval, Numeric, Rounding, Type, power_of_ten};
 
 /// With 53 bits of mantissa, this leaves a bucket room for 2^42 floats.
@@ -33,6 +36,13 @@ pub enum Sums {
     /// A double as a bigint that sorts the same.
     ToRank,
     FromRank,
+    /// Of the product of two scaled integers, the 64 bits at this index. With `is_top`, all from there up, with the sign.
+    Limb {
+        index: u8,
+        is_top: bool,
+    },
+    /// The sums of all limbs, from the lowest, as a numeric of this scale.
+    FromLimbs(u8),
 }
 
 impl Sums {
@@ -47,6 +57,15 @@ impl Sums {
             (Self::FromTerms, _, Type::Double) => rows.map(float_sum),
             (Self::FromTerms, _, Type::Numeric) => rows.map(|sum| Ok(numeric_sum(sum))),
             (Self::FromTerms, ..) => rows.map(|sum| Interval::checked([0, 1, 2].map(|part| amount(sum, part)))),
+            (Self::Limb { index, is_top }, ..) => rows.map2(|a: i128, b: i128| {
+                let limb = (i256::from_i128(a).wrapping_mul(i256::from_i128(b)) >> (64 * index)).as_i128();
+                Ok(if is_top { limb } else { i128::from(limb as u64) })
+            }),
+            (Self::FromLimbs(scale), ..) => {
+                let limbs = Vec::from_iter(rows.0.iter().rev().map(reader::<i128>));
+                let total = |row| limbs.iter().try_fold(BigInt::zero(), |total, limb| Some((total << 64) + limb(row)?));
+                rows.each(|row| Ok(total(row).map(|total| Numeric::new(total, scale.into()))))
+            }
             (Self::ToRank, ..) => rows.map(|value: f64| Ok(flip(value.to_bits() as i64))),
             (Self::FromRank, ..) => rows.map(|rank: i64| Ok(f64::from_bits(flip(rank) as u64))),
         }
