@@ -202,3 +202,21 @@ async fn a_manifest_does_not_repeat_the_blocks_of_long_runs() {
     }
     assert_eq!(committed(&Store::new(bucket, None).unwrap(), &second).await.unwrap(), Model::from_iter(rows));
 }
+
+#[tokio::test(start_paused = true)]
+async fn flushes_that_pile_up_share_their_objects_but_not_across_a_checkpoint() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let (mut state, mut model) = (state_in(&store), Model::new());
+    let append_and_flush = |state: &mut State, key| {
+        state.append(ID, Epoch(1), Block::pack(&sorted(&[((key, 0), 1)])));
+        state.flush_early([ID.relation].into_iter(), 1);
+    };
+    for key in 0..20 {
+        append_and_flush(&mut state, key);
+        model.insert((key, 0), 1);
+    }
+    let upload = state.checkpoint(Default::default(), Vec::new());
+    append_and_flush(&mut state, 20);
+    let upload = upload.await.unwrap();
+    assert_eq!((upload.manifest.object.sequence, committed(&store, &upload).await.unwrap()), (1, model));
+}

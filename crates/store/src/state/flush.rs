@@ -32,8 +32,30 @@ pub(super) struct Checkpoint {
     pub done: oneshot::Sender<Upload>,
 }
 
+impl Flush {
+    fn extend(&mut self, next: Self) {
+        let places: BTreeMap<_, usize> =
+            self.runs.iter().map(|(arrangement, _)| Arc::as_ptr(arrangement)).zip(0..).collect();
+        for (arrangement, runs) in next.runs {
+            match places.get(&Arc::as_ptr(&arrangement)) {
+                Some(&place) => self.runs[place].1.extend(runs),
+                None => self.runs.push((arrangement, runs)),
+            }
+        }
+        self.backlogs.extend(next.backlogs);
+        self.checkpoint = next.checkpoint;
+    }
+}
+
 pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Flush>) -> Result<()> {
-    while let Some(Flush { runs, backlogs, checkpoint }) = queue.recv().await {
+    while let Some(mut flush) = queue.recv().await {
+        // Each costs a round trip to the bucket, so those that have piled up go together; but none with an earlier commit.
+        while flush.checkpoint.is_none()
+            && let Ok(next) = queue.try_recv()
+        {
+            flush.extend(next);
+        }
+        let Flush { runs, backlogs, checkpoint } = flush;
         let (began, all_bytes) = (Instant::now(), runs.iter().map(|(_, runs)| super::bytes(runs)).sum::<u64>());
         let traces = runs.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone()));
         let traces = traces.chain(backlogs.iter().map(|slot| slot.lock().clone())).collect();
