@@ -234,6 +234,7 @@ impl Leader {
                     Progress::Ran(epoch, report) => run.ran(now, epoch, report, &mut self.builds),
                     Progress::Uploaded(upload) => out.extend(run.uploaded(now, worker, upload)),
                     Progress::Hurry(after) => run.hurry(after),
+                    Progress::Nudge(after) => run.nudge(after),
                     Progress::Awaited(epoch) => run.await_commit(epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(run.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(run.sources_down.remove(&(table, worker))),

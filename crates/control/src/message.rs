@@ -64,6 +64,8 @@ pub enum Progress {
     Uploaded(Upload),
     /// It has work for the barrier after this epoch's, which shouldn't wait for the timer.
     Hurry(Epoch),
+    /// The same, but the work is only a backfill's.
+    Nudge(Epoch),
     /// A statement is waiting for the commit of this epoch.
     Awaited(Epoch),
     /// Why it can't reach this table's source, or that it can again.

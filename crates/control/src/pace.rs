@@ -18,6 +18,8 @@ use crate::Settings;
 const MAX_IN_FLIGHT: usize = 2;
 /// Intakes are spaced so as to take one part in this many of the time, if they can.
 const INTAKE_SPACING: u32 = 20;
+/// A rest is this many times as long as an epoch that only carries what backfills have made.
+const REST: u32 = 2;
 
 /// A barrier that is due.
 pub(crate) struct Beat {
@@ -42,6 +44,9 @@ pub(crate) struct Pace {
     next_timed: Duration,
     /// Whether the next barrier should go as soon as the workers are idle.
     hurried: bool,
+    /// Whether it should go once they have also rested, and how long the last epoch without an intake took.
+    nudged: bool,
+    bare_took: Duration,
     /// The last barrier sent that commits, when its last intake was, and the timed barriers since.
     last_commit: (Epoch, Duration),
     timed_since_commit: u32,
@@ -67,6 +72,8 @@ impl Pace {
             is_intake_called_for: false,
             next_timed: now + settings.barrier_interval,
             hurried: false,
+            nudged: false,
+            bare_took: Duration::ZERO,
             last_commit: (start, now),
             timed_since_commit: 0,
             awaited: start,
@@ -93,15 +100,19 @@ impl Pace {
         let before = std::mem::replace(&mut self.finished_at, now);
         let (sent_at, was_intake) = self.in_flight.pop_front().expect("its barrier");
         let took = now - before.max(sent_at);
-        if was_intake {
-            self.intake_took = took;
-        }
+        *if was_intake { &mut self.intake_took } else { &mut self.bare_took } = took;
         (now - before, took)
     }
 
     /// Does nothing if the barrier that follows `after` has already gone.
     pub(crate) fn hurry(&mut self, after: Epoch) {
         self.hurried |= after >= self.sent;
+    }
+
+    /// The same, but the barrier waits for a rest. Among many workers some backfill always wants one, and epochs that
+    /// came back to back would leave the backfills no time.
+    pub(crate) fn nudge(&mut self, after: Epoch) {
+        self.nudged |= after >= self.sent;
     }
 
     pub(crate) fn await_commit(&mut self, epoch: Epoch) {
@@ -116,19 +127,20 @@ impl Pace {
         self.forced = true;
     }
 
-    /// When the timer will call for a barrier, unless that has to wait for the workers anyway.
+    /// When the timer or a nudge will call for a barrier, unless that has to wait for the workers anyway.
     pub(crate) fn deadline(&self) -> Option<Duration> {
-        (self.in_flight.len() < MAX_IN_FLIGHT).then_some(self.next_timed)
+        let rested = (self.nudged && self.in_flight.is_empty()).then(|| self.finished_at + self.bare_took * REST);
+        (self.in_flight.len() < MAX_IN_FLIGHT).then(|| rested.map_or(self.next_timed, |at| at.min(self.next_timed)))
     }
 
     /// The barrier to send now, if any. It can't commit while another commit is in flight. The regular commit comes
     /// sooner by `lead`, if early commits are allowed.
     pub(crate) fn next(&mut self, now: Duration, committing: bool, lead: Duration) -> Option<Beat> {
         let Settings { barrier_interval, commit_every, early_commit, .. } = self.settings;
-        let timed = now >= self.deadline()?;
+        let (is_time, timed) = (now >= self.deadline()?, now >= self.next_timed);
         let may_commit = !committing && self.open_transactions == 0 && (self.forced || !self.held);
         let urgent = may_commit && (self.forced || early_commit && self.awaited > self.last_commit.0);
-        if !(timed || urgent || self.hurried && self.finished == self.sent) {
+        if !(is_time || urgent || self.hurried && self.finished == self.sent) {
             return None;
         }
         if timed {
@@ -137,7 +149,7 @@ impl Pace {
             let on_time = now < self.next_timed + barrier_interval / 2;
             self.next_timed = if on_time { self.next_timed } else { now } + barrier_interval;
         }
-        (self.sent, self.hurried) = (self.sent.next(), false);
+        (self.sent, self.hurried, self.nudged) = (self.sent.next(), false, false);
 
         let between = self.between_commits().saturating_sub(if early_commit { lead } else { Duration::ZERO });
         let due = self.timed_since_commit >= commit_every || now >= self.last_commit.1 + between;

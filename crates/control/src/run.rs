@@ -229,6 +229,10 @@ impl Run {
         }
     }
 
+    pub(crate) fn nudge(&mut self, after: Epoch) {
+        self.pace.nudge(after);
+    }
+
     pub(crate) fn hurry(&mut self, after: Epoch) {
         self.pace.hurry(after);
     }

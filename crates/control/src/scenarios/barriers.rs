@@ -35,6 +35,14 @@ fn hurried_barriers_do_not_bring_the_commit_forward() {
 }
 
 #[test]
+fn a_backfill_gets_its_barrier_after_a_rest_twice_as_long_as_the_last() {
+    let mut story = Story::running(true);
+    story.wait(250).stall(RAN).wait(350).resume().expect("2; 3");
+    story.stall(RAN).report("a", Progress::Nudge(Epoch(3))).wait(20).resume().expect("4");
+    story.report("a", Progress::Nudge(Epoch(4))).wait(39).expect("").wait(1).expect("5");
+}
+
+#[test]
 fn a_hold_is_answered_once_the_last_commit_is_in() {
     let mut story = Story::running(true);
     story.stall(LOG).command(Command::Flush).command(Command::HoldCommits(true)).expect("2!");

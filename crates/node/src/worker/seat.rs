@@ -143,7 +143,7 @@ impl Seat {
                 Some(barrier) = barriers.recv() => barrier,
                 idle = dataflow.idle() => {
                     idle?;
-                    self.leader.report(Progress::Hurry(last));
+                    self.leader.report(Progress::Nudge(last));
                     continue;
                 }
             };
