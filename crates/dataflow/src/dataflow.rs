@@ -171,7 +171,7 @@ impl Dataflow {
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         let report = EpochReport {
             row_count,
-            most_runs: self.state.most_runs(|id| builds.iter().all(|build| build.view != id)),
+            most_runs: self.state.most_runs(),
             builds,
             threads: self.host.threads,
             store_free_bytes,

@@ -115,7 +115,8 @@ impl Scheduler {
         // Smaller flushes than this would only seem slower still, in a store that takes a while to answer.
         let in_time = speed.map_or(most, |speed| (speed as f64 * SECONDS_FOR_A_FLUSH).max(most / 16.0));
         self.flush_bytes = in_time.min(most * self.allowance.share).ceil() as u64;
-        state.flush_early(unfinished(views), self.flush_bytes);
+        state.set_unfinished(unfinished(views).collect());
+        state.flush_early(self.flush_bytes);
     }
 
     /// Starts as many steps as there is room for, between two epochs. Says whether they wait for a flush.

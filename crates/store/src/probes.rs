@@ -56,7 +56,11 @@ impl<'a> Probes<'a> {
             let Some((_, rows)) = partitions.next_if(|(other, _)| other == partition && !is_gone(*other)) else {
                 continue;
             };
-            let keys = keys.start.max(wanted.start)..keys.end.min(wanted.end);
+            let mut keys = keys.start.max(wanted.start)..keys.end.min(wanted.end);
+            // Where keys grow with time, most that are written lie above all but the latest runs.
+            if ours.compare(rows.end - 1, &self.columns, keys.end - 1).is_lt() {
+                keys.end = gallop(keys.clone(), |key| ours.compare(rows.end - 1, &self.columns, key).is_ge());
+            }
             if keys.len() >= 4 * IN_STEP && rows.len() <= keys.len() * 16 {
                 self.walk(&ours, keys, rows, &mut found);
             } else {

@@ -140,6 +140,26 @@ async fn a_checkpoint_holds_just_its_epoch_and_needs_only_the_objects_that_it_re
 }
 
 #[tokio::test(start_paused = true)]
+async fn runs_do_not_pile_up_without_idle_time_unless_their_view_is_unfinished() {
+    let never_driven = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    for is_unfinished in [false, true] {
+        let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+        let sizes = Sizes { small_merge_rows: 1, ..Sizes::default() };
+        let mut state = State::new(store, (Generation(1), 0), sizes, &Handle::current(), never_driven.handle());
+        state.create(ID, Arc::new(layout()));
+        state.set_unfinished(is_unfinished.then_some(ID.relation).into_iter().collect());
+        for key in 0..50 {
+            state.append(ID, Epoch::default(), Block::pack(&sorted(&[((key, 0), 1)])));
+            checkpoint(&mut state).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        state.set_unfinished(Default::default());
+        assert!(if is_unfinished { state.most_runs() == 50 } else { state.most_runs() < 6 });
+    }
+    never_driven.shutdown_background();
+}
+
+#[tokio::test(start_paused = true)]
 async fn compaction_keeps_stored_rows_and_objects_in_line_with_live_rows() {
     let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
     let mut state = state_in(&store);

@@ -4,6 +4,8 @@
 //! for each tier. Among large runs, where a merge costs most and lookups gain no more, it is eight.
 //! Two more rules reclaim space that tiers alone would leave for ever: see [`due`].
 //!
+//! Large merges take only idle time, until they are overdue. Otherwise a cluster that is never idle would get ever slower.
+//!
 //! A run that turns out to be damaged is never merged again, and harms only those who need its rows.
 
 use std::collections::BTreeMap;
@@ -13,7 +15,7 @@ use seamline_core::{ObjectName, Result};
 
 use super::{Arrangement, Shared};
 use crate::run::{Entry, Run};
-use crate::{Cut, Key, Store, Trace};
+use crate::{ArrangementId, Cut, Key, Store, Trace};
 
 const SMALL_FAN_IN: u64 = 4;
 const LARGE_FAN_IN: u64 = 8;
@@ -28,6 +30,8 @@ pub(super) enum Lane {
     Small,
     /// One large one at a time.
     Large,
+    /// The same, of tiers that have outgrown their fan-in by half. An unfinished view's are never overdue.
+    Overdue,
 }
 
 pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
@@ -78,18 +82,23 @@ async fn read_through(store: &Store, trace: &Trace) -> Result<()> {
 }
 
 fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Vec<Arc<Run>>)> {
-    let arrangements: Vec<_> = shared.arrangements.lock().values().cloned().collect();
+    let (arrangements, unfinished) = (shared.arrangements.lock().clone(), shared.unfinished.lock().clone());
     let mut live_bytes = BTreeMap::new();
-    for arrangement in &arrangements {
+    for arrangement in arrangements.values().filter(|_| lane != Lane::Overdue) {
         for extent in arrangement.runs.lock().stored.iter().flat_map(|run| &run.entries).filter_map(Entry::extent) {
             *live_bytes.entry(extent.object).or_default() += extent.len;
         }
     }
     let in_lane = |runs: &Vec<Arc<Run>>| (rows(runs) < shared.objects.sizes.small_merge_rows) == (lane == Lane::Small);
-    let claim = |arrangement: Arc<Arrangement>| {
+    let claim = |(id, arrangement): (ArrangementId, Arc<Arrangement>)| {
         let mut runs = arrangement.runs.lock();
         let free: Vec<_> = runs.stored.iter().filter(|run| !contains(&runs.merging, run)).cloned().collect();
-        let inputs = due(&free, runs.merging.is_empty(), &live_bytes).into_iter().find(in_lane)?;
+        let merges = match lane {
+            Lane::Overdue if unfinished.contains(&id.relation) => return None,
+            Lane::Overdue => full_tiers(&free, 1.5),
+            Lane::Small | Lane::Large => due(&free, runs.merging.is_empty(), &live_bytes),
+        };
+        let inputs = merges.into_iter().find(in_lane)?;
         runs.merging.extend(inputs.iter().cloned());
         drop(runs);
         Some((arrangement, inputs))
@@ -108,12 +117,7 @@ fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -
         due.push(runs.to_vec());
     }
 
-    let mut tiers = BTreeMap::<_, Vec<_>>::new();
-    for run in runs {
-        let fan_in = if run.size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
-        tiers.entry((fan_in, run.size.rows.max(256).ilog(fan_in))).or_default().push(run.clone());
-    }
-    due.extend(tiers.into_iter().filter(|((fan_in, _), tier)| tier.len() as u64 >= *fan_in).map(|(_, tier)| tier));
+    due.extend(full_tiers(runs, 1.0));
 
     // A small run can be all that keeps a large shared object alive.
     let strands = |run: &Arc<Run>| {
@@ -123,6 +127,17 @@ fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -
     let stranding: Vec<_> = runs.iter().filter(|run| strands(run)).cloned().collect();
     due.extend((!stranding.is_empty()).then_some(stranding));
     due
+}
+
+/// The tiers that have `times` their fan-in, the smallest first.
+fn full_tiers(runs: &[Arc<Run>], times: f64) -> Vec<Vec<Arc<Run>>> {
+    let mut tiers = BTreeMap::<_, Vec<_>>::new();
+    for run in runs {
+        let fan_in = if run.size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
+        tiers.entry((fan_in, run.size.rows.max(256).ilog(fan_in))).or_default().push(run.clone());
+    }
+    let full = tiers.into_iter().filter(|((fan_in, _), tier)| tier.len() as f64 >= *fan_in as f64 * times);
+    full.map(|(_, tier)| tier).collect()
 }
 
 fn rows(runs: &[Arc<Run>]) -> u64 {

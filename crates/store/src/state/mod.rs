@@ -66,6 +66,8 @@ pub struct State {
 struct Shared {
     objects: Objects,
     arrangements: Mutex<BTreeMap<ArrangementId, Arc<Arrangement>>>,
+    /// The views whose arrangements no epoch reads yet.
+    unfinished: Mutex<BTreeSet<RelationId>>,
     unflushed_bytes: AtomicU64,
     /// See [`State::flush_bytes_per_second`]; 0 until it is known.
     flush_speed: AtomicU64,
@@ -120,6 +122,7 @@ impl State {
         let shared = Arc::new(Shared {
             objects: Objects::new(store, generation, worker, sizes),
             arrangements: Mutex::default(),
+            unfinished: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
             flush_speed: AtomicU64::new(0),
             stored: watch::Sender::new(()),
@@ -128,6 +131,7 @@ impl State {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(flush::run(shared.clone(), queue), foreground);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), foreground);
+        tasks.spawn_on(compaction::run(shared.clone(), Lane::Overdue), foreground);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), background);
         Self { shared, backlogs: BTreeMap::new(), flushes, fresh_bytes: 0, fresh_epochs: 0, tasks }
     }
@@ -234,16 +238,22 @@ impl State {
         Some(self.shared.flush_speed.load(Ordering::Relaxed)).filter(|&speed| speed > 0)
     }
 
-    /// The most stored runs in any one arrangement of the relations that `count`.
-    pub fn most_runs(&self, count: impl Fn(RelationId) -> bool) -> usize {
-        let arrangements = self.shared.arrangements.lock();
-        let counted = arrangements.iter().filter(|(id, _)| count(id.relation));
+    /// Says which views are unfinished.
+    pub fn set_unfinished(&mut self, views: BTreeSet<RelationId>) {
+        *self.shared.unfinished.lock() = views;
+    }
+
+    /// The most stored runs in any one arrangement, but for unfinished views'.
+    pub fn most_runs(&self) -> usize {
+        let (arrangements, unfinished) = (self.shared.arrangements.lock(), self.shared.unfinished.lock().clone());
+        let counted = arrangements.iter().filter(|(id, _)| !unfinished.contains(&id.relation));
         counted.map(|(_, arrangement)| arrangement.runs.lock().stored.len()).max().unwrap_or(0)
     }
 
-    /// Flushes these relations ahead of the others, if that comes to `at_least_bytes`.
-    pub fn flush_early(&mut self, relations: impl Iterator<Item = RelationId>, at_least_bytes: u64) {
-        let arrangements: Vec<_> = relations.flat_map(|relation| self.of(relation)).collect();
+    /// Flushes the unfinished views ahead of the others, if that comes to `at_least_bytes`.
+    pub fn flush_early(&mut self, at_least_bytes: u64) {
+        let unfinished = self.shared.unfinished.lock().clone();
+        let arrangements: Vec<_> = unfinished.into_iter().flat_map(|view| self.of(view)).collect();
         let fresh_bytes: u64 = arrangements.iter().map(|arrangement| arrangement.fresh_bytes()).sum();
         if fresh_bytes >= at_least_bytes.max(1) {
             self.fresh_bytes -= fresh_bytes;
