@@ -7,6 +7,9 @@ some of it is uncommitted. We read through thirty real bugs of RisingWave's back
 ways or by neither, or a barrier that waited for a read. The rule, in `dataflow/src/backfill/mod.rs`, is meant to make
 whole classes of them impossible, and to be the only one.
 
+A *read-ahead* is what a step was called while epochs still did half of the work. [lane.md](lane.md) says why they no
+longer do; the patches described here went with that.
+
 ## Decisions
 
 **The rule is about operators, not rows.** We started from "the view has received the covered rows". Stated as "the flow

@@ -106,6 +106,9 @@ pub struct Options {
     /// Write staleness and the backfills' progress over time to this file, as CSV
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
+    /// More flags for `seamline up`, such as --store
+    #[arg(last = true, conflicts_with = "connect")]
+    up: Vec<String>,
 }
 
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
@@ -153,7 +156,8 @@ pub fn bench(options: Options) -> Result<ExitCode> {
             (scenario == Scenario::KillLeader, "--coordinators=2"),
             (options.unprotected, "--protection=off"),
         ];
-        let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then_some(flag)).collect();
+        let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then(|| flag.into()));
+        let flags = flags.chain(options.up.clone()).collect();
         let place = if cores.is_some() { "on cores of their own" } else { "sharing too few cores with the load" };
         println!("{workers} workers x {threads} threads with {memory} each, {place}");
         let mut local = Local::start(&Size { workers, threads, memory: memory.into(), flags }, cores).await?;

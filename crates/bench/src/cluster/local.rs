@@ -29,7 +29,7 @@ pub struct Size {
     /// The memory of each, such as `4GiB`.
     pub memory: String,
     /// Any other flags for `seamline up`.
-    pub flags: Vec<&'static str>,
+    pub flags: Vec<String>,
 }
 
 /// Some of the machine's cores.
