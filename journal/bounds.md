@@ -6,8 +6,8 @@
 
 | | first try, MiB | now | what it took |
 | --- | --: | --: | --- |
-| a join key and a group of 400 MB, with a cache of 64 MiB | 356 | 248 | see below |
-| 60 streams of 5 MB batches | 580 | under 170 | reading gRPC's frames ourselves |
+| a join key and a group of 400 MB, with a cache of 64 MiB | 356 | under 250 | see below |
+| 60 streams of 5 MB batches | 580 | under 175 | reading gRPC's frames ourselves |
 | an `INSERT` with 18 MB of `VALUES` | 3,020 | refused | a syntax tree is 160 times its text |
 
 **A statement that is too large is refused, and not spilled.** It lies in one epoch, which every view must then work
