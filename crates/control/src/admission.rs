@@ -14,7 +14,10 @@ use seamline_core::{BuildProgress, EpochReport};
 const MOST_BUSY: f64 = 0.9;
 /// With this much room, there is no need to look twice.
 const AT_EASE: f64 = 0.5;
-/// A view that takes less of a thread than this is ready as soon as it is built.
+/// Shorter epochs don't count as busy. They come back to back only because somebody has asked for them.
+const LONG_EPOCH: Duration = Duration::from_millis(50);
+/// A view that takes less of a thread than this is let in however busy the cluster is; and than this, without a second look.
+const NEGLIGIBLE: f64 = 0.03;
 const SLIGHT: f64 = 0.15;
 /// One that takes this much, and is costly, strains the cluster.
 const HEAVY: f64 = 0.75;
@@ -76,7 +79,7 @@ pub(crate) struct Load {
 impl Load {
     pub(crate) fn observe(&mut self, lap: Lap, reports: &[EpochReport]) {
         lap.average(&mut self.changes_per_second, lap.changes as f64);
-        lap.average(&mut self.busy, lap.took.as_secs_f64());
+        lap.average(&mut self.busy, if lap.took >= LONG_EPOCH { lap.took.as_secs_f64() } else { 0.0 });
         self.threads = reports.iter().map(|report| report.threads).min().unwrap_or(1);
         lap.count(&mut self.pushing_back, reports.iter().any(|report| report.pushed_back));
         self.pushing_back = self.pushing_back.min(BULK_LOAD + 5 * MOMENT);
@@ -102,6 +105,8 @@ pub(crate) struct Admission {
     /// For how long it has mostly been costly and heavy, and for how long held up for lack of room.
     strain: Duration,
     waited: Duration,
+    /// Room has to last a while, as the load comes in bursts.
+    crowded_until: Duration,
     is_crowded: bool,
     built_at: Option<Duration>,
 }
@@ -127,8 +132,11 @@ impl Admission {
 
         let is_trailing = parts.iter().any(|part| part.is_trailing);
         let lacks_room = load.with(self.threads) > MOST_BUSY;
-        let is_kept_out = is_built && self.threads >= SLIGHT && load.pushing_back < BULK_LOAD;
-        self.is_crowded = lacks_room && (is_trailing || is_kept_out);
+        let is_kept_out = is_built && self.threads >= NEGLIGIBLE && load.pushing_back < BULK_LOAD;
+        if lacks_room && (is_trailing || is_kept_out) {
+            self.crowded_until = lap.now + 3 * MOMENT / 2;
+        }
+        self.is_crowded = lap.now < self.crowded_until;
         lap.count(&mut self.waited, self.is_crowded);
         let (threads, busy) = (self.threads, load.busy.min(1.0) * 100.0);
         if self.strain >= MAX_STRAIN {
@@ -151,11 +159,16 @@ impl Admission {
         self.is_crowded
     }
 
-    /// Whether the view, all of which is built and has caught up, may become ready.
-    pub(crate) fn admits(&mut self, now: Duration, load: Load) -> bool {
+    /// Whether the view, all of which is built and has caught up, may become ready. If so, it is part of the `load`
+    /// that the next view has to fit beside.
+    pub(crate) fn admits(&mut self, now: Duration, load: &mut Load) -> bool {
         let is_watched = now >= *self.built_at.get_or_insert(now) + MOMENT * if self.is_costly() { 2 } else { 1 };
         let is_plain = !self.is_costly() && (self.threads < SLIGHT || load.with(self.threads) < AT_EASE);
-        now >= self.trial_ends && self.strain.is_zero() && !self.is_crowded && (is_plain || is_watched)
+        let admits = now >= self.trial_ends && self.strain.is_zero() && !self.is_crowded && (is_plain || is_watched);
+        if admits {
+            load.busy = load.with(self.threads);
+        }
+        admits
     }
 
     fn is_costly(&self) -> bool {

@@ -122,7 +122,7 @@ impl Builds {
                 Some(reason) => ViewState::Failed(reason),
                 None if !is_done => continue,
                 None if !is_last => ViewState::Backfilling { stage: stage + 1 },
-                None if admission.admits(lap.now, self.load) => {
+                None if admission.admits(lap.now, &mut self.load) => {
                     ViewState::Ready { rows_scanned: self.builds[&id].rows_scanned }
                 }
                 None => continue,

@@ -67,7 +67,7 @@ fn crowded(epochs: usize, symptoms: fn(&Barrier, &mut EpochReport)) -> Story {
 fn an_ordinary_view_waits_for_a_high_load_to_pass() {
     let mut story = crowded(100, |_, report| upkeep(report, 200_000, 200));
     story.expect_views("v stage1 10/16 live load");
-    story.symptoms(|_, report| upkeep(report, 20_000, 20)).resume().wait(2000);
+    story.symptoms(|_, report| upkeep(report, 20_000, 20)).resume().wait(3000);
     assert_eq!(committed_state(&story), "ready");
 }
 
