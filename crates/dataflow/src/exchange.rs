@@ -67,6 +67,10 @@ pub(crate) struct Arrived {
 }
 
 impl Arrived {
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty() && self.loose.is_empty()
+    }
+
     pub fn add(&mut self, piece: Piece) {
         match piece.rows {
             Form::Block(block) => self.blocks.push(block),

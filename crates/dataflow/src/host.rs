@@ -60,7 +60,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             sizes: Sizes::default(),
-            step_rows: 1 << 20,
+            step_rows: 1 << 22,
             batch_rows: 1 << 17,
             sort_rows: 1 << 16,
             max_pairs: 1 << 30,

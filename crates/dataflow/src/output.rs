@@ -18,6 +18,9 @@ use crate::meter::Meter;
 use crate::scalar::{Scalar, truth};
 use crate::{Host, spread};
 
+/// Hashing isn't worth setting up for fewer rows than a full sort's over this.
+const FEWEST_TO_COMBINE: usize = 256;
+
 /// One use of a flow's output.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sink {
@@ -79,6 +82,12 @@ struct Buffer {
     bytes: usize,
 }
 
+impl Buffer {
+    fn waiting_rows(&self) -> usize {
+        self.waiting.iter().map(Changes::len).sum()
+    }
+}
+
 impl<'a> Output<'a> {
     pub fn new(
         host: &'a Host,
@@ -99,9 +108,8 @@ impl<'a> Output<'a> {
             let changes = sink.steps.iter().fold(changes.clone(), |changes, step| self.apply(step, changes));
             self.meter.hold(changes.bytes() as i64);
             self.buffers[index].bytes += changes.bytes();
-            let waiting = &mut self.buffers[index].waiting;
-            waiting.extend((!changes.is_empty()).then_some(changes));
-            if waiting.iter().map(Changes::len).sum::<usize>() >= self.host.tuning.sort_rows && !self.combine(index) {
+            self.buffers[index].waiting.extend((!changes.is_empty()).then_some(changes));
+            if self.buffers[index].waiting_rows() >= self.host.tuning.sort_rows && !self.combine(index) {
                 self.sort(index);
             }
         }
@@ -120,7 +128,12 @@ impl<'a> Output<'a> {
     }
 
     pub fn finish(mut self) -> Vec<Piece> {
-        (0..self.sinks.len()).for_each(|sink| self.sort(sink));
+        for sink in 0..self.sinks.len() {
+            if self.buffers[sink].waiting_rows() > self.host.tuning.sort_rows / FEWEST_TO_COMBINE {
+                self.combine(sink);
+            }
+            self.sort(sink);
+        }
         if !self.errors.is_empty() {
             let states = StringArray::from_iter_values(self.errors.keys().map(|(state, _)| state));
             let messages = StringArray::from_iter_values(self.errors.keys().map(|(_, message)| message));
@@ -157,8 +170,9 @@ impl<'a> Output<'a> {
         if buffer.combined.is_none() && !buffer.is_diverse {
             buffer.combined = Combiner::new(&self.sinks[sink].target.layout);
         }
+        let added = buffer.waiting_rows();
         let Some(combiner) = &mut buffer.combined else { return false };
-        let (before, added) = (combiner.rows(), buffer.waiting.iter().map(Changes::len).sum::<usize>());
+        let before = combiner.rows();
         let added_bytes: usize = buffer.waiting.iter().map(Changes::bytes).sum();
         buffer.waiting.drain(..).for_each(|changes| combiner.add(&changes));
         let freed = added_bytes - added_bytes * (combiner.rows() - before) / added;

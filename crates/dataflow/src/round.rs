@@ -7,7 +7,7 @@
 //! An unfinished view does no work here. What its steps have produced in the background is only carried along.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use futures::future::try_join_all;
 use seamline_core::{Ownership, RelationId, Result};
@@ -45,7 +45,7 @@ impl Rounds<'_> {
         failed: &mut Option<RelationId>,
     ) -> Result<Vec<(ArrangementId, Block)>> {
         let rounds: BTreeSet<_> = self.flows().map(|flow| flow.round).chain(cargo.keys().copied()).collect();
-        let read: BTreeSet<_> = self.flows().flat_map(|flow| &flow.inputs).copied().collect();
+        let read = LazyLock::new(|| BTreeSet::from_iter(self.flows().flat_map(|flow| &flow.inputs).copied()));
         let mut packing = Vec::new();
         for (id, changes) in delta.iter().flat_map(|(id, parts)| parts.iter().map(|part| (*id, part.clone()))) {
             packing.push(run_on(&self.host.foreground, async move { Ok((id, Block::pack(&changes))) }));
@@ -64,13 +64,14 @@ impl Rounds<'_> {
             for piece in pieces {
                 arrived.entry(piece.id).or_default().add(piece);
             }
-            // A backfill's bulk goes in as it came: no flow is waiting to read it, so its merge is left to the flush.
+            // What no flow is waiting to read needn't be unpacked. The merge of a backfill's bulk is left to the flush.
             for (&id, Arrived { blocks, .. }) in arrived.iter_mut().filter(|(id, _)| !read.contains(id)) {
-                if blocks.iter().map(Block::rows).sum::<usize>() > self.host.tuning.batch_rows {
+                if blocks.len() == 1 || blocks.iter().map(Block::rows).sum::<usize>() > self.host.tuning.batch_rows {
                     appends.extend(blocks.drain(..).map(|block| (id, block)));
                 }
             }
-            let merging = arrived.into_iter().map(|(id, pieces)| self.merge(id, pieces));
+            let merging =
+                arrived.into_iter().filter(|(_, pieces)| !pieces.is_empty()).map(|(id, pieces)| self.merge(id, pieces));
             for (id, changes, block) in try_join_all(merging).await? {
                 delta.entry(id).or_default().push(changes);
                 appends.push((id, block));
@@ -89,10 +90,10 @@ impl Rounds<'_> {
 
     /// Starts to update a flow, if any of its inputs has changed.
     fn update(&self, flow: &Arc<Flow>, delta: &Delta) -> Option<impl Future<Output = Result<Vec<Piece>>> + use<>> {
-        let changes: Vec<_> = flow.inputs.iter().map(|input| delta.get(input).cloned().unwrap_or_default()).collect();
-        if changes.iter().flatten().all(Sorted::is_empty) {
+        if flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty) {
             return None;
         }
+        let changes = flow.inputs.iter().map(|input| delta.get(input).cloned().unwrap_or_default()).collect();
         let before = flow.inputs.iter().map(|&input| self.state.trace(input)).collect();
         let update = Update { before, changes, region: Region::outside(Vec::new()) };
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());

@@ -25,7 +25,7 @@ use crate::backfill::{Backfill, Lags, Pace, Ticket};
 use crate::host::run_on;
 use crate::request::step_at;
 use crate::view::View;
-use crate::{Caller, Host, Spending};
+use crate::{Caller, Host, Spending, Tuning};
 
 type Views = BTreeMap<RelationId, View>;
 
@@ -211,10 +211,14 @@ impl Scheduler {
         build.backfills.iter().find_map(|(&index, backfill)| {
             let flow = &view.graph.flows[index];
             let allowance = if flow.upstream().is_some() { build.pace.allowance() } else { usize::MAX };
-            let max_rows = allowance.min(self.host.tuning.step_rows);
-            let count = partitions_with(max_rows, state.trace(flow.inputs[0]).stored_rows(), backfill);
-            let unscanned = backfill.free().filter(|(_, progress)| !progress.uncovered.is_empty());
-            let partitions: BTreeSet<_> = unscanned.map(|(partition, _)| partition).take(count).collect();
+            let all_rows = state.trace(flow.inputs[0]).stored_rows();
+            let unscanned = || backfill.free().filter(|(_, progress)| !progress.uncovered.is_empty());
+            // Large steps add up more rows before they send them. They shrink toward the end, to keep all threads busy.
+            let rows_left = all_rows as usize * unscanned().count() / backfill.progress().len().max(1);
+            let Tuning { step_rows, batch_rows, .. } = self.host.tuning;
+            let max_rows = (rows_left / (2 * self.host.threads)).max(2 * batch_rows).min(step_rows).min(allowance);
+            let count = partitions_with(max_rows, all_rows, backfill);
+            let partitions: BTreeSet<_> = unscanned().map(|(partition, _)| partition).take(count).collect();
             (max_rows > 0 && !partitions.is_empty()).then_some(Choice { flow: index, partitions, max_rows })
         })
     }

@@ -139,12 +139,20 @@ impl Sorted {
 
     /// Each partition that has rows, with them.
     pub(crate) fn by_partition(&self) -> impl Iterator<Item = (Partition, Range<usize>)> {
+        let (partitions, mut ends) = (self.partitions(), Vec::new());
+        let span = partitions.first().zip(partitions.last()).map_or(0, |(first, last)| usize::from(last - first) + 1);
+        if partitions.len() < span * 32 {
+            let is_last = partitions.iter().zip(&partitions[1..]).map(|(this, next)| this != next).chain([true]);
+            ends.extend(order::indices_of(&Vec::from_iter(is_last)).into_iter().map(|last| last as usize + 1));
+        } else {
+            while let start = ends.last().copied().unwrap_or(0)
+                && let Some(partition) = partitions.get(start)
+            {
+                ends.push(order::gallop(start..partitions.len(), |row| partitions[row] == *partition));
+            }
+        }
         let mut start = 0;
-        std::iter::from_fn(move || {
-            let partition = *self.partitions.get(start)?;
-            let end = order::gallop(start..self.len(), |row| self.partitions[row] == partition);
-            Some((partition, std::mem::replace(&mut start, end)..end))
-        })
+        ends.into_iter().map(move |end| (partitions[end - 1], std::mem::replace(&mut start, end)..end))
     }
 
     /// The rows at rising `indices`.

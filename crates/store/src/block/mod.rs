@@ -9,6 +9,7 @@
 
 mod check;
 mod integers;
+mod places;
 mod strings;
 mod unpack;
 

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use arrow::datatypes::ArrowNativeType;
 use serde::{Deserialize, Serialize};
 
 use super::integers::{Integers, Plane};
+use super::places::Places;
 use crate::order::{Column, Dictionary};
 
 const SHORT: usize = 16;
@@ -85,45 +87,37 @@ impl<'a> Strings<'a> {
                 || str::from_utf8(bytes).is_ok_and(|text| offsets.clone().all(|at| text.is_char_boundary(at - start))))
     }
 
-    /// Appends the strings of all `ranges` to `bytes`, and tells `ended` the length of `bytes` after each.
-    #[inline]
-    pub(super) fn unpack(
-        self,
-        ranges: impl Iterator<Item = Range<usize>> + Clone,
-        bytes: &mut Vec<u8>,
-        mut ended: impl FnMut(usize),
-    ) {
-        let Some(codes) = self.codes else {
-            for rows in ranges {
-                let [start, end] = [rows.start, rows.end].map(|row| self.offsets.get(row) as usize);
-                rows.for_each(|row| ended(bytes.len() + self.offsets.get(row + 1) as usize - start));
-                bytes.extend_from_slice(&self.block[start..end]);
-            }
-            return;
-        };
-        let rows: usize = ranges.clone().map(|rows| rows.len()).sum();
-        let Some(short) = (rows >= self.entries).then(|| self.short_entries()).flatten() else {
-            for row in ranges.flatten() {
-                bytes.extend_from_slice(self.get(row));
-                ended(bytes.len());
-            }
-            return;
-        };
-        let (mut end, mut some_codes) = (bytes.len(), [0; 256]);
-        bytes.resize(end + rows * short.iter().map(|(_, len)| *len).max().unwrap_or(0) + SHORT, 0);
-        for rows in ranges {
-            for first in rows.clone().step_by(some_codes.len()) {
-                let some_codes = &mut some_codes[..(rows.end - first).min(256)];
-                codes.unpack(first, some_codes, |code| code as u32);
+    /// Appends some strings to `bytes`, and fills `ends` with its length after each.
+    pub(super) fn unpack<T: ArrowNativeType>(self, places: &Places, bytes: &mut Vec<u8>, mut ends: &mut [T]) {
+        let short = (self.codes.is_some() && ends.len() >= self.entries).then(|| self.short_entries()).flatten();
+        match (self.codes.zip(short), places) {
+            (Some((codes, short)), _) => {
+                let mut end = bytes.len();
+                bytes.resize(end + ends.len() * short.iter().map(|(_, len)| *len).max().unwrap_or(0) + SHORT, 0);
+                places.unpack(codes, &mut &mut *ends, |code| T::usize_as(code as usize));
                 // A copy of a fixed size is one instruction, and one of the string's own size is a call.
-                for (padded, len) in some_codes.iter().map(|&code| &short[code as usize]) {
-                    bytes[end..end + SHORT].copy_from_slice(padded);
+                let room = &mut bytes[..];
+                for code_then_end in ends {
+                    let (padded, len) = &short[code_then_end.as_usize()];
+                    room[end..end + SHORT].copy_from_slice(padded);
                     end += len;
-                    ended(end);
+                    *code_then_end = T::usize_as(end);
+                }
+                bytes.truncate(end);
+            }
+            (None, Places::Ranges(ranges)) if self.codes.is_none() => {
+                for rows in ranges {
+                    let [start, end] = [rows.start, rows.end].map(|row| self.offsets.get(row) as usize);
+                    let (ends, before) = (ends.split_off_mut(..rows.len()).expect("room"), bytes.len());
+                    self.offsets.unpack(rows.start + 1, ends, |end| T::usize_as(before + end as usize - start));
+                    bytes.extend_from_slice(&self.block[start..end]);
                 }
             }
+            _ => places.for_each(|row| {
+                bytes.extend_from_slice(self.get(row));
+                *ends.split_off_first_mut().expect("room") = T::usize_as(bytes.len());
+            }),
         }
-        bytes.truncate(end);
     }
 
     /// Each entry of the dictionary, padded, with its length; if all are short.

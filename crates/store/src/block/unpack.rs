@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayData, ArrayRef, BooleanArray, GenericByteArray, NullArray, NullBufferBuilder, make_array};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
-use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
+use arrow::datatypes::{BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
 use seamline_core::{Changes, Partition};
 
+use super::places::{FEW_ROWS, Places};
 use super::{Block, Integers};
 use crate::order::{Values, float_order};
 use crate::{Layout, Sorted};
@@ -20,7 +21,7 @@ pub(crate) struct Pick<L> {
 }
 
 impl<L> Pick<L> {
-    pub fn rows(&self) -> impl Iterator<Item = Range<usize>> + Clone {
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = Range<usize>> {
         self.ranges.iter().map(|(_, rows)| rows.start as usize..rows.end as usize)
     }
 }
@@ -28,12 +29,17 @@ impl<L> Pick<L> {
 /// The picked rows one after another, and the lead of each. If only some columns are `wanted`, the others keep their
 /// places as arrays of the type `Null`.
 pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option<&[usize]>) -> (Vec<L>, Changes) {
-    let len = picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum();
-    let mut leads = Vec::with_capacity(len);
+    let picked = Picked::new(picks);
+    let (mut leads, len) = (Vec::with_capacity(picked.len + FEW_ROWS), picked.len);
     for (lead, rows) in picks.iter().flat_map(|pick| &pick.ranges) {
-        leads.resize(leads.len() + rows.len(), *lead);
+        let end = leads.len() + rows.len();
+        // Too many and then fewer is quicker than a loop whose length can't be guessed.
+        leads.extend([*lead; FEW_ROWS]);
+        if rows.len() > FEW_ROWS {
+            leads.resize(end, *lead);
+        }
+        leads.truncate(end);
     }
-    let picked = Picked { picks, len };
     let column = |(column, data_type)| match wanted {
         Some(wanted) if !wanted.contains(&column) => Arc::new(NullArray::new(len)),
         _ => picked.column(column, data_type),
@@ -51,12 +57,17 @@ pub(crate) fn unpack_sorted(layout: &Layout, picks: &[Pick<Partition>], wanted: 
     }
 }
 
-struct Picked<'a, L> {
-    picks: &'a [Pick<L>],
+struct Picked<'a> {
+    blocks: Vec<(&'a Block, Places)>,
     len: usize,
 }
 
-impl<L> Picked<'_, L> {
+impl<'a> Picked<'a> {
+    fn new<L>(picks: &'a [Pick<L>]) -> Self {
+        let blocks: Vec<_> = picks.iter().map(|pick| (&pick.block, Places::of(pick.rows()))).collect();
+        Self { len: blocks.iter().map(|(_, places)| places.len()).sum(), blocks }
+    }
+
     fn column(&self, column: usize, data_type: &DataType) -> ArrayRef {
         let nulls = self.nulls(column);
         let values = match (data_type, data_type.primitive_width()) {
@@ -78,12 +89,12 @@ impl<L> Picked<'_, L> {
     }
 
     fn nulls(&self, column: usize) -> Option<NullBuffer> {
-        self.picks.iter().find(|pick| pick.block.0.nulls[column].is_some())?;
+        self.blocks.iter().find(|(block, _)| block.0.nulls[column].is_some())?;
         let mut builder = NullBufferBuilder::new(self.len);
-        for pick in self.picks {
-            match &pick.block.0.nulls[column] {
-                Some(nulls) => pick.rows().flatten().for_each(|row| builder.append(nulls.is_valid(row))),
-                None => builder.append_n_non_nulls(pick.rows().map(|rows| rows.len()).sum()),
+        for (block, places) in &self.blocks {
+            match &block.0.nulls[column] {
+                None => builder.append_n_non_nulls(places.len()),
+                Some(nulls) => places.for_each(|row| builder.append(nulls.is_valid(row))),
             }
         }
         builder.finish()
@@ -102,33 +113,28 @@ impl<L> Picked<'_, L> {
     fn integers<T: Clone + Default>(&self, of: impl Fn(&Block) -> Integers, convert: impl Fn(i64) -> T) -> Vec<T> {
         let mut values = vec![T::default(); self.len];
         let mut rest = &mut values[..];
-        for pick in self.picks {
-            let integers = of(&pick.block);
-            for rows in pick.rows() {
-                integers.unpack(rows.start, rest.split_off_mut(..rows.len()).expect("room"), &convert);
-            }
-        }
+        self.blocks.iter().for_each(|(block, places)| places.unpack(of(block), &mut rest, &convert));
         values
     }
 
     fn decimals(&self, column: usize) -> Vec<i128> {
-        if self.picks.iter().all(|pick| matches!(pick.block.values(column), Values::Packed(_))) {
+        if self.blocks.iter().all(|(block, _)| matches!(block.values(column), Values::Packed(_))) {
             return self.narrow(column, i128::from);
         }
         let mut values = Vec::with_capacity(self.len);
-        for pick in self.picks {
-            let halves = pick.block.values(column);
-            values.extend(pick.rows().flatten().map(|row| halves.integer(row)));
+        for (block, places) in &self.blocks {
+            let halves = block.values(column);
+            places.for_each(|row| values.push(halves.integer(row)));
         }
         values
     }
 
     fn strings<T: ByteArrayType>(&self, column: usize, nulls: Option<NullBuffer>) -> ArrayRef {
-        let (mut offsets, mut bytes) = (Vec::with_capacity(self.len + 1), Vec::new());
-        offsets.push(T::Offset::usize_as(0));
-        for pick in self.picks {
-            let Values::PackedStrings(strings) = pick.block.values(column) else { panic!("a block of another layout") };
-            strings.unpack(pick.rows(), &mut bytes, |end| offsets.push(T::Offset::usize_as(end)));
+        let (mut offsets, mut bytes) = (vec![T::Offset::default(); self.len + 1], Vec::new());
+        let mut ends = &mut offsets[1..];
+        for (block, places) in &self.blocks {
+            let Values::PackedStrings(strings) = block.values(column) else { panic!("a block of another layout") };
+            strings.unpack(places, &mut bytes, ends.split_off_mut(..places.len()).expect("room"));
         }
         Arc::new(GenericByteArray::<T>::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))
     }

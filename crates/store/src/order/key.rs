@@ -68,6 +68,13 @@ impl Key {
         first..end
     }
 
+    /// Its value of the first column, if it has one, and that column is of plain rising integers.
+    pub(super) fn first_integer(&self, column: &Column) -> Option<i128> {
+        let width = column.width.filter(|_| column.nulls.is_none() && !column.descending)?;
+        let [VALUE, bytes @ ..] = self.0.get(2..3 + width)? else { return None };
+        Some(integer_of(bytes.iter().copied()))
+    }
+
     pub(super) fn restart(&mut self, partition: Partition) {
         self.0.clear();
         self.0.extend(partition.to_be_bytes());
@@ -109,13 +116,17 @@ impl Key {
     }
 }
 
+fn integer_of(mut bytes: impl Iterator<Item = u8>) -> i128 {
+    let sign = i128::from((bytes.next().unwrap_or_default() ^ 0x80) as i8);
+    bytes.fold(sign, |integer, byte| integer << 8 | i128::from(byte))
+}
+
 fn describe_value(bytes: &mut impl Iterator<Item = u8>, data_type: &DataType) -> String {
     let Some(width) = data_type.primitive_width().or((*data_type == DataType::Boolean).then_some(1)) else {
         let unescaped = || bytes.next().filter(|&byte| byte != 0 || bytes.next() == Some(ESCAPE));
         return String::from_utf8_lossy(&std::iter::from_fn(unescaped).collect::<Vec<_>>()).escape_debug().to_string();
     };
-    let sign = i128::from((bytes.next().unwrap_or_default() ^ 0x80) as i8);
-    let integer = bytes.take(width - 1).fold(sign, |integer, byte| integer << 8 | i128::from(byte));
+    let integer = integer_of(bytes.take(width));
     match data_type {
         DataType::Float32 => f32::from_bits((float_order((integer as i64) << 32) >> 32) as u32).to_string(),
         DataType::Float64 => f64::from_bits(float_order(integer as i64) as u64).to_string(),

@@ -36,9 +36,14 @@ impl<'a> Columns<'a> {
             Ordering::Less => rows.end,
             Ordering::Equal if !bound.is_start() && !rows.is_empty() => {
                 let mut key = Key::default();
-                let mut is_below = |row| {
-                    self.write_key(partition, row, &mut key);
-                    key < *bound
+                // Writing a row's key is slow, and its first column mostly decides.
+                let first = self.0.first().and_then(|column| Some((column, bound.first_integer(column)?)));
+                let mut is_below = |row| match first.map(|(column, value)| column.values.integer(row).cmp(&value)) {
+                    Some(order) if order.is_ne() => order.is_lt(),
+                    _ => {
+                        self.write_key(partition, row, &mut key);
+                        key < *bound
+                    }
                 };
                 if is_below(rows.end - 1) { rows.end } else { bisect(rows, is_below) }
             }

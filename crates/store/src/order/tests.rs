@@ -8,7 +8,8 @@ use seamline_core::Changes;
 use seamline_core::plan::SortKey;
 
 use super::*;
-use crate::{Block, Layout, Loose, Sorted};
+use crate::probes::Probes;
+use crate::{Block, Combiner, Layout, Loose, Sorted};
 
 fn random_column(rng: &mut StdRng, len: usize) -> ArrayRef {
     fn draw<T: Copy>(rng: &mut StdRng, len: usize, values: &[T]) -> Vec<Option<T>> {
@@ -97,4 +98,37 @@ fn a_key_describes_its_values() {
     ];
     let key = Rows::new(&[7], &columns, &[0, 1, 2, 3].map(SortKey::ascending)).key(0);
     assert_eq!(key.describe(columns.iter().map(|column| column.data_type())), "(-17, abc, NULL, -2.5)");
+}
+
+#[test]
+fn searches_and_the_combiner_agree_with_the_sort_for_every_type() {
+    for seed in 0..300 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let len = *[2, 60, 3_000].choose(rng).unwrap();
+        let columns: Vec<_> = (0..3).map(|_| random_column(rng, len)).collect();
+        let (types, all) = (columns.iter().map(|column| column.data_type().clone()), [0, 1, 2]);
+        let layout = Layout::new(types.collect(), &all[..rng.random_range(1..=3)], &[]);
+        let changes = Changes { columns, weights: vec![1; len].into() };
+        let partitions = *[1, 16].choose(rng).unwrap();
+        let sorted = |rows| Sorted::new(&layout, &changes.slice(rows), partitions);
+
+        let (stored, sought) = (sorted(0..len / 2), sorted(len / 3..rng.random_range(len / 2..=len)).keys(&layout));
+        let found = Probes::new(&sought).search(&layout, &Block::pack(&stored), 0..sought.len(), |_| false);
+        let (rows, keys) = (stored.rows_by_key(&layout), sought.rows(&layout.of_key()));
+        let places: Vec<_> = (0..stored.len()).map(|row| rows.key(row)).collect();
+        let expected = (0..sought.len()).filter_map(|key| {
+            let range = keys.key(key)..keys.key(key).successor();
+            let [start, end] = [&range.start, &range.end].map(|bound| places.partition_point(|place| place < bound));
+            assert_eq!(rows.within(&range), start..end, "seed {seed}");
+            (start < end).then_some((key as u32, start as u32..end as u32))
+        });
+        assert_eq!(found, expected.collect::<Vec<_>>(), "seed {seed}");
+
+        let groups = Arc::new(Layout::new(layout.types().to_vec(), &all, &[]));
+        let mut combiner = Combiner::new(&groups).unwrap();
+        [0..1, 1..len / 2, len / 2..len].into_iter().for_each(|rows| combiner.add(&changes.slice(rows)));
+        let expected = Sorted::new(&groups, &changes, 1);
+        assert_eq!(combiner.rows(), expected.len(), "seed {seed}");
+        assert_eq!(Sorted::new(&groups, &combiner.finish(), 1), expected, "seed {seed}");
+    }
 }
