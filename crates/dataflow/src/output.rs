@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Decima
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
 use seamline_core::{Changes, Error, Ownership, terms};
-use seamline_store::{ArrangementId, Combiner, Layout, Sorted};
+use seamline_store::{ArrangementId, Combiner, Layout, Pigeonholes, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::exchange::Piece;
@@ -78,8 +78,10 @@ struct Buffer {
     combined: Option<Combiner>,
     /// Once most of a batch has been new, sorting is the quicker way, and combining is not tried again.
     is_diverse: bool,
-    /// What the meter has been told that all this holds.
+    /// What the meter has been told that those two hold.
     bytes: usize,
+    /// Where rows go next, once there are too many for one sort.
+    holes: Option<Pigeonholes>,
 }
 
 impl Buffer {
@@ -133,13 +135,18 @@ impl<'a> Output<'a> {
                 self.combine(sink);
             }
             self.sort(sink);
+            if let Some(holes) = self.buffers[sink].holes.take() {
+                self.meter.hold(-(holes.bytes() as i64));
+                holes.finish().for_each(|rows| self.push(self.sinks[sink].target.id, &rows));
+            }
         }
         if !self.errors.is_empty() {
             let states = StringArray::from_iter_values(self.errors.keys().map(|(state, _)| state));
             let messages = StringArray::from_iter_values(self.errors.keys().map(|(_, message)| message));
             let weights = self.errors.values().copied().collect();
             let errors = Changes { columns: vec![Arc::new(states), Arc::new(messages)], weights };
-            self.push(self.errors_target, &errors);
+            let Target { id, layout } = self.errors_target;
+            self.push(*id, &Sorted::new(layout, &errors, self.ownership.partition_count()));
         }
         self.pieces
     }
@@ -186,16 +193,24 @@ impl<'a> Output<'a> {
         let buffer = &mut self.buffers[sink];
         self.meter.hold(-(std::mem::take(&mut buffer.bytes) as i64));
         let parts: Vec<_> = buffer.waiting.drain(..).chain(buffer.combined.take().map(Combiner::finish)).collect();
-        if !parts.is_empty() {
-            self.push(&self.sinks[sink].target, &Changes::concat(&parts));
+        let (Target { id, layout }, partition_count) = (&self.sinks[sink].target, self.ownership.partition_count());
+        let (rows, sort_rows) = (parts.iter().map(Changes::len).sum::<usize>(), self.host.tuning.sort_rows);
+        if rows == 0 {
+            return;
+        } else if rows < sort_rows && buffer.holes.is_none() {
+            return self.push(*id, &Sorted::new(layout, &Changes::concat(&parts), partition_count));
         }
+        let holes = buffer.holes.get_or_insert_with(|| Pigeonholes::new(layout.clone(), partition_count, sort_rows));
+        let before = holes.bytes();
+        let filled: Vec<_> = parts.iter().flat_map(|part| holes.add(part)).collect();
+        self.meter.hold(holes.bytes() as i64 - before as i64);
+        filled.iter().for_each(|rows| self.push(*id, rows));
     }
 
-    fn push(&mut self, target: &Target, changes: &Changes) {
-        let rows = Sorted::new(&target.layout, changes, self.ownership.partition_count());
+    fn push(&mut self, id: ArrangementId, rows: &Sorted) {
         // Not their packed size, as an epoch unpacks them.
         self.meter.hold(rows.bytes() as i64);
-        self.pieces.extend(Piece::deal(target.id, &rows, self.ownership));
+        self.pieces.extend(Piece::deal(id, rows, self.ownership));
     }
 }
 

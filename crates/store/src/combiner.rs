@@ -7,13 +7,14 @@ use std::borrow::Cow;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Int64Array};
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use seamline_core::Changes;
 
 use crate::Layout;
+use crate::consolidate::accumulate;
 use crate::order::{Column, Dictionary, indices_of};
 
 /// So many rows' cache lines stay close at hand from one step to the next.
@@ -216,11 +217,4 @@ fn number_strings(column: &Column, rows: usize, numbers: &mut HashMap<Vec<u8>, u
     };
     let entries: Vec<_> = dictionary.entries.into_iter().map(number).collect();
     codes.into_iter().map(|code| entries[code as usize].into()).collect()
-}
-
-fn accumulate<T: ArrowNativeTypeOp>(totals: &mut Vec<T>, count: usize, groups: &[u32], values: &[T]) {
-    totals.resize(count, T::ZERO);
-    for (&group, &value) in groups.iter().zip(values) {
-        totals[group as usize] = totals[group as usize].add_wrapping(value);
-    }
 }

@@ -25,8 +25,9 @@ pub(crate) fn add_up<T: Copy>(
     let (ordered, sums) = changes.columns.split_at(layout.first_sum());
     let mut totals = Changes { columns: sums.to_vec(), weights: changes.weights.clone() };
     let mut firsts: UInt32Array = if sorting.groups().len() < changes.len() {
-        totals.columns.iter_mut().for_each(|sums| *sums = add_sums(sums, &sorting));
-        totals.weights = add_integers(&changes.weights, &sorting).into();
+        let (groups, count) = (sorting.numbers(), sorting.groups().len());
+        totals.columns.iter_mut().for_each(|sums| *sums = add_sums(sums, &groups, count));
+        totals.weights = add_integers(&changes.weights, &groups, count).into();
         Vec::from_iter(sorting.bounds[..totals.len()].iter().map(|&start| sorting.rows[start as usize])).into()
     } else if sorting.rows.is_sorted() && (keep_all || !changes.weights.contains(&0)) {
         return (lead.to_vec(), changes.clone());
@@ -58,17 +59,17 @@ pub(crate) fn matters(sums: &[ArrayRef], weights: &[i64]) -> BooleanArray {
     sums.iter().fold(nonzero(weights), |matters, sums| &matters | &is_something(sums)).into()
 }
 
-/// The sum of each set of rows.
-pub(crate) fn add_sums(column: &dyn Array, sorting: &Sorting) -> ArrayRef {
+/// The sum of each of `count` groups, given the group of each row.
+pub(crate) fn add_sums(column: &dyn Array, groups: &[u32], count: usize) -> ArrayRef {
     match column.data_type() {
         DataType::Int64 => {
             let values = column.as_primitive::<Int64Type>().values();
-            Arc::new(Int64Array::from(add_integers(values, sorting)))
+            Arc::new(Int64Array::from(add_integers(values, groups, count)))
         }
         DataType::Binary => {
             let (column, mut sums) = (column.as_binary::<i32>(), BinaryBuilder::new());
             let (mut addends, mut sum) = (Vec::new(), Vec::new());
-            for group in sorting.groups() {
+            for group in Sorting::by_number(groups, count).groups() {
                 addends.clear();
                 addends.extend(group.iter().flat_map(|&row| terms::decode(column.value(row as usize))));
                 sum.clear();
@@ -78,23 +79,24 @@ pub(crate) fn add_sums(column: &dyn Array, sorting: &Sorting) -> ArrayRef {
             Arc::new(sums.finish())
         }
         decimal => {
-            let sums = add_integers(column.as_primitive::<Decimal128Type>().values(), sorting);
+            let sums = add_integers(column.as_primitive::<Decimal128Type>().values(), groups, count);
             Arc::new(Decimal128Array::from(sums).with_data_type(decimal.clone()))
         }
     }
 }
 
-/// Each sum is the difference of two running totals. These wrap, so only a sum can overflow and not the way to it.
-fn add_integers<T: ArrowNativeTypeOp>(values: &[T], sorting: &Sorting) -> Vec<T> {
-    let (mut totals, mut total) = (Vec::with_capacity(values.len() + 1), T::ZERO);
-    totals.push(total);
-    totals.extend(sorting.rows.iter().map(|&row| {
-        total = total.add_wrapping(values[row as usize]);
-        total
-    }));
-    sorting
-        .bounds
-        .windows(2)
-        .map(|bounds| totals[bounds[1] as usize].sub_wrapping(totals[bounds[0] as usize]))
-        .collect()
+fn add_integers<T: ArrowNativeTypeOp>(values: &[T], groups: &[u32], count: usize) -> Vec<T> {
+    let mut totals = Vec::new();
+    accumulate(&mut totals, count, groups, values);
+    totals
+}
+
+/// Adds each value to the total of its group, out of `count`. Totals wrap, so only a sum can overflow and not the way
+/// to it.
+pub(crate) fn accumulate<T: ArrowNativeTypeOp>(totals: &mut Vec<T>, count: usize, groups: &[u32], values: &[T]) {
+    totals.resize(count, T::ZERO);
+    let totals = &mut totals[..];
+    for (&group, &value) in groups.iter().zip(values) {
+        totals[group as usize] = totals[group as usize].add_wrapping(value);
+    }
 }

@@ -11,7 +11,7 @@ use seamline_core::{Changes, Partition, Result};
 
 use crate::block::{Pick, unpack};
 use crate::consolidate::{add_sums, add_up, matters};
-use crate::order::{self, Sorting};
+use crate::order;
 use crate::probes::Probes;
 use crate::run::{Entry, Place};
 use crate::{Block, Layout, Sorted, Store, Trace};
@@ -154,9 +154,8 @@ impl Located {
     pub fn sums(&self) -> Vec<ArrayRef> {
         let sums = Vec::from_iter(self.layout.first_sum()..self.layout.types().len());
         let (keys, changes) = unpack(&self.layout, &self.picks, Some(&sums));
-        let sorting = Sorting::by_number(&keys, self.key_count);
         let others = std::iter::repeat_n(new_null_array(&DataType::Null, self.key_count), self.layout.first_sum());
-        others.chain(sums.iter().map(|&sum| add_sums(&changes.columns[sum], &sorting))).collect()
+        others.chain(sums.iter().map(|&sum| add_sums(&changes.columns[sum], &keys, self.key_count))).collect()
     }
 
     /// All rows of each key, added up as if they had no columns but those `wanted`.

@@ -2,7 +2,7 @@
 //! as far as its reader needs.
 
 use std::cell::LazyCell;
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
 use crate::block::{Pick, unpack, unpack_sorted};
+use crate::run::Entry;
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
 /// All the rows from the start of a range to some place in it.
@@ -48,15 +49,19 @@ impl Trace {
     /// Finds the rows from the start of `range`, until its end or until about `max_rows`. It always gets somewhere.
     pub async fn page(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {
         let mut page = Page::new(&self.layout, range, cut);
-        let mut runs: Vec<_> = self.runs.iter().collect();
-        runs.sort_by_key(|run| Reverse(run.size.rows));
-        // Most rows are shared out by size. The largest run sets the end, and the rest are kept for runs that are dense
-        // just here: without them, the page would be cut short by whichever of many runs is densest.
-        let (total_rows, mut allowed, mut spare) = (self.stored_rows().max(1) as f64, 0, max_rows / 5);
-        for run in runs {
-            let share = 0.8 * max_rows as f64 * run.size.rows as f64 / total_rows;
-            allowed = (share as usize).max(1).saturating_add(allowed);
-            for entry in run.entries_within(range) {
+        let runs = self.runs.iter().map(|run| (run.entries_within(range), run.density()));
+        let mut runs: Vec<_> = runs.filter(|(entries, _)| !entries.is_empty()).collect();
+        let starts_in = |entries: &[Entry]| entries[0].bounds.start.partition().max(range.start.partition());
+        let first = runs.iter().map(|(entries, _)| starts_in(entries)).min();
+        runs.iter_mut().filter(|(entries, _)| Some(starts_in(entries)) > first).for_each(|(_, density)| *density = 0.0);
+        runs.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+        // Most rows are shared out among the runs that have begun. The densest sets the end, and the rest are kept for
+        // any that is dense just here: without them, the page would be cut short by whichever of many runs is.
+        let total = runs.iter().map(|(_, density)| density).sum::<f64>().max(f64::MIN_POSITIVE);
+        let (mut allowed, mut spare) = (0, max_rows / 5);
+        for (entries, density) in runs {
+            allowed = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed);
+            for entry in entries {
                 if entry.bounds.start >= page.end
                     || page.add(entry.load_to_scan(store).await?, &entry.gone, &mut allowed)
                 {

@@ -88,8 +88,9 @@ impl Entry {
 
 impl Run {
     pub fn in_memory(block: Block) -> Self {
-        let size = block.size();
-        let entry = Entry { bounds: Key::everything(), place: Place::Memory(block), gone: BTreeSet::new() };
+        let (size, partitions) = (block.size(), block.span());
+        let bounds = Key::start_of(partitions.start)..Key::start_of(partitions.end);
+        let entry = Entry { bounds, place: Place::Memory(block), gone: BTreeSet::new() };
         Self { entries: vec![entry], size, ..Self::default() }
     }
 
@@ -106,6 +107,12 @@ impl Run {
             [Entry { place: Place::Memory(block), .. }] => block.highest_key(layout),
             _ => self.highest.clone(),
         }
+    }
+
+    /// About how many rows it has in each partition that it reaches.
+    pub fn density(&self) -> f64 {
+        let Some((first, last)) = self.entries.first().zip(self.entries.last()) else { return 0.0 };
+        self.size.rows as f64 / f64::from(last.bounds.end.partition() - first.bounds.start.partition()).max(1.0)
     }
 
     pub fn entries_within(&self, range: &Range<Key>) -> &[Entry] {

@@ -147,7 +147,13 @@ impl Block {
         self.partitions_from(0)
     }
 
-    /// The same, from `first` on.
+    /// From its first partition to its last.
+    pub(crate) fn span(&self) -> Range<Partition> {
+        let partitions = &self.0.footer.partitions;
+        partitions.first().zip(partitions.last()).map_or(0..0, |(first, last)| first.0..last.0 + 1)
+    }
+
+    /// Each partition from `first` on that has rows, with them.
     pub(crate) fn partitions_from(&self, first: Partition) -> impl Iterator<Item = (Partition, Range<usize>)> {
         let partitions = &self.0.footer.partitions;
         let skipped = partitions.partition_point(|&(partition, _)| partition < first);

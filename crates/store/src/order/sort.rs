@@ -38,6 +38,17 @@ impl Sorting {
         Self { rows, bounds }
     }
 
+    /// For each row, the number of its set. No set may be empty.
+    pub(crate) fn numbers(&self) -> Vec<u32> {
+        let (mut starts, mut numbers, mut number) = (vec![false; self.rows.len() + 1], vec![0; self.rows.len()], 0);
+        self.bounds[1..].iter().for_each(|&start| starts[start as usize] = true);
+        for (&row, starts) in self.rows.iter().zip(starts) {
+            number += u32::from(starts);
+            numbers[row as usize] = number;
+        }
+        numbers
+    }
+
     /// The indices of each set of equal rows, in order.
     pub fn groups(&self) -> impl ExactSizeIterator<Item = &[u32]> {
         self.bounds.windows(2).map(|bounds| &self.rows[bounds[0] as usize..bounds[1] as usize])
@@ -97,13 +108,16 @@ impl Sorter {
     /// If so, one sort with more digits costs less than two. It is judged by all rows with a sample of the words.
     fn will_leave_many_ties(&self) -> bool {
         const SAMPLE: usize = 128;
+        if self.words.len() < 2 * SAMPLE {
+            return false;
+        }
         let one_in = (self.words.len() / SAMPLE).next_power_of_two() as u64;
         let is_sampled = |word: &u64| word.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15) <= u64::MAX / one_in;
         let mut sample: Vec<_> = self.words.iter().copied().filter(is_sampled).take(4 * SAMPLE).collect();
         sample.sort_unstable();
         let repeats = sample.windows(2).filter(|pair| pair[0] == pair[1]).count();
         // A sample may miss all of a few words that many rows share.
-        repeats * 6 > sample.len() || sample.len() * 8 < SAMPLE.min(self.words.len())
+        repeats * 6 > sample.len() || sample.len() * 8 < SAMPLE
     }
 
     fn add_column(&mut self, column: &Column) {

@@ -80,7 +80,7 @@ impl Objects {
                     index,
                     AbortOnDropHandle::new(tokio::spawn(async move { Ok(Merged::of(&layout, &page)) })),
                 ));
-                if merging.len() >= threads {
+                if merging.len() >= 3 * threads {
                     writer.append_next(&mut merging, &mut runs).await?;
                 }
                 // Epochs share these threads.

@@ -1,0 +1,79 @@
+//! Sorting many changes a batch at a time, into batches that each cover only a few partitions.
+//!
+//! A sort is quick only while it fits in the processor's cache. But if each such batch spanned all partitions, it would
+//! have a few dozen rows of each, and whoever merges them would miss the cache a dozen times for every few dozen rows.
+//! So rows are first dealt by ranges of partitions, and a range is sorted when it has enough. More equal rows meet, too.
+
+use std::sync::Arc;
+
+use arrow::array::UInt32Array;
+use seamline_core::{Changes, Partition};
+
+use crate::{Layout, Sorted, Sorting};
+
+const HOLES: usize = 16;
+
+/// Changes that wait to be sorted.
+pub struct Pigeonholes {
+    layout: Arc<Layout>,
+    partition_count: usize,
+    sort_rows: usize,
+    holes: [Hole; HOLES],
+}
+
+#[derive(Default)]
+struct Hole {
+    partitions: Vec<Partition>,
+    parts: Vec<Changes>,
+    bytes: usize,
+}
+
+impl Pigeonholes {
+    /// Empty ones, each of which is sorted once it has `sort_rows`.
+    pub fn new(layout: Arc<Layout>, partition_count: usize, sort_rows: usize) -> Self {
+        Self { layout, partition_count, sort_rows, holes: Default::default() }
+    }
+
+    /// Adds changes, and returns the batches that they have filled.
+    pub fn add(&mut self, changes: &Changes) -> Vec<Sorted> {
+        let partitions = self.layout.partitions(changes, self.partition_count);
+        let shift = (self.partition_count.next_power_of_two() / HOLES).max(1).ilog2();
+        let holes: Vec<_> = partitions.iter().map(|&partition| u32::from(partition) >> shift).collect();
+        let (dealt, bytes, mut filled) = (Sorting::by_number(&holes, HOLES), changes.bytes(), Vec::new());
+        for (hole, rows) in self.holes.iter_mut().zip(dealt.groups()).filter(|(_, rows)| !rows.is_empty()) {
+            hole.partitions.extend(rows.iter().map(|&row| partitions[row as usize]));
+            hole.bytes += bytes * rows.len() / changes.len();
+            let is_all = rows.len() == changes.len();
+            hole.parts.push(if is_all { changes.clone() } else { changes.take(&UInt32Array::from(rows.to_vec())) });
+            if hole.partitions.len() >= self.sort_rows {
+                filled.push(std::mem::take(hole).sort(&self.layout));
+            }
+        }
+        filled
+    }
+
+    /// The size of what waits.
+    pub fn bytes(&self) -> usize {
+        self.holes.iter().map(|hole| hole.bytes).sum()
+    }
+
+    /// Sorts the rest. Neighbours that have few rows go together.
+    pub fn finish(self) -> impl Iterator<Item = Sorted> {
+        let mut holes = self.holes.into_iter().filter(|hole| !hole.parts.is_empty()).peekable();
+        std::iter::from_fn(move || {
+            let mut hole = holes.next()?;
+            while let Some(next) = holes.next_if(|next| hole.partitions.len() + next.partitions.len() <= self.sort_rows)
+            {
+                hole.partitions.extend(next.partitions);
+                hole.parts.extend(next.parts);
+            }
+            Some(hole.sort(&self.layout))
+        })
+    }
+}
+
+impl Hole {
+    fn sort(self, layout: &Layout) -> Sorted {
+        Sorted::in_partitions(layout, &self.partitions, &Changes::concat(&self.parts))
+    }
+}
