@@ -209,8 +209,8 @@ fn make_room(slots: &mut Vec<u32>, hashes: &[u32], more: usize) {
 }
 
 fn number_strings(column: &Column, rows: usize, numbers: &mut HashMap<Vec<u8>, u32>) -> Vec<i64> {
-    let mut dictionary = Dictionary::default();
-    let codes: Vec<_> = (0..rows).map(|row| dictionary.code(column.bytes_or_empty(row))).collect();
+    let mut dictionary = Dictionary::new();
+    let codes = column.map_strings(0..rows, |string| dictionary.code(string));
     let number = |string: &[u8]| {
         let next = numbers.len() as u32;
         numbers.get(string).copied().unwrap_or_else(|| *numbers.entry(string.to_vec()).or_insert(next))

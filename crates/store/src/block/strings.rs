@@ -25,13 +25,14 @@ pub(super) struct StringPlanes {
 
 impl StringPlanes {
     pub fn pack(column: &Column, rows: Range<usize>, out: &mut Vec<u8>) -> Self {
-        let (mut dictionary, mut codes) = (Dictionary::default(), Vec::with_capacity(rows.len()));
-        for row in rows.clone() {
-            codes.push(dictionary.code(column.bytes_or_empty(row)).into());
-            if dictionary.entries.len() > SMALL_DICTIONARY && dictionary.entries.len() * 2 > codes.len() {
-                let entries = rows.len();
-                return Self { offsets: append(rows.map(|row| column.bytes_or_empty(row)), out), entries, codes: None };
-            }
+        let (mut dictionary, mut codes) = (Dictionary::new(), Vec::with_capacity(rows.len()));
+        let repeats = column.try_strings(rows.clone(), |string| {
+            codes.push(dictionary.code(string).into());
+            dictionary.entries.len() <= SMALL_DICTIONARY || dictionary.entries.len() * 2 <= codes.len()
+        });
+        if !repeats {
+            let strings = column.map_strings(rows, |string| string.bytes());
+            return Self { entries: strings.len(), offsets: append(strings.into_iter(), out), codes: None };
         }
         let (entries, offsets) = (dictionary.entries.len(), append(dictionary.entries.into_iter(), out));
         Self { offsets, entries, codes: Some(Plane::pack(&codes, None, out)) }

@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use arrow::downcast_primitive_array;
 use seamline_core::plan::SortKey;
 
-use super::dictionary::ends;
+use super::dictionary::Prefix;
 use crate::block::{Integers, Strings};
 
 /// A column in a given direction.
@@ -116,9 +116,41 @@ impl<'a> Column<'a> {
         self.nulls.is_some_and(|nulls| nulls.is_null(row))
     }
 
+    /// Calls `visit` with the string of each row, or an empty one for NULL, until it says to stop.
     #[inline]
-    pub fn bytes_or_empty(&self, row: usize) -> &'a [u8] {
-        if self.is_null(row) { &[] } else { self.values.bytes(row) }
+    pub fn try_strings(
+        &self,
+        mut rows: impl Iterator<Item = usize>,
+        mut visit: impl FnMut(Prefix<'a>) -> bool,
+    ) -> bool {
+        match (self.values, self.nulls) {
+            (Values::Text(values), None) => {
+                let (offsets, buffer) = (values.value_offsets(), values.value_data());
+                rows.all(|row| {
+                    let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
+                    visit(Prefix { buffer: &buffer[start..], len: end - start })
+                })
+            }
+            (values, _) => rows.all(|row| {
+                let buffer = if self.is_null(row) { &[] } else { values.bytes(row) };
+                visit(Prefix { buffer, len: buffer.len() })
+            }),
+        }
+    }
+
+    /// Something about the string of each row.
+    #[inline]
+    pub fn map_strings<T>(
+        &self,
+        rows: impl ExactSizeIterator<Item = usize>,
+        mut of: impl FnMut(Prefix<'a>) -> T,
+    ) -> Vec<T> {
+        let mut all = Vec::with_capacity(rows.len());
+        self.try_strings(rows, |string| {
+            all.push(of(string));
+            true
+        });
+        all
     }
 
     /// The low 64 bits of its integers, of which there are `len`.
@@ -210,6 +242,24 @@ impl<'a> Column<'a> {
             *hash = if self.is_null(row) { mix(*hash, 0x6e75_6c6c) } else { with_value(*hash, row) };
         }
     }
+}
+
+/// Two words that, with its length, are all of a string of up to 16 bytes. They may overlap.
+#[inline(always)]
+fn ends(string: &[u8]) -> Option<(u64, u64)> {
+    Some(match *string {
+        [] => (0, 0),
+        [first, ..] if string.len() < 4 => {
+            (first.into(), u16::from_le_bytes([string[string.len() / 2], string[string.len() - 1]]).into())
+        }
+        _ if string.len() < 8 => {
+            (u32::from_le_bytes(*string.first_chunk()?).into(), u32::from_le_bytes(*string.last_chunk()?).into())
+        }
+        _ if string.len() <= 16 => {
+            (u64::from_le_bytes(*string.first_chunk()?), u64::from_le_bytes(*string.last_chunk()?))
+        }
+        _ => return None,
+    })
 }
 
 #[inline]

@@ -2,8 +2,30 @@
 
 use foldhash::HashMap;
 
+/// A string that has the rest of its buffer after it, so that a fixed number of bytes can be read whatever its length.
+#[derive(Clone, Copy)]
+pub(crate) struct Prefix<'a> {
+    pub buffer: &'a [u8],
+    pub len: usize,
+}
+
+impl<'a> Prefix<'a> {
+    pub fn bytes(self) -> &'a [u8] {
+        &self.buffer[..self.len]
+    }
+
+    /// Eight of its bytes as a number that sorts as they do, with zeros for those that it lacks. No branch depends on its
+    /// length.
+    #[inline(always)]
+    pub fn word(self, start: usize) -> u64 {
+        let rest = self.buffer.get(start..).unwrap_or_default();
+        let bytes =
+            rest.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|at| *rest.get(at).unwrap_or(&0)));
+        u64::from_be_bytes(bytes) & !u64::MAX.unbounded_shr(8 * self.len.saturating_sub(start).min(8) as u32)
+    }
+}
+
 /// The distinct strings so far, in the order that they came.
-#[derive(Default)]
 pub(crate) struct Dictionary<'a> {
     pub entries: Vec<&'a [u8]>,
     short: HashMap<Short, u32>,
@@ -12,55 +34,43 @@ pub(crate) struct Dictionary<'a> {
     recent: [(Short, u32); RECENT],
 }
 
-/// A string's two [`ends`], and its length.
+/// A string's two words, and its length.
 type Short = (u64, u64, u8);
 
-const RECENT: usize = 32;
+const RECENT: usize = 128;
 
 impl<'a> Dictionary<'a> {
+    pub fn new() -> Self {
+        Self {
+            entries: Vec::new(),
+            short: HashMap::default(),
+            long: HashMap::default(),
+            recent: [Default::default(); _],
+        }
+    }
+
     /// The index of `string` among the entries.
     #[inline(always)]
-    pub fn code(&mut self, string: &'a [u8]) -> u32 {
-        let Some((front, back)) = ends(string) else { return self.look_up(string, None) };
-        let short = (front, back, string.len() as u8);
-        let slot = ((front ^ back.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 59) as usize % RECENT;
+    pub fn code(&mut self, string: Prefix<'a>) -> u32 {
+        if string.len > 16 {
+            return self.look_up(string.bytes(), None);
+        }
+        let short = (string.word(0), string.word(8), string.len as u8);
+        let mixed = (short.0 ^ short.0 >> 32 ^ short.1.swap_bytes() ^ short.1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let slot = (mixed >> (u64::BITS - RECENT.ilog2())) as usize;
         if self.recent[slot].0 != short || self.recent[slot].1 == 0 {
-            self.recent[slot] = (short, self.look_up(string, Some(short)) + 1);
+            self.recent[slot] = (short, self.look_up(string.bytes(), Some(short)) + 1);
         }
         self.recent[slot].1 - 1
     }
 
     fn look_up(&mut self, string: &'a [u8], short: Option<Short>) -> u32 {
-        let known = match &short {
-            Some(short) => self.short.get(short),
-            None => self.long.get(string),
+        let next = self.entries.len() as u32;
+        let code = *match short {
+            Some(short) => self.short.entry(short).or_insert(next),
+            None => self.long.entry(string).or_insert(next),
         };
-        known.copied().unwrap_or_else(|| {
-            let code = self.entries.len() as u32;
-            self.entries.push(string);
-            match short {
-                Some(short) => self.short.insert(short, code),
-                None => self.long.insert(string, code),
-            };
-            code
-        })
+        self.entries.extend((code == next).then_some(string));
+        code
     }
-}
-
-/// Two words that, with its length, are all of a string of up to 16 bytes. They may overlap.
-#[inline(always)]
-pub(super) fn ends(string: &[u8]) -> Option<(u64, u64)> {
-    Some(match *string {
-        [] => (0, 0),
-        [first, ..] if string.len() < 4 => {
-            (first.into(), u16::from_le_bytes([string[string.len() / 2], string[string.len() - 1]]).into())
-        }
-        _ if string.len() < 8 => {
-            (u32::from_le_bytes(*string.first_chunk()?).into(), u32::from_le_bytes(*string.last_chunk()?).into())
-        }
-        _ if string.len() <= 16 => {
-            (u64::from_le_bytes(*string.first_chunk()?), u64::from_le_bytes(*string.last_chunk()?))
-        }
-        _ => return None,
-    })
 }

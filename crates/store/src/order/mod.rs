@@ -6,6 +6,7 @@
 
 mod column;
 mod dictionary;
+mod digits;
 mod grid;
 mod key;
 mod rows;

@@ -6,13 +6,12 @@
 //!
 //! Groups of equal rows are mostly small and of random sizes, so no loop here branches on where one ends.
 
-use std::borrow::Cow;
-
 use arrow::array::ArrayRef;
 use seamline_core::plan::SortKey;
 
+use super::digits::{Digits, indices, shift_in};
 use super::words::sort_words;
-use super::{Column, Dictionary, Grid, indices_of};
+use super::{Column, Dictionary, indices_of};
 use crate::wide::wide;
 
 /// The outcome of a sort.
@@ -127,7 +126,7 @@ impl Sorter {
         }
         let len = self.rows.len();
         if column.width.is_none() {
-            self.add(|rows| Digits::of_strings(column, rows));
+            self.add_strings(column);
         } else if let Some(high) = column.high_halves() {
             self.add(|rows| Digits::of_integers(column, rows, rows.iter().map(|&row| high[row as usize]).collect()));
             let unsigned = |rows: &[u32]| column.low_halves_at(rows).into_iter().map(|low| low ^ i64::MIN).collect();
@@ -138,6 +137,28 @@ impl Sorter {
                 let values = if is_in_order { column.low_halves(len) } else { column.low_halves_at(rows).into() };
                 Digits::of_integers(column, rows, values)
             });
+        }
+    }
+
+    /// Few distinct strings are ranked. Many would take long to rank, so their first bytes are digits themselves.
+    fn add_strings(&mut self, column: &Column) {
+        const SAMPLE: usize = 256;
+        const FIRST_BYTES: usize = 32;
+        let (rows, mut sample) = (self.tied_rows(), Dictionary::new());
+        let sampled = rows.iter().step_by(rows.len().div_ceil(SAMPLE).max(1)).map(|&row| row as usize);
+        if rows.len() < SAMPLE || column.try_strings(sampled, |string| sample.code(string) < SAMPLE as u32 / 4) {
+            return self.add(|rows| Digits::of_strings(column, rows));
+        }
+        let lengths = |rows: &[u32]| column.map_strings(indices(rows), |string| string.len as i64);
+        let longest = lengths(rows).into_iter().max().unwrap_or(0) as usize;
+        for start in (0..longest.min(FIRST_BYTES)).step_by(8) {
+            self.add(|rows| Digits::of_bytes(column, rows, start));
+        }
+        if longest <= FIRST_BYTES {
+            self.add(|rows| Digits::new(lengths(rows), column.descending));
+        } else {
+            self.refine();
+            self.add(|rows| Digits::of_strings(column, rows));
         }
     }
 
@@ -220,55 +241,6 @@ fn place_rows(rows: &mut [u32], starts: &mut [bool], places: &[u32], sorted: imp
     for (&place, (word, row)) in places.iter().zip(sorted) {
         rows[place as usize] = row;
         starts[place as usize] |= word != std::mem::replace(&mut before, word);
-    }
-}
-
-/// For each of some rows, its value's offset on the grid.
-struct Digits<'a> {
-    values: Cow<'a, [i64]>,
-    grid: Grid,
-    descending: bool,
-}
-
-impl<'a> Digits<'a> {
-    fn new(values: impl Into<Cow<'a, [i64]>>, descending: bool) -> Self {
-        let values = values.into();
-        Self { grid: Grid::of(&values), values, descending }
-    }
-
-    fn of_integers(column: &Column, rows: &[u32], mut values: Cow<'a, [i64]>) -> Self {
-        if column.nulls.is_some() {
-            // NULLs all borrow one real value, which keeps them tied and the range narrow.
-            let is_null = |row: &u32| column.is_null(*row as usize);
-            let borrowed = rows.iter().position(|row| !is_null(row)).map_or(0, |index| values[index]);
-            let values = values.to_mut().iter_mut().zip(rows);
-            values.for_each(|(value, row)| *value = if is_null(row) { borrowed } else { *value });
-        }
-        Self::new(values, column.descending)
-    }
-
-    /// Each string's rank among the distinct ones.
-    fn of_strings(column: &Column, rows: &[u32]) -> Self {
-        let mut dictionary = Dictionary::default();
-        let code = |&row: &u32| i64::from(dictionary.code(column.bytes_or_empty(row as usize)));
-        let mut values: Vec<_> = rows.iter().map(code).collect();
-        let mut distinct: Vec<_> = dictionary.entries.into_iter().zip(0usize..).collect();
-        distinct.sort();
-        let mut ranks = vec![0; distinct.len()];
-        (0..).zip(distinct).for_each(|(rank, (_, code))| ranks[code] = rank);
-        values.iter_mut().for_each(|value| *value = ranks[*value as usize]);
-        Self::new(values, column.descending)
-    }
-}
-
-wide! {
-    /// Shifts the highest `bits` of each row's digit into its word.
-    fn shift_in(words: &mut [u64], digits: &Digits, bits: u32) {
-        let (grid, dropped) = (digits.grid, digits.grid.bits - bits);
-        let flip = if digits.descending { u64::MAX >> (u64::BITS - bits) } else { 0 };
-        for (word, &value) in words.iter_mut().zip(&*digits.values) {
-            *word = word.wrapping_shl(bits) | (grid.offset(value) >> dropped ^ flip);
-        }
     }
 }
 

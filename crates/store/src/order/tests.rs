@@ -18,7 +18,7 @@ fn random_column(rng: &mut StdRng, len: usize) -> ArrayRef {
     }
     let floats = [f64::NEG_INFINITY, -1.5, -0.0, 0.0, 1e-30, 2.0, f64::INFINITY, f64::NAN];
     let bytes: [&[u8]; 7] = [b"", b"\0", b"\0\0", b"\0\x01", b"\x01", b"\xff", b"\xff\xff"];
-    let column: ArrayRef = match rng.random_range(0..12) {
+    let column: ArrayRef = match rng.random_range(0..13) {
         0 => Arc::new(BooleanArray::from(draw(rng, len, &[false, true]))),
         1 => Arc::new(Int16Array::from(draw(rng, len, &[i16::MIN, -1, 0, 1, i16::MAX]))),
         2 => Arc::new(Int32Array::from(draw(rng, len, &[i32::MIN, -1, 0, 256, i32::MAX]))),
@@ -30,6 +30,15 @@ fn random_column(rng: &mut StdRng, len: usize) -> ArrayRef {
         8 => Arc::new(StringArray::from(draw(rng, len, &["", "a", "a long string", "a long string too", "é"]))),
         9 => Arc::new(BinaryArray::from(draw(rng, len, &bytes))),
         10 => Arc::new(Int64Array::from(draw(rng, len, &Vec::from_iter((0..500).map(|value| value * 9_973))))),
+        11 => {
+            let (prefix, longest) = (*["", "customer/"].choose(rng).unwrap(), *[3, 20, 40].choose(rng).unwrap());
+            let mut string = |_| {
+                let letters = (0..rng.random_range(0..=longest)).map(|_| *['\0', '0', '7', 'é'].choose(rng).unwrap());
+                prefix.chars().chain(letters).collect::<String>()
+            };
+            let strings = Vec::from_iter((0..500).map(&mut string));
+            Arc::new(StringArray::from(draw(rng, len, &Vec::from_iter(strings.iter().map(String::as_str)))))
+        }
         _ => Arc::new(LargeBinaryArray::from(draw(rng, len, &bytes))),
     };
     column.slice(1, len)
