@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -74,6 +75,16 @@ impl Processes {
             total += Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
         }
         Ok(total)
+    }
+
+    /// What the workers' caches take up on the disk.
+    pub(crate) fn cached_bytes(&self) -> Result<u64> {
+        let mut bytes = 0;
+        for node in self.running.lock().values().filter(|node| node.sql.is_some()) {
+            let files = fs::read_dir(node.dir.join("cache"))?.filter_map(|file| file.ok()?.metadata().ok());
+            bytes += files.map(|file| file.blocks() * 512).sum::<u64>();
+        }
+        Ok(bytes)
     }
 
     /// Sends a node a signal, and waits until it has ended.

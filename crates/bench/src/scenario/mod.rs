@@ -3,12 +3,14 @@
 //! A scenario only gets its views built, and fails if it didn't bring about the hardship that it is named for. Loading,
 //! measuring, checking and reporting are the same for all.
 
+mod cold;
 mod faults;
 mod hostile;
 mod jam;
 mod point_reads;
 mod pressure;
 mod scanners;
+mod small;
 mod steady;
 mod uncommitted;
 
@@ -47,6 +49,10 @@ pub enum Scenario {
     Jam,
     /// The views are built twice: the second time with --scanners workers added that are only for backfills
     Scanners,
+    /// The views are built twice, with the load off: the second time, each after all caches have been emptied
+    ColdCache,
+    /// First, a view over the table of carriers is created and dropped twenty times
+    SmallTable,
     /// Each worker has 1 GiB, and must stay within 1.25
     SmallMemory,
     /// The store takes 100 ms for a request, and 2 s for one in a hundred
@@ -69,6 +75,7 @@ impl Scenario {
                 | Self::KillLeader
                 | Self::JoinDrain
                 | Self::Scanners
+                | Self::ColdCache
         )
     }
 
@@ -76,7 +83,12 @@ impl Scenario {
     pub(crate) fn keeps_its_rate(self) -> bool {
         !matches!(
             self,
-            Self::UncommittedBefore | Self::UncommittedMidScan | Self::HeavyLoad | Self::LoadSteps | Self::Jam
+            Self::UncommittedBefore
+                | Self::UncommittedMidScan
+                | Self::HeavyLoad
+                | Self::LoadSteps
+                | Self::Jam
+                | Self::ColdCache
         )
     }
 
@@ -110,6 +122,8 @@ impl Scenario {
             Self::LoadSteps => return pressure::in_steps(run, capacity, create()).await,
             Self::Jam => jam::brake(run, &views[0], options.rate).await?,
             Self::Scanners => return scanners::compare(run, views, options.scanners, create).await,
+            Self::ColdCache => return cold::compare(run, views).await,
+            Self::SmallTable => small::views(run).await?,
             Self::Hostile => hostile::views(run).await?,
             Self::HugeReads => hostile::reads(run).await?,
             Self::KillWorker => return faults::repeat(run, views, Fault::KillWorker, options.faults).await,

@@ -115,6 +115,19 @@ impl View {
         ]
     }
 
+    /// One over the small table.
+    pub(crate) fn of_carriers() -> Self {
+        let [region, tier] = ["region", "tier"].map(|name| Term::Field(Table::Carriers.field(name)));
+        let shape = Shape::Groups(vec![region], vec![Aggregate::Count, Aggregate::Sum(tier)]);
+        let select = "SELECT region, count(*) AS n, sum(tier) AS tiers FROM carriers GROUP BY region";
+        Self {
+            name: "region_carriers".into(),
+            sql: format!("CREATE MATERIALIZED VIEW region_carriers AS {select}"),
+            upstream: None,
+            query: Query { from: Table::Carriers, join: None, filter: None, shape },
+        }
+    }
+
     /// The same view under a numbered name. The first copy is the view itself.
     pub(crate) fn copy(&self, number: usize) -> Self {
         let name = if number == 1 { self.name.clone() } else { format!("{}_{number}", self.name) };
