@@ -1,8 +1,10 @@
 //! Keys: for values that SQL compares otherwise than they are stored, a form in which the two agree.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Float64Type;
 use seamline_core::Result;
 
 use super::json::Json;
@@ -14,7 +16,7 @@ pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
     let rows = Rows(std::slice::from_ref(array), ty);
     match ty {
         Type::Real => rows.map(|value: f32| Ok(value + 0.0)),
-        Type::Double => rows.map(|value: f64| Ok(value + 0.0)),
+        Type::Double => Ok(Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + 0.0))),
         Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
         Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
         Type::Jsonb => rows.map(Json::key),
