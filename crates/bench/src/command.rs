@@ -156,7 +156,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
             (scenario == Scenario::KillLeader, "--coordinators=2"),
             (options.unprotected, "--protection=off"),
         ];
-        let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then(|| flag.into()));
+        let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then_some(flag.to_owned()));
         let flags = flags.chain(options.up.clone()).collect();
         let place = if cores.is_some() { "on cores of their own" } else { "sharing too few cores with the load" };
         println!("{workers} workers x {threads} threads with {memory} each, {place}");
