@@ -229,7 +229,8 @@ async fn flushes_that_pile_up_share_their_objects_but_not_across_a_checkpoint() 
     let (mut state, mut model) = (state_in(&store), Model::new());
     let append_and_flush = |state: &mut State, key| {
         state.append(ID, Epoch(1), Block::pack(&sorted(&[((key, 0), 1)])));
-        state.flush_early([ID.relation].into_iter(), 1);
+        state.set_unfinished([ID.relation].into());
+        state.flush_early(1);
     };
     for key in 0..20 {
         append_and_flush(&mut state, key);
