@@ -1,6 +1,7 @@
 """Tables that follow those of a real PostgreSQL."""
 
 import contextlib
+import datetime
 import os
 import random
 import shutil
@@ -227,6 +228,16 @@ def test_every_type_arrives_as_it_is_and_a_value_that_does_not_fit_is_kept_aside
     agree(cluster, upstream, "SELECT * FROM t")
 
 
+def test_a_table_without_a_list_of_columns_takes_those_upstream(cluster, upstream):
+    columns = """"Id" numeric, k int, c char(3), d numeric(5, 1), at timestamp(3), v varchar(4)[], ip inet,
+        twice int GENERATED ALWAYS AS (k * 2) STORED, PRIMARY KEY (k, "Id")"""
+    upstream.sql("CREATE SCHEMA s", f'CREATE TABLE s."T" ({columns})')
+    cluster.sql(f"""CREATE TABLE t {upstream.source('s."T"')}""")
+    upstream.sql("""INSERT INTO s."T" VALUES (1.50, 2, 'a', 3, '2024-01-01', '{x}', '::1')""", 'UPDATE s."T" SET k = 4')
+    catch_up(cluster, upstream)
+    assert cluster.sql("SELECT * FROM t") == [("1.50", 4, "a  ", 3, datetime.datetime(2024, 1, 1), ["x"], "::1")]
+
+
 def test_a_change_of_schema_stops_only_the_table_that_it_breaks(cluster, upstream):
     changes = {
         "retyped": ("ALTER TABLE {} ALTER n TYPE numeric(4, 0)", 'type of column "n"'),
@@ -332,5 +343,6 @@ def test_what_is_refused_and_that_the_password_shows_nowhere(launch, upstream, t
     cluster.sql(create(columns, f"{url}?sslmode=verify-full", "t", f", ssl_ca = '{keys.ca.read_text()}'"))
     upstream.sql("INSERT INTO t VALUES (1)")
     agree(cluster, upstream, "SELECT id FROM t")
-    assert "hunter2" not in str(cluster.sql("SELECT * FROM seamline.sources"))
+    shown = str(cluster.sql("SELECT * FROM seamline.sources") + cluster.sql("SHOW CREATE TABLE t"))
+    assert shown.count("postgresql://app@") == 2 and "hunter2" not in shown
     assert cluster.logged("hunter2") == []

@@ -203,7 +203,7 @@ def test_tls_and_sasl_with_secrets_that_show_nowhere(launch, tmp_path):
             query = f"SELECT error FROM seamline.sources WHERE table_name = '{name}'"
             until(lambda: words in (cluster.value(query) or ""), f"{name} is down")
             assert cluster.sql(f"SELECT * FROM {name}") == []
-        assert "hunter2" not in str(cluster.sql("SELECT * FROM seamline.sources"))
+        assert "hunter2" not in str(cluster.sql("SELECT * FROM seamline.sources") + cluster.sql("SHOW CREATE TABLE good"))
         assert cluster.logged("hunter2") == []
 
 

@@ -115,7 +115,7 @@ pub enum Statement {
     Command(Command),
     /// Create a table that a connector feeds.
     CreateSource {
-        /// The table, as yet without its source.
+        /// The table, as yet without its source. If it has no columns, it is to have those of the source.
         relation: Relation,
         /// What to make that of, unchecked.
         options: Vec<(String, Secret)>,

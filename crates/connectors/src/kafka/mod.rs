@@ -32,7 +32,9 @@ pub const CONNECTOR: &str = "kafka";
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
 pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined> {
     let settings = Settings::new(&table.name, &mut options)?;
-    if settings.format != Format::Json && matches!(&table.kind, Kind::Table { key } if key.is_empty()) {
+    if table.columns.is_empty() {
+        return Err(invalid("a topic has no schema, so the table needs its columns listed"));
+    } else if settings.format != Format::Json && matches!(&table.kind, Kind::Table { key } if key.is_empty()) {
         return Err(invalid("this format updates and deletes rows, so the table needs a PRIMARY KEY"));
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));

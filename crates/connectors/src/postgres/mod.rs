@@ -51,6 +51,9 @@ pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined
     // Upstream's own SQLSTATE would seem to the client to be about its session here.
     let shape = within(PATIENCE, look).await.map_err(|error| invalid(error.message))?.pop();
     let shape = shape.ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))?;
+    if table.columns.is_empty() {
+        shape.lend_columns(&mut table);
+    }
     let link = shape.link(&table).map_err(invalid)?;
 
     let notice = shape.is_insert_only().then(|| {

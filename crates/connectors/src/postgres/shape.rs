@@ -72,7 +72,7 @@ impl Shape {
                 'columns', ARRAY(SELECT json_build_object('name', attname, 'number', attnum,
                     'ty', ARRAY[atttypid::int8, atttypmod], 'type_name', format_type(atttypid, atttypmod),
                     'is_generated', attgenerated <> '')
-                    FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
+                    FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid IN ({oids})"
         )
     }
@@ -82,10 +82,27 @@ impl Shape {
         self.identity != 'f' && self.key.is_empty()
     }
 
+    /// Gives a table all columns that are in the log, and the key. Where their own type won't do, they are text.
+    pub fn lend_columns(&self, table: &mut Relation) {
+        let mut key = Vec::new();
+        for theirs in self.columns.iter().filter(|column| !column.is_generated) {
+            let is_key = self.key.contains(&theirs.name);
+            let ty = Type::named(&theirs.type_name).ok().or(Type::from_oid(theirs.ty.0));
+            let ty = ty.filter(|&ty| can_hold(ty, theirs.ty, is_key) && (!is_key || ty.can_be_key()));
+            let mut column = ty.unwrap_or(Type::Text).column_named(theirs.name.clone());
+            column.not_null = is_key;
+            key.extend(is_key.then_some(table.columns.len()));
+            table.columns.push(column);
+        }
+        table.kind = Kind::Table { key };
+    }
+
     pub fn link(&self, table: &Relation) -> Result<Link, Reason> {
         let (Kind::Table { key }, name) = (&table.kind, &self.name) else { unreachable!("a source feeds a table") };
         if !self.is_plain {
             return Err(format!("{name} is not a plain, logged table"));
+        } else if table.columns.is_empty() {
+            return Err(format!("{name} has no columns"));
         } else if !self.is_owned {
             return Err(format!("only the owner of {name} may publish it"));
         }

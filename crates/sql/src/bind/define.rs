@@ -32,13 +32,7 @@ fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> 
         } else if columns.len() == MAX_COLUMNS {
             return Err(TOO_MANY_COLUMNS.error(format!("tables can have at most {MAX_COLUMNS} columns")));
         }
-        columns.push(Column {
-            name,
-            data_type: ty.data_type(),
-            sql_type: ty.to_string(),
-            not_null: false,
-            default: None,
-        });
+        columns.push(ty.column_named(name));
     }
     refuse([(columns.is_empty(), "a relation without columns")])?;
     Ok(columns)
@@ -111,13 +105,9 @@ impl Binder<'_> {
                 return Err(DUPLICATE_COLUMN
                     .error(format!("column \"{}\" appears twice in primary key constraint", columns[index].name)));
             }
-            // Equal values of these types may be stored differently.
             refuse([
                 (types[index] == Type::Numeric, "a primary key of type numeric without a precision and scale"),
-                (
-                    types[index] == Type::Interval || !types[index].is_ordered(),
-                    &format!("a primary key of type {}", types[index]),
-                ),
+                (!types[index].can_be_key(), &format!("a primary key of type {}", types[index])),
             ])?;
             columns[index].not_null = true;
         }

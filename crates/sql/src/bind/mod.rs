@@ -29,6 +29,7 @@ use std::time::SystemTime;
 
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::Command;
 use seamline_core::{Error, Result, SqlState};
@@ -163,7 +164,12 @@ impl<'a> Binder<'a> {
                 Statement::CopyOut(self.finish(table), copy::style(options)?)
             }
             Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {
-                let relation = self.create_table(name, columns, constraints)?;
+                let relation = if columns.is_empty() && constraints.is_empty() && !source.is_empty() {
+                    let kind = Kind::Table { key: Vec::new() };
+                    Relation { name: self.own_name(name)?, columns: Vec::new(), kind, source: None }
+                } else {
+                    self.create_table(name, columns, constraints)?
+                };
                 match (*if_not_exists, source.clone()) {
                     (if_not_exists, options) if options.is_empty() => {
                         Statement::Command(Command::Create { relation, if_not_exists })

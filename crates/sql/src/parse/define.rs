@@ -14,7 +14,7 @@ use crate::error::{SYNTAX_ERROR, unsupported};
 impl Reader<'_> {
     pub(super) fn create_table(&mut self) -> Result<Syntax> {
         let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
-        if self.parser.peek_token_ref().token != Token::LParen {
+        if self.parser.peek_token_ref().token != Token::LParen && self.word(0).as_deref() != Some("with") {
             self.no_more("CREATE TABLE")?;
             return Err(self.unexpected());
         }

@@ -240,7 +240,7 @@ impl Type {
     }
 
     /// The type written like this, in lower case.
-    pub(crate) fn named(written: &str) -> Result<Self> {
+    pub fn named(written: &str) -> Result<Self> {
         let written = written.strip_prefix("pg_catalog.").unwrap_or(written);
         if let Some((element, _)) = written.split_once('[').or_else(|| written.split_once(" array")) {
             return match Self::named(element)? {
@@ -327,6 +327,16 @@ impl Type {
 
     pub(crate) fn is_text(self) -> bool {
         matches!(self, Self::Text | Self::Varchar(_))
+    }
+
+    /// Whether equal values are always stored alike, as those of a primary key must be.
+    pub fn can_be_key(self) -> bool {
+        self.is_ordered() && !matches!(self, Self::Numeric | Self::Interval)
+    }
+
+    /// A column of this type, without constraints.
+    pub fn column_named(self, name: String) -> Column {
+        Column { name, data_type: self.data_type(), sql_type: self.to_string(), not_null: false, default: None }
     }
 
     /// Whether stored values sort as SQL's do, and can be compared at all.
