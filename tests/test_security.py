@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import resource
 import signal
 import socket
 import ssl
@@ -308,3 +309,28 @@ def test_sql_reaches_no_files_and_has_limits(launch, tmp_path):
             raw.setblocking(True)
             raw.sendall(kind + struct.pack("!i", 512 << 20))
             assert b"MiB at most" in drained(raw)
+
+
+def test_connections_are_limited_on_each_port_by_itself(launch):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster = launch(workers=1)
+    worker = cluster.workers[0]
+
+    def hold(stack, url, count):
+        for _ in range(count):
+            held = stack.enter_context(socket.create_connection(address(url)))
+            held.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))  # It leaves no port taken.
+            yield held
+
+    with contextlib.ExitStack() as stack:
+        for session in hold(stack, worker.sql, 4096):
+            session.sendall(struct.pack("!ii", 16, 3 << 16) + b"user\0x\0\0")
+            answer = b""
+            while not answer.endswith(b"Z\0\0\0\x05I"):
+                answer += session.recv(4096) or pytest.fail(str(answer))
+        with pytest.raises(psycopg.OperationalError, match="already has 4096 connections"):
+            cluster.connect()
+    with contextlib.ExitStack() as stack:
+        # An HTTP/2 server speaks first.
+        assert [bool(stranger.recv(1)) for stranger in hold(stack, worker.flight, 5001)] == [True] * 5000 + [False]
+        assert cluster.value("SELECT 1") == 1

@@ -1,4 +1,5 @@
 //! The Flight port. An input is a stream's messages, each in three parts: its header, its body and its metadata.
+//! Any parts that are left over follow as they are, so that gRPC's frames and protobuf can be wrong too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,8 +13,11 @@ use arrow_flight::{FlightData, FlightDescriptor};
 use futures::{StreamExt, stream};
 use hyper::Uri;
 use hyper_util::rt::TokioIo;
+use prost::Message;
 use tonic::Status;
+use tonic::body::Body;
 use tonic::transport::Endpoint;
+use tower::ServiceExt;
 
 use super::postgres::run;
 use crate::mutate::Input;
@@ -47,6 +51,8 @@ pub async fn streams(rig: &Rig) -> Vec<Input> {
         }
         *input.last_mut().expect("a batch") = r#"{"offset": 1}"#.into();
         assert_eq!(put(rig, &input).await, "acknowledged");
+        let (before, batch) = input.split_last_chunk::<3>().expect("a batch");
+        all.push([before, &[frame(message(batch))]].concat());
         all.push(input);
     }
     all
@@ -54,15 +60,25 @@ pub async fn streams(rig: &Rig) -> Vec<Input> {
 
 pub async fn put(rig: &Rig, input: &Input) -> String {
     let path = vec!["f".into(), (PRODUCERS.fetch_add(1, Relaxed)).to_string()];
-    let mut messages = vec![FlightData::new().with_descriptor(FlightDescriptor::new_path(path))];
-    messages.extend(input.as_chunks().0.iter().cloned().map(|[header, body, metadata]| {
-        FlightData::new().with_data_header(header).with_data_body(body).with_app_metadata(metadata)
-    }));
+    let first = FlightData::new().with_descriptor(FlightDescriptor::new_path(path));
+    let (messages, rest) = input.as_chunks();
+    let frames = [first].into_iter().chain(messages.iter().map(message)).map(frame);
+    let body: Vec<_> = frames.chain(rest.iter().cloned()).flatten().collect();
     let mut socket = Some(TokioIo::new(rig.flight.connect()));
     let connector = tower::service_fn(move |_: Uri| std::future::ready(socket.take().ok_or("only one connection")));
     let channel = Endpoint::from_static("http://rig").connect_with_connector(connector).await.expect("a connection");
-    let answer =
-        async { FlightServiceClient::new(channel).do_put(stream::iter(messages)).await?.get_mut().message().await };
+    let with_body = |call: hyper::Request<Body>| call.map(|_| Body::new(axum::body::Body::from(body.clone())));
+    let mut client = FlightServiceClient::new(channel.map_request(with_body));
+    let answer = async { client.do_put(stream::empty()).await?.get_mut().message().await };
     let answer: Result<_, Status> = answer.await;
     answer.map_or_else(|status| status.message().into(), |first| first.map_or("ended", |_| "acknowledged").into())
+}
+
+fn message(parts: &[Vec<u8>; 3]) -> FlightData {
+    let [header, body, metadata] = parts.clone();
+    FlightData::new().with_data_header(header).with_data_body(body).with_app_metadata(metadata)
+}
+
+fn frame(message: FlightData) -> Vec<u8> {
+    [&[0], &(message.encoded_len() as u32).to_be_bytes()[..], &message.encode_to_vec()].concat()
 }
