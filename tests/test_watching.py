@@ -119,6 +119,8 @@ def test_the_console_shows_a_backfill_from_start_to_end(cluster, page):
     expect(page.locator("#backfills")).to_contain_text("None now")
     assert page.locator("main img").count() == 0
 
+    cluster.sql("CREATE MATERIALIZED VIEW own AS SELECT id FROM orders JOIN totals USING (customer)")
+    expect(page.locator("#costs tr", has_text="orders by (customer)")).to_contain_text("KiB")
     page.locator("#graph g", has_text="totals").click()
     expect(page.locator("#definition")).to_contain_text("GROUP BY 1")
     expect(run(page, "SELECT count(*), NULL FROM totals").locator("td")).to_have_text(["100", "NULL"])

@@ -7,9 +7,9 @@ use std::time::SystemTime;
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::Int64Type;
 use futures::{TryStreamExt, stream};
-use seamline_core::catalog::{Relation, ViewState};
+use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::{
-    Cluster, CommitStatus, Costs, NodeStatus, PartitionScan, Read, Snapshot, Status, ViewStatus,
+    Cluster, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Read, Snapshot, Status, ViewStatus,
 };
 use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
@@ -25,6 +25,7 @@ type Row = Vec<Option<String>>;
 #[derive(Clone, Copy, Debug)]
 pub enum SystemView {
     Views,
+    Indexes,
     BackfillPartitions,
     Sources,
     SourceOffsets,
@@ -39,6 +40,7 @@ impl SystemView {
     /// Those in the schema `seamline`.
     pub const ALL: &[Self] = &[
         Self::Views,
+        Self::Indexes,
         Self::BackfillPartitions,
         Self::Sources,
         Self::SourceOffsets,
@@ -56,6 +58,7 @@ impl SystemView {
     pub fn name(self) -> &'static str {
         match self {
             Self::Views => "views",
+            Self::Indexes => "indexes",
             Self::BackfillPartitions => "backfill_partitions",
             Self::Sources => "sources",
             Self::SourceOffsets => "source_offsets",
@@ -100,6 +103,9 @@ impl SystemView {
                 ("options", Text),
             ],
             Self::SourceOffsets => &[("table_name", Text), ("producer", Text), ("last_offset", BigInt)],
+            Self::Indexes => {
+                &[("name", Text), ("cpu_seconds", Double), ("cpu_cores", Double), ("stored_bytes", BigInt)]
+            }
             Self::Dependencies => &[("name", Text), ("kind", Text), ("upstream", Text)],
             Self::Users => &[("name", Text), ("role", Text)],
             Self::Nodes => &[
@@ -135,6 +141,7 @@ impl SystemView {
                 let costs = if wants_costs { cluster.costs().await } else { Arc::default() };
                 cluster.status().await?.views.into_iter().map(|status| view(status, &costs)).collect()
             }
+            Self::Indexes => indexes(snapshot.catalog(), &*cluster.costs().await),
             Self::Dependencies => dependencies(snapshot.catalog()),
             Self::BackfillPartitions => cluster.scans().await?.into_iter().map(scan).collect(),
             Self::Sources => sources(snapshot.catalog(), &cluster.status().await?),
@@ -161,8 +168,7 @@ fn text(value: impl ToString) -> Option<String> {
 }
 
 fn view(view: ViewStatus, costs: &Costs) -> Row {
-    let cost = costs.get(&view.id);
-    vec![
+    let row = [
         text(view.name),
         text(view.state.name()),
         text(view.rows_scanned),
@@ -170,22 +176,33 @@ fn view(view: ViewStatus, costs: &Costs) -> Row {
         view.eta_seconds.and_then(text),
         view.throttled_by,
         if let ViewState::Failed(reason) = view.state { text(reason) } else { None },
-        cost.and_then(|cost| text(format_args!("{:.6}", cost.spent.total.as_secs_f64()))),
-        cost.and_then(|cost| text(format_args!("{:.6}", cost.spent.cores))),
-        cost.and_then(|cost| text(cost.bytes)),
-    ]
+    ];
+    row.into_iter().chain(cost(costs, view.id)).collect()
+}
+
+fn cost(costs: &Costs, id: RelationId) -> [Option<String>; COST_COLUMNS] {
+    let Some(Cost { spent, bytes }) = costs.get(&id) else { return Default::default() };
+    [text(format_args!("{:.6}", spent.total.as_secs_f64())), text(format_args!("{:.6}", spent.cores)), text(bytes)]
+}
+
+fn indexes(catalog: &Catalog, costs: &Costs) -> Vec<Row> {
+    let indexes = catalog.iter().filter(|(_, relation)| relation.index().is_some());
+    indexes.map(|(id, index)| [text(catalog.describe(index))].into_iter().chain(cost(costs, id)).collect()).collect()
 }
 
 /// A row for each relation and each other that it reads, or one if there is none. Each comes after those.
 fn dependencies(catalog: &Catalog) -> Vec<Row> {
+    let name = |relation: &Arc<Relation>| text(catalog.describe(relation));
     let rows = |(_, relation): (_, &Arc<Relation>)| {
-        let upstream =
-            BTreeSet::from_iter(relation.needs()).into_iter().filter_map(|id| Some(text(&catalog.get(id)?.name)));
-        let mut upstream = Vec::from_iter(upstream);
+        let needs = BTreeSet::from_iter(relation.needs().chain(relation.view().into_iter().flat_map(View::shared)));
+        let mut upstream = Vec::from_iter(needs.into_iter().filter_map(|id| catalog.get(id)).map(name));
         upstream.resize(upstream.len().max(1), None);
-        Vec::from_iter(upstream.into_iter().map(|upstream| vec![text(&relation.name), text(relation.noun()), upstream]))
+        Vec::from_iter(upstream.into_iter().map(|upstream| vec![name(relation), text(relation.noun()), upstream]))
     };
-    catalog.iter().flat_map(rows).collect()
+    // An index may be newer than a view that reads it, but what it is on never is.
+    let mut relations = Vec::from_iter(catalog.iter());
+    relations.sort_by_key(|(id, relation)| relation.index().map_or(*id, |index| index.on));
+    relations.into_iter().flat_map(rows).collect()
 }
 
 fn scan(scan: PartitionScan) -> Row {

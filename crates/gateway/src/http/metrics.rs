@@ -9,8 +9,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use seamline_core::Catalog;
 use seamline_core::catalog::ViewState;
 use seamline_core::cluster::{Costs, Status};
 use seamline_core::user::Role;
@@ -41,10 +42,11 @@ pub(super) async fn scrape(State(site): State<Arc<Site>>, login: Login) -> Resul
     metrics.gauge("seamline_leader_reachable", "Whether the leader answered", u8::from(status.is_some()).into());
     if let Some(snapshot) = snapshot {
         metrics.gauge("seamline_committed_epoch", "The latest commit", snapshot.epoch().0 as f64);
+        metrics.of_costs(snapshot.catalog(), &costs);
     }
     if let Some(status) = status {
         metrics.of_cluster(&status);
-        metrics.of_views(&status, &costs);
+        metrics.of_views(&status);
     }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("writing to memory");
@@ -99,7 +101,19 @@ impl Metrics {
         self.gauge("seamline_changes_per_second", "Changes to tables that were committed lately", rate);
     }
 
-    fn of_views(&mut self, Status { views, .. }: &Status, costs: &Costs) {
+    /// An index counts as a view. Those without a name may be described alike, and then add up.
+    fn of_costs(&mut self, catalog: &Catalog, costs: &Costs) {
+        let views = catalog.iter().filter(|(_, relation)| relation.view().is_some());
+        let costs = Vec::from_iter(
+            views.filter_map(|(id, view)| Some((vec![label("view", &catalog.describe(view))], costs.get(&id)?))),
+        );
+        let spent = costs.iter().map(|(labels, cost)| (labels.clone(), cost.spent.total.as_secs_f64()));
+        self.counters("seamline_view_cpu_seconds", "Processor time since the workers last changed", spent);
+        let stored = costs.into_iter().map(|(labels, cost)| (labels, cost.bytes as f64));
+        self.gauges("seamline_view_stored_bytes", "Its rows and its state", stored);
+    }
+
+    fn of_views(&mut self, Status { views, .. }: &Status) {
         let count = |state| views.iter().filter(|view| view.state.name() == state).count() as f64;
         self.gauges(
             "seamline_views",
@@ -108,15 +122,6 @@ impl Metrics {
         );
 
         let views = views.iter().map(|view| (vec![label("view", &view.name)], view));
-        let costs = views.clone().filter_map(|(labels, view)| Some((labels, costs.get(&view.id)?)));
-        let spent = costs.clone().map(|(labels, cost)| (labels, cost.spent.total.as_secs_f64()));
-        self.counters("seamline_view_cpu_seconds", "Processor time since the workers last changed", spent);
-        self.gauges(
-            "seamline_view_stored_bytes",
-            "Its rows and its state",
-            costs.map(|(labels, cost)| (labels, cost.bytes as f64)),
-        );
-
         let backfills = views.filter(|(_, view)| matches!(view.state, ViewState::Backfilling { .. }));
         let scanned = backfills.clone().map(|(labels, view)| (labels, view.rows_scanned as f64));
         self.gauges("seamline_backfill_scanned_rows", "Upstream rows scanned so far", scanned);
@@ -127,13 +132,13 @@ impl Metrics {
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: f64) {
-        self.0.register(name, help, prometheus_client::metrics::gauge::ConstGauge::new(value));
+        self.0.register(name, help, ConstGauge::new(value));
     }
 
     fn gauges(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
         let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
         for (labels, value) in values {
-            family.get_or_create(&labels).set(value);
+            family.get_or_create(&labels).inc_by(value);
         }
         self.0.register(name, help, family);
     }

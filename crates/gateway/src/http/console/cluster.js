@@ -33,12 +33,13 @@ async function select(...queries) {
 }
 
 export async function overview() {
-  const [[{ now }], commits, nodes, views, edges, sources] = await select(
+  const [[{ now }], commits, nodes, views, indexes, edges, sources] = await select(
     "SELECT extract(epoch FROM clock_timestamp()) AS now",
     `SELECT epoch, extract(epoch FROM barrier_at) AS barrier, extract(epoch FROM committed_at) AS committed, row_count
      FROM seamline.commits ORDER BY epoch`,
     "SELECT * FROM seamline.nodes ORDER BY role, length(name), name",
     "SELECT * FROM seamline.views",
+    "SELECT * FROM seamline.indexes",
     "SELECT * FROM seamline.dependencies",
     "SELECT table_name, state, error FROM seamline.sources WHERE error IS NOT NULL",
   );
@@ -56,10 +57,12 @@ export async function overview() {
     WHERE view_name IN (${names}) ORDER BY partition_id`;
   // Every worker has to answer this one, and the rest is worth showing without it.
   const [scans] = backfills.length ? await select(partitions).catch(() => [[]]) : [[]];
-  return { now: +now, commits, nodes, views, relations, sources, backfills, scans };
+  const costs = [...views, ...indexes.filter((index) => !relations.get(index.name)?.state)];
+  return { now: +now, commits, nodes, views, costs, relations, sources, backfills, scans };
 }
 
 export async function definition({ name, kind }) {
+  if (kind === "index" && / by \(.*\)$/.test(name)) return "-- An index that Seamline keeps for the views that read it.";
   const [[row]] = await select(`SHOW CREATE ${kind} "${name.replaceAll('"', '""')}"`);
   return Object.values(row).at(-1);
 }

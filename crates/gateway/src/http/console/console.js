@@ -91,7 +91,7 @@ function drawRelations() {
   }
   all.toReversed().forEach(({ name, upstream }) => shown.has(name) && upstream.forEach((it) => shown.add(it)));
   drawGraph(state.relations, shown.union(matches), chosen, choose);
-  drawCosts(state.views.filter((view) => matches.has(view.name)), chosen);
+  drawCosts(state.costs.filter((view) => matches.has(view.name)), chosen);
   $("show-all").hidden = !focus.names;
 }
 
@@ -102,7 +102,7 @@ function drawCosts(views, chosen) {
   const row = (view) =>
     html("tr", { class: view.name === chosen ? "chosen" : "" },
       html("td", {}, html("button", { class: "quiet", title: view.name, onclick: () => choose([view.name]) }, view.name)),
-      html("td", {}, bar(view[focus.order] / most, TONES[view.state])),
+      html("td", {}, bar(view[focus.order] / most, TONES[view.state] ?? "muted")),
       figure(view.cpu_cores, (cores) => `${(100 * cores).toFixed(1)}%`),
       figure(view.stored_bytes, bytes));
   const sorter = (title, order, hint) => {

@@ -48,7 +48,9 @@ export function drawGraph(relations, names, chosen, choose) {
 function byDepth(relations, names) {
   const [depths, columns] = [new Map(), []];
   for (const relation of [...relations.values()].filter(({ name }) => names.has(name))) {
-    const depth = 1 + Math.max(-1, ...relation.upstream.map((name) => depths.get(name) ?? -1));
+    // An index stands beside what it is on, so that views aren't pushed apart by whether they use one.
+    const deepest = Math.max(-1, ...relation.upstream.map((name) => depths.get(name) ?? -1));
+    const depth = Math.max(0, deepest + (relation.kind === "index" ? 0 : 1));
     depths.set(relation.name, depth);
     (columns[depth] ??= []).push(relation);
   }
@@ -66,15 +68,15 @@ function pack(members, sources) {
 }
 
 function draw(members, [x, y], chosen, choose) {
-  const [{ name, kind, state }] = members;
+  const [{ name, kind, state, upstream }] = members;
   const names = members.map((member) => member.name);
   const isTable = kind === "table";
   const label = members.length > 1 ? several(members.length, isTable ? "table" : "view") : name;
-  const look = members.length > 1 ? "group muted" : `${TONES[state] ?? "muted"} ${name === chosen ? "chosen" : ""}`;
+  const look = members.length > 1 ? "group muted" : `${TONES[state] ?? "muted"} ${kind === "index" ? "index" : ""} ${name === chosen ? "chosen" : ""}`;
   const onclick = () => choose(names);
   const onkeydown = ({ key }) => void (key === "Enter" && onclick());
   return svg("g", { class: look, transform: `translate(${x} ${y})`, tabindex: 0, role: "button", onclick, onkeydown },
-    svg("title", {}, members.length > 1 ? names.join(", ") : `${name}: ${kind}${state ? `, ${state}` : ""}`),
+    svg("title", {}, members.length > 1 ? names.join(", ") : `${name}: ${kind === "index" ? `index on ${upstream}` : kind}${state ? `, ${state}` : ""}`),
     svg("rect", { y: -BOX.height / 2, width: BOX.width, height: BOX.height, rx: isTable ? 3 : BOX.height / 2 }),
     svg("text", { x: 12, y: 4 }, label.length > BOX.letters ? `${label.slice(0, BOX.letters - 1)}…` : label));
 }
