@@ -35,8 +35,8 @@ pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
 
 /// What starts a queued view.
 pub fn start(catalog: &Catalog, id: RelationId, view: &View) -> Vec<Definition> {
-    let supplies = view.wants.iter().map(|want| choose(catalog, view, want));
-    let supplies = supplies.enumerate().map(|(want, supply)| Definition::Supply(id, want, supply));
+    let open = view.wants.iter().enumerate().filter(|(_, want)| want.supply == Supply::Open);
+    let supplies = open.map(|(place, want)| Definition::Supply(id, place, choose(catalog, view, want)));
     supplies.chain([Definition::SetState(id, ViewState::Backfilling { stage: 0 })]).collect()
 }
 

@@ -4,6 +4,7 @@
 mod admission;
 mod barriers;
 mod governor;
+mod indexes;
 mod membership;
 mod views;
 
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use seamline_core::catalog::{Definition, Kind, Noun, Relation, View, ViewState};
 use seamline_core::cluster::{Command, Status};
+use seamline_core::index::Supply;
 use seamline_core::plan::Plan;
 use seamline_core::{Addresses, Barrier, BuildProgress, EpochReport, ObjectName, RelationId, Upload};
 
@@ -264,6 +266,10 @@ impl Story {
             let name = |id: &RelationId| &self.catalog.get(*id).unwrap().name;
             line += &match definition {
                 Definition::Create(_, relation) => format!(" +{}", relation.name),
+                Definition::Publish(id, _) => format!(" {}:publish", name(id)),
+                Definition::Supply(id, _, Supply::Shared(index)) => format!(" {}:shares{}", name(id), index.0),
+                Definition::Supply(id, _, Supply::Private) => format!(" {}:private", name(id)),
+                Definition::Supply(id, ..) => format!(" {}:own", name(id)),
                 Definition::SetUser(name, _) => format!(" user:{name}"),
                 Definition::Drop(id) => format!(" -{}", name(id)),
                 Definition::SetState(id, state) => format!(" {}:{}", name(id), describe(state)),

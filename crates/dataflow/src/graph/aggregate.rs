@@ -5,6 +5,7 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{Aggregate, JoinKind, Plan, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
+use super::join::Part;
 use super::lower::{Lowering, Stream};
 use super::rows_of;
 use super::want::Input;
@@ -174,7 +175,7 @@ impl Lowering<'_> {
         let place = |expr: &Expr| early.iter().position(|other| other == expr);
         let joined =
             |column: usize| place(&Expr::Column(column)).unwrap_or_else(|| column - other_columns.start + sums.end);
-        let other = self.side(&other, &Vec::from_iter(on.iter().map(|(_, column)| *column)), false);
+        let other = self.side(&other, &Vec::from_iter(on.iter().map(|(_, column)| *column)), Part::Matched);
         let pairs = self.probe(
             [(totals, Lens::clear(sums.end)), other],
             *kind,

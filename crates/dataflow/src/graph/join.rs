@@ -12,6 +12,17 @@ use crate::operator::{Join, Lens, Operator};
 use crate::output::Step;
 use crate::scalar::Scalar;
 
+/// What a join does with the rows of one side.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Part {
+    /// It pairs those that match.
+    Matched,
+    /// It has a use for all, even for those whose key is NULL.
+    Kept,
+    /// It asks only whether a key has any, which is quick for any number unless it has to filter them.
+    Counted,
+}
+
 impl Lowering<'_> {
     pub(super) fn join(
         &mut self,
@@ -24,7 +35,9 @@ impl Lowering<'_> {
         let on = self.in_stored_order(on.to_vec(), &left, |pair| pair.0);
         let (left_key, right_key): (Vec<_>, Vec<_>) =
             self.in_stored_order(on, &right, |pair| pair.1).into_iter().unzip();
-        let sides = [self.side(&left, &left_key, kind != JoinKind::Inner), self.side(&right, &right_key, false)];
+        let left_part = if kind == JoinKind::Inner { Part::Matched } else { Part::Kept };
+        let right_part = if kind == JoinKind::Mark && condition.is_none() { Part::Counted } else { Part::Matched };
+        let sides = [self.side(&left, &left_key, left_part), self.side(&right, &right_key, right_part)];
         let mut pairs = self.probe(sides, kind, condition);
         pairs.key = left.key;
         pairs
@@ -46,12 +59,12 @@ impl Lowering<'_> {
         on
     }
 
-    /// Some rows, arranged by `key`. Those with a NULL in it match nothing, and are there for sure only if `is_padded`.
-    pub(super) fn side(&mut self, rows: &Stream, key: &[usize], is_padded: bool) -> Input {
-        if let Some(input) = self.keyed(rows, key) {
+    /// Some rows, arranged by `key`.
+    pub(super) fn side(&mut self, rows: &Stream, key: &[usize], part: Part) -> Input {
+        if let Some(input) = self.keyed(rows, key, part != Part::Counted) {
             return input;
         }
-        let rows = if is_padded { rows.clone() } else { rows.clone().then(Step::NotNull(key.to_vec())) };
+        let rows = if part == Part::Kept { rows.clone() } else { rows.clone().then(Step::NotNull(key.to_vec())) };
         (self.arrange(&rows, Layout::new(rows.types.clone(), key, &[])), Lens::clear(rows.types.len()))
     }
 

@@ -17,12 +17,15 @@ use crate::operator::Lens;
 pub(super) type Input = (ArrangementId, Lens);
 
 impl Lowering<'_> {
-    /// Some `rows` by `key`, each key's in no order that matters. They are to be read through the lens, filters and all.
-    pub(super) fn keyed(&mut self, rows: &Stream, key: &[usize]) -> Option<Input> {
+    /// Some `rows` by `key`, each key's in no order that matters. Unless that is their relation's own key, the lens
+    /// has filters only if it `may_filter`.
+    pub(super) fn keyed(&mut self, rows: &Stream, key: &[usize], may_filter: bool) -> Option<Input> {
         let (relation, lens) = self.lens(rows)?;
         let key = Vec::from_iter(key.iter().map(|&column| lens.columns[column]));
         if self.layout(rows_of(relation)).key_columns() == key {
             return Some((rows_of(relation), lens));
+        } else if !may_filter && !lens.filters.is_empty() {
+            return None;
         }
         self.want(Index::new(relation, key, &[], lens.reads()), &lens)
     }

@@ -48,7 +48,7 @@ impl Join {
         output: &mut Output<'_>,
     ) -> Result<()> {
         let [left_lens, right_lens] = &self.lenses;
-        let mut left = left_lens.select(left, output);
+        let mut left = left_lens.net(layout, left_lens.select(left, output));
         // NULL keys match nothing, and are not even looked up: a shared arrangement may have very many.
         if let Some(has_key) = not_null(left.changes(), &layout.key_columns()) {
             if self.kind != JoinKind::Inner {
@@ -91,7 +91,7 @@ impl Join {
         self.probe(layout, region.select(layout, &changes[0]), &right_after, output).await?;
 
         let right_changes = self.that_matter(right_changes, &before[1], output.host).await?;
-        let (keys, right_changes) = Found::of(right_layout, &right_changes);
+        let (keys, right_changes) = Found::of(right_layout, &right_lens.net(right_layout, right_changes));
         let right_changes = right_lens.narrow(right_changes);
         // A position can lie between two rows that differ only in columns that the lens hides.
         let wanted = left_lens.wanted(layout).filter(|_| region.is_everything());

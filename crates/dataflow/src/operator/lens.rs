@@ -4,7 +4,9 @@
 //! to rows as they are read. It meets only the rows that are looked up, so none of its filters may be able to fail: the
 //! errors of all other rows would be missed.
 
-use arrow::array::BooleanArray;
+use std::sync::Arc;
+
+use arrow::array::{BooleanArray, NullArray};
 use arrow::buffer::BooleanBuffer;
 use seamline_core::Changes;
 use seamline_core::expr::Expr;
@@ -48,6 +50,19 @@ impl Lens {
     /// The rows that pass, still with all their columns.
     pub(super) fn select(&self, rows: Sorted, output: &mut Output) -> Sorted {
         self.passes(rows.changes(), output).map_or(rows.clone(), |passes| rows.filter(&passes))
+    }
+
+    /// Changes that pass, without those that cancel once it has hidden their other columns. An update of a column that
+    /// the view doesn't use must not cost it a lookup, as a hot key may have millions of matches.
+    pub(super) fn net(&self, layout: &Layout, changes: Sorted) -> Sorted {
+        let kept = [&self.columns[..], &layout.key_columns()].concat();
+        let hidden = Vec::from_iter((0..layout.types().len()).filter(|column| !kept.contains(column)));
+        if hidden.is_empty() || changes.changes().weights.iter().all(|&weight| weight > 0) {
+            return changes;
+        }
+        let mut shown = changes.changes().clone();
+        hidden.into_iter().for_each(|column| shown.columns[column] = Arc::new(NullArray::new(changes.len())));
+        Sorted::in_partitions(layout, changes.partitions(), &shown)
     }
 
     /// What it shows of rows that have been looked up.

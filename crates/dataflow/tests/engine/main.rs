@@ -4,4 +4,5 @@ mod backfill;
 mod cluster;
 mod containment;
 mod operators;
+mod sharing;
 mod writes;

@@ -1,0 +1,56 @@
+use seamline_core::catalog::Column;
+use seamline_core::index::{Index, Want};
+
+use super::*;
+
+const TABLE: RelationId = RelationId(2);
+
+/// The table has id 2, and three columns.
+fn with_table() -> Story {
+    let mut story = Story::running(true);
+    let column = Column {
+        name: "c".into(),
+        data_type: arrow::datatypes::DataType::Int64,
+        sql_type: "bigint".into(),
+        not_null: false,
+        default: None,
+    };
+    let kind = Kind::Table { key: Vec::new() };
+    let relation = Relation { name: "t".into(), columns: vec![column; 3], kind, source: None };
+    story
+        .command(Command::Create { relation, if_not_exists: false })
+        .finish_stages("a", 2)
+        .finish_stages("b", 2)
+        .skip();
+    story
+}
+
+impl Story {
+    /// A view that wants this column of the table by its first.
+    fn want(&mut self, name: &str, column: usize, is_filtered: bool) -> &mut Self {
+        let wants = vec![Want { index: Index::new(TABLE, vec![0], &[], [column]), is_filtered, supply: Supply::Open }];
+        let view = View { wants, ..View::new(Default::default(), Plan::Scan { relation: TABLE, columns: Vec::new() }) };
+        let relation = Relation { name: name.into(), columns: Vec::new(), kind: Kind::View(view), source: None };
+        self.command(Command::Create { relation, if_not_exists: false })
+    }
+}
+
+#[test]
+fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
+    let mut story = with_table();
+    story.want("u", 1, false);
+    story.expect("3! +u u:own u:stage0; 4 u:stage1; 5 u:ready; committed 3; ok; 6! u:publish; committed 6");
+    story.want("v", 1, true);
+    story.expect("7! +v v:shares4 v:stage0; 8 v:stage1; 9 v:ready; committed 7; ok; 10!; committed 10");
+    story.want("w", 2, true).wait(250);
+    story.expect("11! +w w:own w:stage0; 12 w:stage1; 13 w:ready; committed 11; ok; 14! w:publish; 15 u:shares7 v:shares7 -; committed 14; 16");
+}
+
+#[test]
+fn a_view_that_is_refused_on_a_shared_index_is_tried_with_a_copy_of_its_own() {
+    let mut story = with_table();
+    story.want("u", 1, false).skip();
+    story.symptoms(|_, report| report.builds.iter_mut().for_each(|build| build.hopeless = Some("too much".into())));
+    story.want("v", 1, true);
+    story.expect("7! +v v:shares4 v:stage0; 8 v:queued v:private v:stage0; 9 v:failed; committed 7; ok; 10!; committed 10");
+}
