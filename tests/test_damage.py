@@ -160,6 +160,23 @@ def test_a_view_whose_state_is_damaged_is_built_anew_with_the_views_on_it(cluste
     assert cluster.logged("is damaged")
 
 
+def test_the_readers_of_a_damaged_index_are_built_anew(cluster):
+    cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)", "CREATE TABLE asked (word text PRIMARY KEY)")
+    insert_secrets(cluster, 0)
+    with harming_what_is_stored(cluster, flip_bits):
+        cluster.sql("CREATE INDEX by_word ON secrets (word)")
+    for name, test in [("low", "id < 1000"), ("high", "id >= 1000")]:
+        # With a limit it starts on the table, and meets the index only once it is ready.
+        cluster.create_view(name, f"SELECT id FROM secrets JOIN asked USING (word) WHERE {test}", rate=10**6)
+    cluster.await_ready("low", "high")
+    cluster.pass_commits(2)
+    words = ", ".join(f"('{word}')" for [word] in cluster.sql("SELECT word FROM secrets"))
+    patiently(cluster.sql, f"INSERT INTO asked VALUES {words}")
+    cluster.await_ready("by_word", "low", "high")
+    assert [cluster.value(f"SELECT count(*) FROM {name}") for name in ["low", "high"]] == [1000, 2000]
+    assert cluster.logged("is damaged")
+
+
 @pytest.fixture
 def small_disk():
     """A folder with room for 32 MiB."""

@@ -192,7 +192,9 @@ def test_an_unfinished_index_is_listed_and_not_read(cluster, oracle):
     oracle.same("SELECT * FROM orders WHERE customer = 7")
     cluster.sql("ALTER INDEX i SET backfill_rate_limit = DEFAULT")
     cluster.await_ready("i")
-    assert cluster.value("SHOW CREATE INDEX i") == "CREATE INDEX i ON public.orders USING btree (customer)"
+    definition = "CREATE INDEX i ON public.orders USING btree (customer)"
+    assert cluster.value("SHOW CREATE INDEX i") == definition
+    assert cluster.value("SELECT indexdef FROM pg_indexes WHERE indexname = 'i'") == definition
     oracle.same("SELECT * FROM orders WHERE customer = 7")
 
 

@@ -64,14 +64,12 @@ pub fn sweep(catalog: &Catalog) -> Vec<Definition> {
     unread.map(|(id, _)| Definition::Drop(id)).collect()
 }
 
-/// Takes a step of a view's build. A view that is refused may only have been reading past very many rows that it filters
-/// out, so it gets another try with copies of its own.
-pub(crate) fn with_second_try(catalog: &Catalog, step: Definition) -> Vec<Definition> {
-    let Definition::SetState(id, ViewState::Failed(_)) = step else { return vec![step] };
-    let wants = catalog.get(id).and_then(|relation| relation.view()).into_iter().flat_map(|view| &view.wants);
-    let sifted = wants.enumerate().filter(|(_, want)| want.is_filtered && want.supply != Supply::Private);
+/// A view that is to be refused may only have been reading past very many rows that it filters out. If so, this starts it
+/// again with copies of its own.
+pub(crate) fn second_try(id: RelationId, view: &View) -> Option<Vec<Definition>> {
+    let sifted = view.wants.iter().enumerate().filter(|(_, want)| want.is_filtered && want.supply != Supply::Private);
     let private = Vec::from_iter(sifted.map(|(want, _)| Definition::Supply(id, want, Supply::Private)));
-    if private.is_empty() { vec![step] } else { [vec![Definition::SetState(id, ViewState::Queued)], private].concat() }
+    (!private.is_empty()).then(|| [vec![Definition::SetState(id, ViewState::Queued)], private].concat())
 }
 
 /// The indexes that can be read. Those that are kept anyway come first, and then the wider, so that the others empty.
