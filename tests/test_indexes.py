@@ -58,6 +58,8 @@ def test_views_share_one_index_whatever_their_filters_and_it_goes_with_the_last(
         assert f"scan the shared index of {SHARED}, filtered on (quantity)" in explain(
             cluster, f"CREATE MATERIALIZED VIEW third AS {joined('o.quantity = 7')}"
         )
+        apart = cluster.sql("SET share_indexes = off", f"EXPLAIN CREATE MATERIALIZED VIEW v AS {joined()}")
+        assert "index" not in str(apart)
         oracle.create_views(
             {
                 "third": joined("o.quantity = 7"),

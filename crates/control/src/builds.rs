@@ -119,12 +119,7 @@ impl Builds {
             let refusal = admission::hopeless(&parts, store_free_bytes)
                 .or_else(|| may_refuse.then(|| admission.observe(lap, self.load, &parts, is_done && is_last))?);
             let state = match refusal {
-                Some(_) if let Some(second_try) = indexes::second_try(id, view) => {
-                    self.admissions.remove(&id);
-                    steps.extend(second_try);
-                    continue;
-                }
-                Some(reason) => ViewState::Failed(reason),
+                Some(reason) => ViewState::Failed(reason + indexes::advice(view)),
                 None if !is_done => continue,
                 None if !is_last => ViewState::Backfilling { stage: stage + 1 },
                 None if admission.admits(lap.now, &mut self.load) => {

@@ -15,6 +15,8 @@ use seamline_core::{Catalog, RelationId};
 pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
     if want.supply != Supply::Open {
         return want.supply.clone();
+    } else if !view.shares_indexes {
+        return Supply::Private;
     }
     match best(&ready(catalog), &want.index) {
         Some(index) if view.rate_limit.is_none() => Supply::Shared(index),
@@ -35,8 +37,8 @@ pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
 
 /// What starts a queued view.
 pub fn start(catalog: &Catalog, id: RelationId, view: &View) -> Vec<Definition> {
-    let open = view.wants.iter().enumerate().filter(|(_, want)| want.supply == Supply::Open);
-    let supplies = open.map(|(place, want)| Definition::Supply(id, place, choose(catalog, view, want)));
+    let supplies =
+        view.wants.iter().enumerate().map(|(place, want)| Definition::Supply(id, place, choose(catalog, view, want)));
     supplies.chain([Definition::SetState(id, ViewState::Backfilling { stage: 0 })]).collect()
 }
 
@@ -64,12 +66,12 @@ pub fn sweep(catalog: &Catalog) -> Vec<Definition> {
     unread.map(|(id, _)| Definition::Drop(id)).collect()
 }
 
-/// A view that is to be refused may only have been reading past very many rows that it filters out. If so, this starts it
-/// again with copies of its own.
-pub(crate) fn second_try(id: RelationId, view: &View) -> Option<Vec<Definition>> {
-    let sifted = view.wants.iter().enumerate().filter(|(_, want)| want.is_filtered && want.supply != Supply::Private);
-    let private = Vec::from_iter(sifted.map(|(want, _)| Definition::Supply(id, want, Supply::Private)));
-    (!private.is_empty()).then(|| [vec![Definition::SetState(id, ViewState::Queued)], private].concat())
+/// What to add to the reason for which a view is refused.
+pub(crate) fn advice(view: &View) -> &'static str {
+    match view.wants.iter().any(|want| want.is_filtered && want.supply != Supply::Private) {
+        true => ". It reads an index past the rows that it filters out: SET share_indexes = off gives it just its own",
+        false => "",
+    }
 }
 
 /// The indexes that can be read. Those that are kept anyway come first, and then the wider, so that the others empty.

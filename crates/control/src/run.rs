@@ -84,8 +84,6 @@ pub(crate) struct Run {
     protection: bool,
     course: Course,
     reports: BTreeMap<Epoch, Vec<EpochReport>>,
-    /// The views that start over, each with the first epoch whose reports are not of its earlier try.
-    restarts: BTreeMap<RelationId, Epoch>,
     uncommitted: Uncommitted,
     committing: Option<Committing>,
     /// Why a worker can't reach a table's source.
@@ -108,7 +106,6 @@ impl Run {
             definitions: Vec::new(),
             course: Course::Open,
             reports: BTreeMap::new(),
-            restarts: BTreeMap::new(),
             committing: None,
             sources_down: BTreeMap::new(),
             objects_named: 0,
@@ -258,9 +255,7 @@ impl Run {
         if reports.len() < self.links.len() {
             return;
         }
-        let mut reports = self.reports.remove(&epoch).expect("just added to");
-        self.restarts.retain(|_, first| *first > epoch);
-        reports.iter_mut().for_each(|report| report.builds.retain(|part| !self.restarts.contains_key(&part.view)));
+        let reports = self.reports.remove(&epoch).expect("just added to");
         let (elapsed, took) = self.pace.finish(epoch, now);
         let lap = Lap { now, elapsed, took, changes: reports.iter().map(|report| report.row_count).sum() };
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
@@ -277,11 +272,6 @@ impl Run {
         }
 
         let steps = builds.observe(lap, &self.catalog, &reports, self.protection);
-        for step in &steps {
-            if let &Definition::SetState(view, ViewState::Queued) = step {
-                self.restarts.insert(view, self.pace.sent().next());
-            }
-        }
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if steps.iter().any(is_final) {

@@ -138,6 +138,8 @@ pub struct View {
     pub index: Option<Index>,
     /// The indexes that it could use, as the engine numbers them. The worker that passes on its creation lists them.
     pub wants: Vec<Want>,
+    /// Whether they may be met by anything but private copies.
+    pub shares_indexes: bool,
 }
 
 impl View {
@@ -153,6 +155,7 @@ impl View {
             replaces: None,
             index: None,
             wants: Vec::new(),
+            shares_indexes: true,
         }
     }
 
@@ -406,8 +409,7 @@ impl Catalog {
                 let view = self.view_mut(*id);
                 view.state = state.clone();
                 if matches!(state, ViewState::Queued | ViewState::Failed(_)) {
-                    let wants = view.wants.iter_mut().filter(|want| want.supply != Supply::Private);
-                    wants.for_each(|want| want.supply = Supply::Open);
+                    view.wants.iter_mut().for_each(|want| want.supply = Supply::Open);
                 }
             }
             Definition::Supply(id, want, supply) => self.view_mut(*id).wants[*want].supply = supply.clone(),

@@ -41,7 +41,7 @@ pub struct Want {
 pub enum Supply {
     /// That is decided when the view starts.
     Open,
-    /// By a copy of just its rows, for good.
+    /// By a copy of just its rows.
     Private,
     /// By this index, which is a part of the view's state for now.
     Own(Index),

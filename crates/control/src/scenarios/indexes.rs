@@ -47,24 +47,10 @@ fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
 }
 
 #[test]
-fn a_view_that_is_refused_on_a_shared_index_is_tried_with_a_copy_of_its_own() {
+fn a_view_that_is_refused_on_a_shared_index_is_told_how_to_do_without() {
     let mut story = with_table();
-    story.want("u", 1, false).skip();
+    story.want("u", 1, false);
     story.symptoms(|_, report| report.builds.iter_mut().for_each(|build| build.hopeless = Some("too much".into())));
-    story.want("v", 1, true);
-    story.expect(
-        "7! +v v:shares4 v:stage0; 8 v:queued v:private v:stage0; 9 v:failed; committed 7; ok; 10!; committed 10",
-    );
-}
-
-#[test]
-fn a_second_try_is_not_judged_by_late_reports_of_the_first() {
-    let mut story = with_table();
-    story.want("u", 1, false).finish_stages("a", 0).stall(RAN).want("v", 1, true).wait(1000).skip();
-    for event in &mut story.stalled {
-        if let Event::Heard(_, ToLeader::Progress(_, Progress::Ran(_, report))) = event {
-            report.builds.iter_mut().for_each(|build| build.hopeless = Some("too much".into()));
-        }
-    }
-    story.resume().wait(1000).expect_views("u ready 10/10 -; v stage0 10/16 -");
+    let state = &story.want("v", 1, true).committed.find("v").unwrap().1.view().unwrap().state;
+    assert!(matches!(state, ViewState::Failed(reason) if reason.contains("share_indexes")), "{state:?}");
 }

@@ -54,6 +54,7 @@ impl Session {
         if let Kind::View(view) = &mut view.kind {
             view.rate_limit = self.settings.backfill_rate_limit();
             view.placement = self.settings.backfill_placement();
+            view.shares_indexes = self.settings.share_indexes();
         }
     }
 

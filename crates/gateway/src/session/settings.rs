@@ -38,6 +38,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("client_min_messages", "notice", Domain::OneOf(MESSAGE_LEVELS)),
     ("default_transaction_isolation", "read committed", Domain::OneOf(ISOLATION_LEVELS)),
     ("default_transaction_read_only", "off", Domain::Boolean),
+    ("share_indexes", "on", Domain::Boolean),
     ("statement_timeout", "0", Domain::Duration),
     ("transaction_timeout", "10min", Domain::Duration),
     // What drivers and tools send or ask for.
@@ -152,6 +153,10 @@ impl Settings {
 
     pub fn atomic_blocks(&self) -> bool {
         self.value("atomic_blocks") == "on"
+    }
+
+    pub fn share_indexes(&self) -> bool {
+        self.value("share_indexes") == "on"
     }
 
     pub fn background_ddl(&self) -> bool {
