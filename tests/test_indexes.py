@@ -51,8 +51,9 @@ def test_a_join_on_the_tables_own_keys_copies_neither(cluster, oracle):
 def test_views_share_one_index_whatever_their_filters_and_it_goes_with_the_last(cluster, oracle):
     feeds = oracle.load(ORDERS, CUSTOMERS)
     with churn(*feeds):
-        create_in_turn(oracle, {"first": joined("o.quantity > 30")})
-        assert storage(cluster) == ([], ["first"]), "one filtered view doesn't pay for all rows"
+        create_in_turn(oracle, {"few": joined("o.quantity > 35"), "first": joined("o.quantity > 0")})
+        assert storage(cluster) == ([], ["few", "first"]), "a filtered view pays for all rows only once they are worth it"
+        drop(oracle, "few")
         create_in_turn(oracle, {"second": joined("o.quantity < 5")})
         await_storage(cluster, [SHARED], ["first"])
         assert f"scan the shared index of {SHARED}, filtered on (quantity)" in explain(

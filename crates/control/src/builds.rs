@@ -123,6 +123,7 @@ impl Builds {
                 None if !is_done => continue,
                 None if !is_last => ViewState::Backfilling { stage: stage + 1 },
                 None if admission.admits(lap.now, &mut self.load) => {
+                    steps.extend(indexes::measure(id, view, &parts));
                     ViewState::Ready { rows_scanned: self.builds[&id].rows_scanned }
                 }
                 None => continue,

@@ -9,7 +9,13 @@ use std::collections::BTreeSet;
 
 use seamline_core::catalog::{Definition, View, ViewState};
 use seamline_core::index::{Index, Supply, Want};
-use seamline_core::{Catalog, RelationId};
+use seamline_core::{BuildProgress, Catalog, RelationId};
+
+/// All rows may cost a hundred times what a filter leaves. So views with filters keep private copies, until those add up
+/// to this fraction of the relation.
+const WORTH_AN_INDEX: f32 = 0.5;
+/// What a copy counts for while it is being built.
+const USUAL_FRACTION: f32 = 0.25;
 
 /// How a view that starts now is to meet one of its wants.
 pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
@@ -24,13 +30,15 @@ pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
         Some(_) => Supply::Own(want.index.clone()),
         None => {
             let is_peer = |other: &&Want| other.supply != Supply::Open && other.index.is_like(&want.index);
-            let peers = Vec::from_iter(catalog.views().flat_map(|(_, view)| &view.wants).filter(is_peer));
-            // All rows may cost a hundred times what a filter leaves, which is a waste until someone else wants them.
-            if want.is_filtered && peers.is_empty() {
+            let peers = catalog.views().flat_map(|(_, view)| &view.wants).filter(is_peer);
+            let (copies, sharers): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.supply == Supply::Private);
+            let copied: f32 = copies.iter().map(|copy| copy.fraction.unwrap_or(USUAL_FRACTION)).sum();
+            if want.is_filtered && sharers.is_empty() && copied < WORTH_AN_INDEX {
                 return Supply::Private;
             }
-            let sharers = peers.into_iter().filter(|peer| peer.supply != Supply::Private);
-            Supply::Own(sharers.fold(want.index.clone(), |index, peer| index.merged(&peer.index).unwrap_or(index)))
+            Supply::Own(
+                sharers.iter().fold(want.index.clone(), |index, peer| index.merged(&peer.index).unwrap_or(index)),
+            )
         }
     }
 }
@@ -40,6 +48,16 @@ pub fn start(catalog: &Catalog, id: RelationId, view: &View) -> Vec<Definition> 
     let supplies =
         view.wants.iter().enumerate().map(|(place, want)| Definition::Supply(id, place, choose(catalog, view, want)));
     supplies.chain([Definition::SetState(id, ViewState::Backfilling { stage: 0 })]).collect()
+}
+
+/// Notes how large the private copies of a view are, from all workers' reports that it is built.
+pub(crate) fn measure(id: RelationId, view: &View, parts: &[&BuildProgress]) -> Vec<Definition> {
+    let measure = |want: usize| {
+        let rows = parts.iter().map(|part| part.wanted_rows[want]);
+        let (copied, all) = rows.fold((0, 0), |sum, part| (sum.0 + part.0, sum.1 + part.1));
+        (all > 0).then(|| Definition::Measure(id, want, copied as f32 / all as f32))
+    };
+    (0..view.wants.len()).filter(|&want| view.wants[want].supply == Supply::Private).filter_map(measure).collect()
 }
 
 /// The next steps toward one index for all ready views that want alike. A view's last step of backfill runs in the epoch

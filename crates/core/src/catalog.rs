@@ -297,6 +297,8 @@ pub enum Definition {
     SetRateLimit(RelationId, Option<u64>),
     /// Has a view meet the want at this place in another way. One that is backfilling can't.
     Supply(RelationId, usize, Supply),
+    /// Notes the [`Want::fraction`] of the view's want at this place.
+    Measure(RelationId, usize, f32),
     /// Turns a ready view's own index, for the want at this place, into one that it shares, under [`Catalog::next_id`].
     Publish(RelationId, usize),
     /// Gives a relation a name that is free. A view that was to replace another has then done so.
@@ -413,6 +415,7 @@ impl Catalog {
                 }
             }
             Definition::Supply(id, want, supply) => self.view_mut(*id).wants[*want].supply = supply.clone(),
+            Definition::Measure(id, want, fraction) => self.view_mut(*id).wants[*want].fraction = Some(*fraction),
             Definition::Publish(view, want) => {
                 let id = self.next_id;
                 let supply = std::mem::replace(&mut self.view_mut(*view).wants[*want].supply, Supply::Shared(id));

@@ -120,6 +120,8 @@ pub struct BuildProgress {
     pub rows_total: u64,
     /// The rows of the view's own arrangements that its later stages have scanned, and an estimate of all.
     pub later_rows: (u64, u64),
+    /// For each of its wants, the rows of its own copy, and those of the relation.
+    pub wanted_rows: Vec<(u64, u64)>,
     /// The processor time that live changes have cost it since the last report. Unlike the scans', that cost would stay.
     pub upkeep: Duration,
     /// What it takes up in the store.

@@ -34,6 +34,8 @@ pub struct Want {
     pub is_filtered: bool,
     /// Where it gets them.
     pub supply: Supply,
+    /// The fraction of the rows that a private copy had when the view became ready, unless there were none.
+    pub fraction: Option<f32>,
 }
 
 /// How a [`Want`] is met.

@@ -259,7 +259,7 @@ impl Dataflow {
         self.catalog.apply(definition);
         match *definition {
             Definition::Create(_, Relation { kind: Kind::PlainView(_), .. }) => {}
-            Definition::Rename(..) | Definition::RenameColumn(..) => {}
+            Definition::Rename(..) | Definition::RenameColumn(..) | Definition::Measure(..) => {}
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::Drop(id) => self.remove(id),
             Definition::Supply(view, want, _) => self.resupply(view, want, None),

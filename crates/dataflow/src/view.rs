@@ -19,7 +19,7 @@ use crate::Host;
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, Pace, Progress};
 use crate::exchange::Piece;
-use crate::graph::{Flow, Graph};
+use crate::graph::{Flow, Graph, rows_of};
 use crate::host::run_on;
 use crate::meter::Meter;
 
@@ -122,7 +122,7 @@ impl View {
         let build = self.build.as_ref()?;
         let arrangements = (0..self.graph.layouts.len() as u32).map(|index| ArrangementId { relation: view, index });
         let ahead = self.graph.flows.iter().filter(|flow| flow.stage > build.stage && flow.upstream().is_some());
-        let ahead = ahead.map(|flow| state.trace(flow.inputs[0]).net_rows());
+        let rows = |id| state.trace(id).net_rows();
         Some(BuildProgress {
             view,
             stage: build.stage,
@@ -130,8 +130,18 @@ impl View {
             stage_done: build.was_done,
             is_trailing,
             rows_scanned: self.upstream_backfills().map(Backfill::rows_scanned).sum(),
-            rows_total: self.upstream_backfills().map(Backfill::rows_total).chain(ahead).sum(),
+            rows_total: self
+                .upstream_backfills()
+                .map(Backfill::rows_total)
+                .chain(ahead.map(|flow| rows(flow.inputs[0])))
+                .sum(),
             later_rows: self.later_rows(build, state),
+            wanted_rows: self
+                .graph
+                .wants
+                .iter()
+                .map(|(want, copy)| (rows(*copy), rows(rows_of(want.index.on))))
+                .collect(),
             upkeep: build.upkeep.take_time(),
             stored_bytes: arrangements.map(|id| state.trace(id).bytes_in_bucket()).sum(),
             hopeless: build.hopeless.clone(),

@@ -28,7 +28,12 @@ fn with_table() -> Story {
 impl Story {
     /// A view that wants this column of the table by its first.
     fn want(&mut self, name: &str, column: usize, is_filtered: bool) -> &mut Self {
-        let wants = vec![Want { index: Index::new(TABLE, vec![0], &[], [column]), is_filtered, supply: Supply::Open }];
+        let wants = vec![Want {
+            index: Index::new(TABLE, vec![0], &[], [column]),
+            is_filtered,
+            supply: Supply::Open,
+            fraction: None,
+        }];
         let view = View { wants, ..View::new(Default::default(), Plan::Scan { relation: TABLE, columns: Vec::new() }) };
         let relation = Relation { name: name.into(), columns: Vec::new(), kind: Kind::View(view), source: None };
         self.command(Command::Create { relation, if_not_exists: false })
@@ -44,6 +49,17 @@ fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
     story.expect("7! +v v:shares4 v:stage0; 8 v:stage1; 9 v:ready; committed 7; ok; 10!; committed 10");
     story.want("w", 2, true).wait(250);
     story.expect("11! +w w:own w:stage0; 12 w:stage1; 13 w:ready; committed 11; ok; 14! w:publish; 15 u:shares7 v:shares7 -; committed 14; 16");
+}
+
+/// Each filter leaves a fifth of the rows.
+#[test]
+fn filtered_views_keep_copies_until_those_are_worth_an_index() {
+    let mut story = with_table();
+    let is_private = ["u", "v", "w", "x", "y"].map(|name| {
+        let (_, view) = story.want(name, 1, true).committed.find(name).unwrap();
+        view.view().unwrap().wants[0].supply == Supply::Private
+    });
+    assert_eq!(is_private, [true, true, true, false, false]);
 }
 
 #[test]

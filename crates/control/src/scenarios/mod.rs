@@ -289,6 +289,7 @@ impl Story {
             let builds = self.catalog.iter().filter_map(|(view, relation)| {
                 let ViewState::Backfilling { stage } = relation.view()?.state else { return None };
                 Some(BuildProgress {
+                    wanted_rows: vec![(2, 10)],
                     view,
                     stage,
                     stages: 2,

@@ -47,7 +47,7 @@ impl Lowering<'_> {
             return None;
         }
         let supply = self.supplies.get(self.wants.len()).map_or(Supply::Open, |want| want.supply.clone());
-        let want = Want { index, is_filtered: !lens.filters.is_empty(), supply: supply.clone() };
+        let want = Want { index, is_filtered: !lens.filters.is_empty(), supply: supply.clone(), fraction: None };
         self.wants.push((want, self.next_arrangement()));
         let (input, index) = match supply {
             Supply::Open | Supply::Private => return None,
