@@ -211,11 +211,9 @@ fn compare_views(last: &Committed, next: &Committed) {
 /// Whether its rows can all be found from constants, by looking up what they join.
 fn needs_no_scan(plan: &Plan) -> bool {
     match plan {
-        Plan::Filter(input, _) | Plan::Project(input, _) => needs_no_scan(input),
-        Plan::Aggregate { input, .. } | Plan::TopN { input, .. } => needs_no_scan(input),
-        Plan::Union(inputs) => inputs.iter().all(needs_no_scan),
+        Plan::Scan { .. } => false,
         Plan::Join { left, right, kind, .. } => needs_no_scan(left) || *kind == JoinKind::Inner && needs_no_scan(right),
-        other => other.upstream().is_empty(),
+        other => other.inputs().into_iter().all(needs_no_scan),
     }
 }
 
