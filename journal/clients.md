@@ -8,8 +8,22 @@ not measured:
 - **Refuse writes in a block.** Honest, but the first program that anyone writes with psycopg fails.
 - **Hold one write until `COMMIT`.** Atomic, but an `UPDATE` has no row count until it runs, and a second write is refused.
 - **Accept `BEGIN` and `ROLLBACK` and do nothing.** A rollback that undid nothing would be reported as done.
-- **Chosen: apply each write at once, and make the rollback that can't be honoured an error.** A warning alone would not
-  do, as psycopg shows none unless asked. A block that only reads is honoured in full.
+- **At first: apply each write at once, and make the rollback that can't be honoured an error.** Nothing was hidden, but a
+  transfer whose second `UPDATE` failed was left half made. This remains as `atomic_blocks = off`.
+- **Now: hold the changes until `COMMIT`,** if they come to one write or one command, and refuse the rest.
+
+The `UPDATE`'s count was the obstacle. Counting at a snapshot and writing later would tell a client that locks optimistically
+(`WHERE version = 3`) that it had won when it had lost. So the count travels with the edit as a promise. The workers already add
+up their counts in a vote, and drop the edit if the sum is another. Holding definitions is what dbt needs: it creates a view and
+renames two in one block. The price is that a script which creates a table, fills it and reads it must now use autocommit.
+
+## The catalog is tables, and not answers to known queries
+
+We logged what psql, JDBC, SQLAlchemy and dbt send to PostgreSQL. It needed little of the catalog but much of SQL: arrays,
+`unnest` and `generate_subscripts` in step, `ARRAY(subquery)`, vectors that count from 0, `regclass`, savepoints. Recognizing those
+queries would have been less code, and would break with each release of a client, so they are run like any other. The tables and
+views are declared in SQL. A function such as `pg_get_indexdef` becomes a list of all its answers when it is bound, as the
+evaluator knows no catalog; that is also why a `regclass` reaches the client as text.
 
 ## Pipelined inserts share a commit
 

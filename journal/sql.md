@@ -27,6 +27,10 @@ optimizer never runs. So a view and a read of the same query share every line th
 - *Subqueries are joined to the distinct values of the outer columns that they read.* That one rule covers every
   correlation, inequalities and `LIMIT` included, which DataFusion's rules do not.
 
+- *Arrays and `jsonb` are stored as PostgreSQL prints them,* and compared through a key. Arrow's lists would have needed an order, a
+  packing and a hash in the store, and were not tried. As text they cost the engine nothing new, `array_agg` is a `string_agg`, and
+  a part of a `jsonb` is a substring. The price is that each function parses its argument again, and there is no `min` of arrays.
+
 **How it was checked.** The answers in `crates/sql/tests/postgres/cases` are recorded from PostgreSQL 15, and each query
 there is run both as a read and as a view.
 

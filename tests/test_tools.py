@@ -147,6 +147,7 @@ def test_dbt_runs_views_on_views_twice(cluster, tmp_path):
     assert cluster.value("SELECT best FROM best") == Decimal("22.50")
     dbt("build", "--vars", "least: 10")
     assert cluster.value("SELECT best FROM best") == 20
+    dbt("run", "--full-refresh", "--select", "stock")
     cluster.sql("INSERT INTO items VALUES ('south', 4, 30)")
     assert cluster.sql("SELECT best, count FROM best, stock") == [(30, 4)]
     assert cluster.sql("SELECT relname FROM pg_class WHERE relname LIKE '%dbt%'") == []
