@@ -138,3 +138,29 @@ def test_a_replacement_that_is_cancelled_or_refused_keeps_the_old_view(cluster, 
     assert cluster.value("SELECT n FROM v") == 500_500
     cluster.sql("SET background_ddl = on", "SET backfill_rate_limit = 0", replaced, "DROP MATERIALIZED VIEW v")
     assert cluster.sql("SELECT name FROM seamline.views") == []
+
+
+def test_views_of_the_elements_of_arrays_and_documents_follow_their_rows(oracle):
+    oracle.run(
+        "CREATE TABLE docs (k int PRIMARY KEY, tags text[], d jsonb)",
+        """INSERT INTO docs SELECT k, string_to_array(k % 7 || ',' || k % 3, ','),
+            jsonb_build_object('lines', jsonb_build_array(jsonb_build_object('n', k), '{"n": 1.50}'::jsonb))
+            FROM generate_series(1, 3000) k""",
+    )
+    oracle.create_views({
+        "tagged": "SELECT tag, count(*) FROM docs, unnest(tags) tag GROUP BY tag",
+        "lines": "SELECT k, place, (line ->> 'n')::numeric AS n FROM docs, "
+        "jsonb_array_elements(d -> 'lines') WITH ORDINALITY AS l (line, place)",
+        "wide": "SELECT max(length(d::text || tag)) FROM docs, unnest(tags) tag",
+    })  # fmt: skip
+    oracle.check_at_rest()
+    for change in [
+        "UPDATE docs SET tags = tags || 'new'::text, d = d #- '{lines,0}' WHERE k % 5 = 0",
+        "DELETE FROM docs WHERE k % 4 = 0",
+        "INSERT INTO docs VALUES (0, string_to_array(repeat('t', 3000), NULL), to_jsonb(repeat('x', 50000)))",
+        """UPDATE docs SET d = '{"lines": 7}' WHERE k = 1""",
+        "DELETE FROM docs WHERE k < 2",
+    ]:
+        oracle.run(change)
+        for view in oracle.views:
+            oracle.check(view)

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::{FilterBuilder, concat, take};
+use arrow::datatypes::DataType;
 use arrow::datatypes::Int64Type;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -20,6 +21,16 @@ pub struct Changes {
     pub columns: Vec<ArrayRef>,
     /// How many times each row is added, or if negative, taken away.
     pub weights: ScalarBuffer<i64>,
+}
+
+/// About how many bytes a value takes.
+fn width(column: &dyn Array, row: usize) -> usize {
+    match column.data_type() {
+        DataType::Utf8 => column.as_string::<i32>().value_length(row) as usize,
+        DataType::Binary => column.as_binary::<i32>().value_length(row) as usize,
+        DataType::LargeBinary => column.as_binary::<i64>().value_length(row) as usize,
+        fixed => fixed.primitive_width().unwrap_or(1),
+    }
 }
 
 impl Changes {
@@ -73,6 +84,35 @@ impl Changes {
             columns: self.columns.iter().map(|column| take(column, indices, None).expect("rows in range")).collect(),
             weights: indices.values().iter().map(|&row| self.weights[row as usize]).collect(),
         }
+    }
+
+    /// Each row once for each element of the longest of its `lists`, beside those elements or else NULL. A wide row with a
+    /// long list makes many bytes, so they come in parts of about `part_bytes`.
+    pub fn unnest<'a>(&'a self, lists: &'a [ArrayRef], part_bytes: usize) -> impl Iterator<Item = Self> + 'a {
+        let elements = |list: &ArrayRef, row: usize| {
+            let (list, ends) = (list.as_list::<i32>(), list.as_list::<i32>().value_offsets());
+            if list.is_valid(row) { ends[row] as u32..ends[row + 1] as u32 } else { 0..0 }
+        };
+        let mut places = (0..self.len()).flat_map(move |row| {
+            let count = lists.iter().map(|list| elements(list, row).len()).max().unwrap_or(0);
+            let bytes = self.columns.iter().map(|column| width(column, row)).sum::<usize>() + size_of::<i64>();
+            (0..count).map(move |place| (row, place, bytes))
+        });
+        std::iter::from_fn(move || {
+            let (mut part, mut bytes) = (Vec::new(), 0);
+            while bytes < part_bytes
+                && let Some((row, place, more)) = places.next()
+            {
+                part.push((row, place));
+                bytes += more;
+            }
+            let mut rows = self.take(&part.iter().map(|&(row, _)| row as u32).collect());
+            rows.columns.extend(lists.iter().map(|list| {
+                let indices = UInt32Array::from_iter(part.iter().map(|&(row, place)| elements(list, row).nth(place)));
+                take(list.as_list::<i32>().values(), &indices, None).expect("elements in range")
+            }));
+            (!part.is_empty()).then_some(rows)
+        })
     }
 
     /// The rows for which `keep` is true.

@@ -29,6 +29,15 @@ pub enum Plan {
     Filter(Box<Plan>, Expr),
     /// One column for each expression.
     Project(Box<Plan>, Vec<Expr>),
+    /// For each row, as many rows as the longest of its lists has elements: see [`Changes::unnest`](crate::Changes::unnest).
+    Unnest {
+        /// The rows.
+        input: Box<Plan>,
+        /// The columns that are repeated.
+        kept: Vec<usize>,
+        /// One for each further column. They give Arrow's lists.
+        lists: Vec<Expr>,
+    },
     /// All rows of all inputs, which have the same types.
     Union(Vec<Plan>),
     /// One row for each group: its key columns, then its aggregates. With no keys, there is always one row.
@@ -100,6 +109,7 @@ impl Plan {
             Self::Scan { columns, .. } => columns.len(),
             Self::Filter(input, _) => input.width(),
             Self::Project(_, exprs) => exprs.len(),
+            Self::Unnest { kept, lists, .. } => kept.len() + lists.len(),
             Self::Union(inputs) => inputs[0].width(),
             Self::Aggregate { keys, aggregates, .. } => keys.len() + aggregates.len(),
             Self::Join { left, kind: JoinKind::Mark, .. } => left.width() + 1,
@@ -113,7 +123,7 @@ impl Plan {
     pub fn inputs(&self) -> Vec<&Self> {
         match self {
             Self::Unit | Self::Now | Self::Scan { .. } => Vec::new(),
-            Self::Filter(input, _) | Self::Project(input, _) => vec![input],
+            Self::Filter(input, _) | Self::Project(input, _) | Self::Unnest { input, .. } => vec![input],
             Self::Aggregate { input, .. } | Self::TopN { input, .. } | Self::Window { input, .. } => vec![input],
             Self::Join { left, right, .. } | Self::Compare { input: left, bound: right, .. } => vec![left, right],
             Self::Union(inputs) => inputs.iter().collect(),

@@ -141,6 +141,10 @@ impl Teller<'_> {
                     });
                     names = pick(&names, kept.iter().copied()).into_iter().chain(sums).collect();
                 }
+                Step::Unnest(kept, lists) => {
+                    let elements = lists.iter().map(|list| format!("unnest({})", arguments(&names, list.expr())));
+                    names = pick(&names, kept.iter().copied()).into_iter().chain(elements).collect();
+                }
                 Step::Spread | Step::Copy => names.push("shard".into()),
                 Step::NotNull(_) => {}
             }

@@ -20,6 +20,8 @@ use crate::{Host, spread};
 
 /// Hashing isn't worth setting up for fewer rows than a full sort's over this.
 const FEWEST_TO_COMBINE: usize = 256;
+/// How much a [`Step::Unnest`] hands on at once.
+const UNNESTED_BYTES: usize = 1 << 20;
 
 /// One use of a flow's output.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub(crate) enum Step {
     /// Keeps the rows with a value in each of these columns.
     NotNull(Vec<usize>),
     Project(Vec<Scalar>),
+    /// Keeps these columns, and adds the elements of these lists: see [`Changes::unnest`].
+    Unnest(Vec<usize>, Vec<Scalar>),
     /// Keeps these columns, and adds a sum for each measure.
     Measure(Vec<usize>, Vec<Measure>),
     /// Adds a key that the row's values pick: see [`spread`].
@@ -107,13 +111,30 @@ impl<'a> Output<'a> {
             return;
         }
         for (index, sink) in self.sinks.iter().enumerate() {
-            let changes = sink.steps.iter().fold(changes.clone(), |changes, step| self.apply(step, changes));
-            self.meter.hold(changes.bytes() as i64);
-            self.buffers[index].bytes += changes.bytes();
-            self.buffers[index].waiting.extend((!changes.is_empty()).then_some(changes));
-            if self.buffers[index].waiting_rows() >= self.host.tuning.sort_rows && !self.combine(index) {
-                self.sort(index);
+            self.run(index, &sink.steps, changes.clone());
+        }
+    }
+
+    fn run(&mut self, sink: usize, steps: &[Step], mut changes: Changes) {
+        for (place, step) in steps.iter().enumerate() {
+            let Step::Unnest(kept, lists) = step else {
+                changes = self.apply(step, changes);
+                continue;
+            };
+            let lists = Vec::from_iter(lists.iter().map(|list| self.evaluate(list, &changes)));
+            for part in changes.project(kept).unnest(&lists, UNNESTED_BYTES) {
+                self.run(sink, &steps[place + 1..], part);
+                if self.buffers[sink].bytes > 16 * UNNESTED_BYTES {
+                    self.sort(sink);
+                }
             }
+            return;
+        }
+        self.meter.hold(changes.bytes() as i64);
+        self.buffers[sink].bytes += changes.bytes();
+        self.buffers[sink].waiting.extend((!changes.is_empty()).then_some(changes));
+        if self.buffers[sink].waiting_rows() >= self.host.tuning.sort_rows && !self.combine(sink) {
+            self.sort(sink);
         }
     }
 
@@ -160,6 +181,7 @@ impl<'a> Output<'a> {
                     None => changes,
                 };
             }
+            Step::Unnest(..) => unreachable!("it gives its rows in parts"),
             Step::Spread => return spread::one_key(changes),
             Step::Copy => return spread::every_key(&changes),
             Step::Project(scalars) => scalars.iter().map(|scalar| self.evaluate(scalar, &changes)).collect(),

@@ -72,6 +72,17 @@ impl Stream {
         self.then(Step::Project(scalars))
     }
 
+    fn unnest(self, kept: &[usize], lists: &[Expr]) -> Self {
+        let lists = Vec::from_iter(lists.iter().map(Scalar::from));
+        let element = |list: &Scalar| match list.data_type(&self.types) {
+            DataType::List(element) => element.data_type().clone(),
+            other => unreachable!("{other} is no list"),
+        };
+        let Self { types, key, .. } = self.clone().select(kept);
+        let types = types.into_iter().chain(lists.iter().map(element)).collect();
+        Self { types, key, ..self.then(Step::Unnest(kept.to_vec(), lists)) }
+    }
+
     /// How an index keeps these rows, which have its columns.
     pub fn layout_for(&self, index: &Index) -> Layout {
         let order = index.order().zip(index.key.len()..).map(|(by, column)| SortKey { column, ..by });
@@ -102,7 +113,10 @@ impl Lowering<'_> {
             return stream.clone();
         }
         let stream = self.lower_anew(plan);
-        if !matches!(plan, Plan::Scan { .. } | Plan::Filter(..) | Plan::Project(..) | Plan::Union(_)) {
+        if !matches!(
+            plan,
+            Plan::Scan { .. } | Plan::Filter(..) | Plan::Project(..) | Plan::Unnest { .. } | Plan::Union(_)
+        ) {
             self.lowered.push((plan.clone(), stream.clone()));
         }
         stream
@@ -115,6 +129,7 @@ impl Lowering<'_> {
             Plan::Scan { relation, columns } => self.scan(*relation, columns).select(columns),
             Plan::Filter(input, predicate) => self.lower(input).then(Step::Filter(predicate.into())),
             Plan::Project(input, exprs) => self.lower(input).project(exprs),
+            Plan::Unnest { input, kept, lists } => self.lower(input).unnest(kept, lists),
             Plan::Union(inputs) => {
                 let inputs: Vec<_> = inputs.iter().map(|input| self.lower(input)).collect();
                 let types = inputs[0].types.clone();

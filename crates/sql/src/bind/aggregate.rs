@@ -19,7 +19,7 @@ use crate::value::{Rounding, Type};
 const MAX_SUMMED_PRECISION: u8 = 24;
 
 pub fn is_aggregate(name: &str) -> bool {
-    let names = "count sum avg min max bool_and bool_or every string_agg array_agg json_agg jsonb_agg \
+    let names = "count sum avg min max bool_and bool_or every string_agg array_agg json_agg jsonb_agg json_object_agg jsonb_object_agg \
         variance var_samp var_pop stddev stddev_samp stddev_pop";
     names.split(' ').any(|aggregate| aggregate == name)
 }
@@ -191,6 +191,10 @@ impl Binder<'_> {
             list = Some(Type::named(ty)?);
             let document = Scalar::call(Function::Documents(Documents::From), vec![value.clone()], Type::Json);
             *value = document.cast(Type::Text).or_else(Scalar::literal(Type::Text, "null"));
+        } else if let (Some(ty), [key, value]) = (call.name.strip_suffix("_object_agg"), &values[..]) {
+            list = Some(Type::named(ty)?);
+            let object = self.plain_function("json_build_object", vec![key.clone().into(), value.clone().into()])?;
+            values = vec![self.substitute("left(substr(a::text, 2), -1)", vec![object])?];
         }
         if let Some(filter) = call.filter {
             let test = self.condition(filter, "FILTER")?;
@@ -213,7 +217,11 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
         [element] if let Some(ty) = list => {
             let text = |text: &str| Scalar::literal(Type::Text, text);
             let append = |a, b| Scalar::call(Function::Strings(Strings::Append), vec![a, b], Type::Text);
-            let (open, comma, close) = if ty.element().is_some() { ("{", ",", "}") } else { ("[", ", ", "]") };
+            let (open, comma, close) = match name {
+                "array_agg" => ("{", ",", "}"),
+                "json_agg" | "jsonb_agg" => ("[", ", ", "]"),
+                _ => ("{ ", ", ", " }"),
+            };
             let elements = string_agg(element.clone(), text(comma), order, folds)?;
             return Ok(append(append(text(open), elements), text(close)).cast(ty));
         }

@@ -113,6 +113,16 @@ impl Binder<'_> {
                 self.within(Clause::Row("JOIN conditions"), |binder| binder.condition(test, "JOIN/ON"))?.conjuncts();
             self.scope().names = outer;
         }
+        // A function of each row needs no join.
+        if let (JoinKind::Inner, Rel::Project(set, columns)) = (kind, &right.rel)
+            && let Rel::Unnest(unit, _, arrays) = &**set
+            && unit.is_unit()
+            && !right.rel.is_volatile()
+        {
+            let rel = left.rel.unnest(arrays.clone()).extend(columns.clone());
+            let rel = self.filter(rel, Scalar::all(tests).unwrap_or(Scalar::boolean(true)))?;
+            return Ok(Joined { rel: bounded(rel.extend(computed))?, names });
+        }
         let (right, same) = self.decorrelate(right.rel, &left.rel)?;
         refuse([(!same.is_empty() && (swapped || kind == JoinKind::Full), "LATERAL with RIGHT or FULL JOIN")])?;
         let (left, right) = if swapped { (right, left.rel) } else { (left.rel, right) };

@@ -90,7 +90,7 @@ impl Binder<'_> {
     }
 
     /// The expression in `text`, of these arguments. It may use one twice.
-    fn substitute(&mut self, text: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
+    pub(super) fn substitute(&mut self, text: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
         refuse([(arguments.iter().any(Scalar::is_volatile), "a random argument of this function")])?;
         let name = |(value, letter): (Scalar, char)| Name { table: None, column: letter.into(), value, merged: false };
         let expr = reparse(text, |parser| parser.parse_expr())?;

@@ -78,7 +78,7 @@ impl Binder<'_> {
         let operands = windows.iter_mut().flat_map(|(_, window)| window.operands()).map(|operand| &*operand);
         rel = bounded(self.attach(rel, operands)?.windows(windows))?;
         if let sets @ [_, ..] = mem::take(&mut self.scope().sets).as_slice() {
-            rel = Rel::Unnest(Box::new(self.attach(rel, sets.iter().map(|set| &set.1))?), sets.to_vec());
+            rel = self.attach(rel, sets.iter().map(|set| &set.1))?.unnest(sets.to_vec());
         }
         if let Some(series) = series {
             rel = rel.join(JoinKind::Inner, series, Vec::new());

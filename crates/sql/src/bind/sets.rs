@@ -11,7 +11,7 @@ use super::coerce::{Value, common_type};
 use super::query::Table;
 use super::signature::undefined;
 use super::{Binder, Clause};
-use crate::error::{refuse, unsupported};
+use crate::error::{refuse, unmaintainable, unsupported};
 use crate::parse::fold;
 use crate::rel::{Rel, Source};
 use crate::scalar::{Arrays, Documents, Function, Scalar, Var};
@@ -38,13 +38,11 @@ impl Binder<'_> {
             ("generate_subscripts", [_, _]) => {
                 let ends = ["array_lower", "array_upper"]
                     .map(|end| self.plain_function(end, arguments.to_vec()).map(Value::from));
-                return self.set("generate_series", &ends.into_iter().collect::<Result<Vec<_>>>()?);
+                vec![(None, self.series_array(ends.into_iter().collect::<Result<_>>()?)?)]
             }
-            ("generate_series", _) => {
-                let (ends, ty) = self.series_ends(arguments.to_vec())?;
-                refuse([(!ty.is_integer(), "generate_series of times that are not constants")])?;
-                vec![(None, Scalar::call(Function::Arrays(Arrays::Series), ends, ty.array()?))]
-            }
+            // One small row could ask for any number of rows.
+            ("generate_series", _) if self.in_view => return Err(unmaintainable("generate_series")),
+            ("generate_series", _) => vec![(None, self.series_array(arguments.to_vec())?)],
             ("string_to_table" | "regexp_split_to_table", _) => {
                 vec![(None, self.resolve(&name.replace("table", "array"), arguments.to_vec())?)]
             }
@@ -63,6 +61,12 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         Ok(Some(set))
+    }
+
+    fn series_array(&mut self, ends: Vec<Value>) -> Result<Scalar> {
+        let (ends, ty) = self.series_ends(ends)?;
+        refuse([(!ty.is_integer(), "generate_series of times that are not constants")])?;
+        Ok(Scalar::call(Function::Arrays(Arrays::Series), ends, ty.array()?))
     }
 
     fn spread(&mut self, array: Scalar) -> (Var, Scalar) {
@@ -123,7 +127,7 @@ impl Binder<'_> {
             .zip(&columns)
             .map(|(name, column)| (name.into(), Scalar::from(column.0).into()))
             .collect();
-        self.table(Rel::Unnest(Box::new(Rel::unit()), columns), values)
+        self.table(Rel::unit().unnest(columns), values)
     }
 
     /// `generate_series`, if its ends are constants: its rows, and the value in each.

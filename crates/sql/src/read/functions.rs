@@ -4,8 +4,7 @@ use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, ListArray, RecordBatch, RecordBatchOptions};
-use arrow::buffer::OffsetBuffer;
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::partition;
 use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
@@ -149,14 +148,10 @@ pub fn unless_abandoned(abandoned: CancellationToken) -> ScalarUDF {
 
 /// Our arrays of this type as Arrow's lists. NULL has no elements.
 pub fn as_list(ty: Type) -> ScalarUDF {
-    let field = Arc::new(Field::new_list_field(ty.element().expect("an array").data_type(), true));
-    let gives = DataType::List(field.clone());
     let convert = move |arrays: &[ColumnarValue]| {
-        let Lists { values, rows } = Lists::new(ty, &arrays[0].to_array(1)?).map_err(external)?;
-        let offsets = OffsetBuffer::from_lengths(rows.into_iter().map(|row| row.map_or(0, |row| row.len())));
-        Ok(ColumnarValue::Array(Arc::new(ListArray::new(field.clone(), offsets, values, None))))
+        Ok(ColumnarValue::Array(Lists::new(ty, &arrays[0].to_array(1)?).map_err(external)?.into_arrow()))
     };
-    create_udf("as_list", vec![DataType::Utf8], gives, Volatility::Volatile, Arc::new(convert))
+    create_udf("as_list", vec![DataType::Utf8], ty.list_type(), Volatility::Volatile, Arc::new(convert))
 }
 
 /// The sum of a column of terms.

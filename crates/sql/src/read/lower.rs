@@ -120,8 +120,8 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
             conform(LogicalPlan::Join(join), rel)
         }
-        Rel::Unnest(own, arrays) => {
-            let kept = own.columns().into_iter().map(|var| (var, column(var.id)));
+        Rel::Unnest(_, kept, arrays) => {
+            let kept = kept.iter().map(|&var| (var, column(var.id)));
             let lists = arrays.iter().map(|(var, array)| (*var, as_list(array.ty).call(vec![value(array)])));
             let spread = arrays.iter().map(|(var, _)| Column::new_unqualified(name(var.id))).collect();
             let options = UnnestOptions::new().with_preserve_nulls(false);

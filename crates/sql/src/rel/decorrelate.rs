@@ -100,7 +100,7 @@ impl Domain<'_> {
                 let (right, same) = self.rename(right);
                 self.apply(*left)?.join(kind, right, [tests, same].concat())
             }
-            Rel::Unnest(input, arrays) => Rel::Unnest(Box::new(self.apply(*input)?), arrays),
+            Rel::Unnest(input, _, arrays) => self.apply(*input)?.unnest(arrays),
             Rel::Window(input, mut windows) => {
                 windows.iter_mut().for_each(|(_, window)| window.partition.extend(partition()));
                 Rel::Window(Box::new(self.apply(*input)?), windows)

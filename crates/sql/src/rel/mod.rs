@@ -51,8 +51,8 @@ pub enum Rel {
     },
     /// The input's columns and some more, whose windows have one partition and one order.
     Window(Box<Rel>, Vec<(Var, Window)>),
-    /// The input's columns, and side by side the elements of some arrays. The shorter are padded with NULL.
-    Unnest(Box<Rel>, Vec<(Var, Scalar)>),
+    /// Some of the input's columns, and side by side the elements of some arrays. The shorter are padded with NULL.
+    Unnest(Box<Rel>, Vec<Var>, Vec<(Var, Scalar)>),
     Sort {
         input: Box<Rel>,
         order: Vec<Sort>,
@@ -227,6 +227,11 @@ impl Rel {
         self.project([own, columns].concat())
     }
 
+    pub fn unnest(self, arrays: Vec<(Var, Scalar)>) -> Self {
+        let kept = self.columns();
+        Self::Unnest(Box::new(self), kept, arrays)
+    }
+
     pub fn join(self, kind: JoinKind, right: Self, tests: Vec<Scalar>) -> Self {
         match kind {
             JoinKind::Inner if self.is_unit() => right.filter(tests),
@@ -288,10 +293,12 @@ impl Rel {
         match self {
             Self::Sort { order, .. } => order.clone(),
             Self::Filter(input, _) | Self::Window(input, ..) => input.expose_order(ids),
-            Self::Unnest(input, arrays) => {
-                let place = ids.var(Type::BigInt);
+            Self::Unnest(input, kept, arrays) => {
+                let (place, mut order) = (ids.var(Type::BigInt), input.expose_order(ids));
                 arrays.push((place, arrays[0].1.positions(Type::BigInt)));
-                input.expose_order(ids).into_iter().chain([Sort::ascending(place.into())]).collect()
+                *kept = input.columns();
+                order.push(Sort::ascending(place.into()));
+                order
             }
             Self::Project(input, columns) => {
                 let mut order = input.expose_order(ids);
@@ -322,7 +329,7 @@ impl Rel {
                 keys.iter().map(|key| key.0).chain(aggregates.iter().map(|aggregate| aggregate.0)).collect()
             }
             Self::Join { left, right, kind, .. } => [left.columns(), kind.columns(right)].concat(),
-            Self::Unnest(input, arrays) => input.columns().into_iter().chain(arrays.iter().map(|it| it.0)).collect(),
+            Self::Unnest(_, kept, arrays) => kept.iter().copied().chain(arrays.iter().map(|it| it.0)).collect(),
             Self::Window(input, windows) => input.columns().into_iter().chain(windows.iter().map(|it| it.0)).collect(),
         }
     }
@@ -334,7 +341,7 @@ impl Rel {
     pub fn inputs(&self) -> Vec<&Self> {
         match self {
             Self::Values(..) | Self::Scan(..) => Vec::new(),
-            Self::Filter(input, _) | Self::Project(input, _) | Self::Window(input, ..) | Self::Unnest(input, _) => {
+            Self::Filter(input, _) | Self::Project(input, _) | Self::Window(input, ..) | Self::Unnest(input, ..) => {
                 vec![input]
             }
             Self::Aggregate { input, .. } | Self::Sort { input, .. } => vec![input],
@@ -352,7 +359,7 @@ impl Rel {
             Self::Scan(..) | Self::Union(..) => Vec::new(),
             Self::Values(_, rows) => rows.iter().flatten().collect(),
             Self::Filter(_, tests) => tests.iter().collect(),
-            Self::Project(_, columns) | Self::Unnest(_, columns) => columns.iter().map(|column| &column.1).collect(),
+            Self::Project(_, columns) | Self::Unnest(_, _, columns) => columns.iter().map(|column| &column.1).collect(),
             Self::Aggregate { keys: own, aggregates, .. } => {
                 let operands = aggregates.iter().flat_map(|(_, call)| call.arguments.iter().chain(keys(&call.order)));
                 own.iter().map(|key| &key.1).chain(operands).collect()

@@ -95,9 +95,9 @@ impl Rel {
                 let right = Box::new(right.prune_with(ids, &needed, keys.iter_mut().map(|key| &mut key.1)));
                 Self::Join { left, right, kind, keys, tests }
             }
-            Self::Unnest(input, arrays) => {
-                let needed = needed | &read_by(arrays.iter().map(|array| &array.1));
-                Self::Unnest(Box::new(input.prune(ids, &needed)), arrays)
+            Self::Unnest(input, kept, arrays) => {
+                let input = input.prune(ids, &(needed | &read_by(arrays.iter().map(|array| &array.1))));
+                Self::Unnest(Box::new(input), kept.into_iter().filter(is_needed).collect(), arrays)
             }
             Self::Window(input, windows) if !windows.iter().any(|(var, _)| is_needed(var)) => input.prune(ids, needed),
             Self::Window(input, mut windows) => {

@@ -49,9 +49,9 @@ impl Rel {
                 let inputs = inputs.collect();
                 Self::Union(columns, inputs)
             }
-            Self::Unnest(input, arrays) => {
+            Self::Unnest(input, _, arrays) => {
                 let own = take(&mut tests, &input.ids());
-                Self::Unnest(Box::new(input.push(own)), arrays)
+                input.push(own).unnest(arrays)
             }
             Self::Window(input, windows) => {
                 let partition = windows[0].1.partition.iter().filter_map(|key| Some(key.as_var()?.id)).collect();

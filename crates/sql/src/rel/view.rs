@@ -157,7 +157,14 @@ impl Rel {
                 return Err(too_complex());
             }
             Self::Join { left, right, kind, keys, tests } => join(left, right, *kind, keys, tests)?,
-            Self::Unnest(..) => return Err(unmaintainable("a set-returning function")),
+            Self::Unnest(input, kept, arrays) => {
+                let row = input.columns();
+                Plan::Unnest {
+                    input: Box::new(input.to_plan()?),
+                    kept: kept.iter().map(|&var| position(&var.into(), &row)).collect(),
+                    lists: arrays.iter().map(|(_, array)| array.encode_list(&row)).collect(),
+                }
+            }
             Self::Window(input, windows) => window(input, windows)?,
             Self::Sort { input, offset: 0, limit: None, .. } => input.to_plan()?,
             Self::Sort { input, order, offset, limit } if !order.is_empty() => {

@@ -7,8 +7,10 @@ use arrow::array::{ArrayRef, RecordBatch};
 use seamline_core::expr::{self, Compiler, Expr, Pin, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::{Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Function, Id, Node, Scalar, Var};
+use crate::value::Lists;
 
 /// Compiles the expressions in views, reads and edits.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,19 +18,31 @@ pub struct SqlCompiler;
 
 impl Compiler for SqlCompiler {
     fn compile(&self, code: &[u8]) -> Result<Arc<dyn expr::Function>> {
-        let scalar = postcard::from_bytes::<Scalar>(code);
-        Ok(Arc::new(scalar.map_err(|error| SqlState::INTERNAL.error(format!("unreadable expression: {error}")))?))
+        let code = postcard::from_bytes::<Code>(code);
+        Ok(Arc::new(code.map_err(|error| SqlState::INTERNAL.error(format!("unreadable expression: {error}")))?))
     }
 }
 
-impl expr::Function for Scalar {
+#[derive(Serialize, Deserialize)]
+struct Code {
+    scalar: Scalar,
+    /// Whether its value, an array, is wanted as Arrow's list.
+    as_list: bool,
+}
+
+impl expr::Function for Code {
     fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef> {
-        self.evaluate(arguments.columns(), arguments.num_rows())
+        let values = self.scalar.evaluate(arguments.columns(), arguments.num_rows())?;
+        Ok(if self.as_list { Lists::new(self.scalar.ty, &values)?.into_arrow() } else { values })
     }
 
     fn is_volatile(&self) -> bool {
-        Self::is_volatile(self)
+        self.scalar.is_volatile()
     }
+}
+
+fn position(id: Id, row: &[Var]) -> usize {
+    row.iter().position(|var| var.id == id).expect("a column in scope")
 }
 
 impl Scalar {
@@ -42,15 +56,23 @@ impl Scalar {
 
     /// As an expression over rows with these columns.
     pub fn encode(&self, row: &[Var]) -> Expr {
-        let position = |id: Id| row.iter().position(|var| var.id == id).expect("a column in scope");
-        if let Node::Column(id) = self.node {
-            return Expr::Column(position(id));
+        match self.node {
+            Node::Column(id) => Expr::Column(position(id, row)),
+            _ => self.encode_call(row, false),
         }
-        let (ids, closed) = self.close();
+    }
+
+    /// The same for an array whose elements the engine is to see.
+    pub fn encode_list(&self, row: &[Var]) -> Expr {
+        self.encode_call(row, true)
+    }
+
+    fn encode_call(&self, row: &[Var], as_list: bool) -> Expr {
+        let (ids, scalar) = self.close();
         Expr::Call {
-            code: postcard::to_stdvec(&closed).expect("writing to memory").into(),
-            arguments: ids.into_iter().map(position).collect(),
-            returns: self.ty.data_type(),
+            code: postcard::to_stdvec(&Code { scalar, as_list }).expect("writing to memory").into(),
+            arguments: ids.into_iter().map(|id| position(id, row)).collect(),
+            returns: if as_list { self.ty.list_type() } else { self.ty.data_type() },
             can_fail: self.can_fail(),
         }
     }
@@ -59,7 +81,7 @@ impl Scalar {
     pub fn selection(tests: Vec<Self>, row: &[Var]) -> Result<Selection> {
         let mut pins: Vec<Pin> = Vec::new();
         for (var, values) in tests.iter().filter_map(Self::as_pin) {
-            let column = row.iter().position(|own| own.id == var.id).expect("a column in scope");
+            let column = position(var.id, row);
             if pins.iter().all(|pin| pin.column != column) {
                 let values: BTreeSet<_> = values.into_iter().map(Some).collect();
                 let count = values.len();

@@ -141,10 +141,12 @@ fn read_time(text: &str, template: &str) -> Result<i64> {
                 continue;
             }
         };
+        if rest.0.is_empty() {
+            break;
+        }
         rest.spaces();
         let invalid = || INVALID_DATETIME.error(format!("invalid value in \"{text}\" for \"{written}\""));
         let width = match field {
-            _ if rest.0.is_empty() => break,
             "mon" | "month" => {
                 let name = |month| time::month_name(NaiveDate::MIN.with_month(month).expect("a month"));
                 let is_next = |&month: &u32| rest.eat(if field == "mon" { &name(month)[..3] } else { name(month) });
@@ -165,7 +167,7 @@ fn read_time(text: &str, template: &str) -> Result<i64> {
         let length = Cursor(rest.0).digits().len().min(if is_packed { width } else { 9 });
         let digits;
         (digits, rest.0) = rest.0.split_at(length);
-        let number: i64 = digits.parse().map_err(|_| invalid())?;
+        let number: i64 = digits.parse().ok().filter(|_| !is_packed || length == width).ok_or_else(invalid)?;
         match field {
             "yy" if length < 4 => date[0] = number + if number < 70 { 2000 } else { 1900 },
             "yyyy" | "yy" => date[0] = number,

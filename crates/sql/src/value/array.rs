@@ -5,9 +5,12 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray};
+use arrow::buffer::OffsetBuffer;
 use arrow::compute::SortOptions;
+use arrow::datatypes::{DataType, Field};
 use arrow::row::{RowConverter, SortField};
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
@@ -138,6 +141,13 @@ impl Lists {
         String::collect(ty, rows.map(|row| Ok(row.map(|values| ty.array_of(&values)))))
     }
 
+    /// As Arrow's lists, where NULL has no elements.
+    pub(crate) fn into_arrow(self) -> ArrayRef {
+        let offsets = OffsetBuffer::from_lengths(self.rows.into_iter().map(|row| row.map_or(0, |row| row.len())));
+        let field = Arc::new(Field::new_list_field(self.values.data_type().clone(), true));
+        Arc::new(ListArray::new(field, offsets, self.values, None))
+    }
+
     /// Bytes for each element that sort as the stored values do, with NULL last. None is the start of another.
     pub(crate) fn sortable(&self) -> Result<arrow::row::Rows> {
         let field = SortField::new_with_options(self.values.data_type().clone(), SortOptions::new(false, false));
@@ -157,6 +167,11 @@ impl Type {
             Some(_) => Err(unsupported("an array of more than one dimension")),
             None => Ok(Self::Array(Element(self.oid()))),
         }
+    }
+
+    /// The type of [`Lists::into_arrow`] for this array type.
+    pub(crate) fn list_type(self) -> DataType {
+        DataType::new_list(self.element().expect("an array").data_type(), true)
     }
 
     /// The elements of a value of this array type.

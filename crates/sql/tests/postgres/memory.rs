@@ -97,6 +97,15 @@ impl Memory {
                 let rows = self.compute(input)?;
                 filter_record_batch(&rows, evaluate(&rows, test)?.as_boolean())?
             }
+            Plan::Unnest { input, kept, lists } => {
+                let rows = self.compute(input)?;
+                let (kept, lists) = (rows.project(kept)?, project(&rows, lists)?);
+                let elements = lists.columns().iter().map(|list| list.as_list::<i32>().values().slice(0, 0));
+                let none = beside(&kept.slice(0, 0), &batch_of(elements.collect(), 0));
+                let kept = seamline_core::Changes::of(&kept, 1);
+                let parts = kept.unnest(lists.columns(), 20).map(|part| batch_of(part.columns.clone(), part.len()));
+                stack(&Vec::from_iter([none].into_iter().chain(parts)))
+            }
             Plan::Project(input, values) => project(&self.compute(input)?, values)?,
             Plan::Union(inputs) => stack(&inputs.iter().map(|input| self.compute(input)).collect::<Result<Vec<_>>>()?),
             Plan::Aggregate { input, keys, aggregates } => {

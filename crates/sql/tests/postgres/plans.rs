@@ -116,7 +116,7 @@ async fn what_cannot_be_maintained_is_refused_by_name() {
         ("SELECT id FROM orders WHERE clock_timestamp() > 'epoch'", "clock_timestamp()"),
         ("SELECT id FROM orders WHERE random() < 0.5", "random()"),
         ("SELECT to_char(id, '9EEEE') FROM orders", "9EEEE"),
-        ("SELECT unnest(ARRAY[id]) FROM orders", "set-returning"),
+        ("SELECT generate_series(1, id) FROM orders", "generate_series"),
         ("SELECT id::regclass::text FROM orders", "catalog"),
         ("SELECT current_epoch()", "current_epoch()"),
         ("SELECT name FROM seamline.views", "seamline.views"),
