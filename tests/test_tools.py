@@ -71,7 +71,7 @@ def test_information_schema_and_the_catalog_agree_with_postgres(urls):
         "SELECT table_name FROM information_schema.views WHERE table_schema = current_schema()",
         "SELECT tablename, indexname, indexdef FROM pg_indexes WHERE schemaname = 'public'",
         "SELECT attname, atttypid::regtype FROM pg_attribute WHERE attrelid = '\"Notes\"'::regclass AND attnum > 0",
-        "SELECT oid::regclass FROM pg_class WHERE relnamespace = 'public'::regnamespace",
+        "SELECT oid::regclass, format('%s', oid::regclass) FROM pg_class WHERE relnamespace = 'public'::regnamespace",
         "SELECT to_regclass('nope'), to_regclass('public.ITEMS'), 'int[]'::regtype, 'pg_class'::regclass::oid",
     ]
     with psycopg.connect(urls[0]) as ours, psycopg.connect(urls[1]) as theirs:

@@ -136,14 +136,10 @@ impl Binder<'_> {
             ("concat" | "format", [_, ..]) | ("concat_ws", [_, _, ..]) => {
                 // Unlike a cast, these print a boolean as one letter.
                 let parts = arguments.into_iter().map(|part| match part.settle() {
-                    part if part.ty == Type::Boolean => Scalar::call(
-                        Function::Strings(Strings::Left),
-                        vec![part.cast(Type::Text), Scalar::literal(Type::Int, 1)],
-                        Type::Text,
-                    ),
-                    part => part.cast(Type::Text),
+                    part if part.ty == Type::Boolean => self.resolve("left", vec![part.cast(Type::Text).into(), Scalar::literal(Type::Int, 1).into()]),
+                    part => self.convert(part.into(), Type::Text),
                 });
-                let parts = (name == "concat").then(|| text("")).into_iter().chain(parts).collect();
+                let parts = (name == "concat").then(|| Ok(text(""))).into_iter().chain(parts).collect::<Result<_>>()?;
                 let function = if name == "format" {
                     Function::Templates(Templates::Format)
                 } else {

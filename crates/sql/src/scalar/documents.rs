@@ -90,6 +90,7 @@ impl Documents {
             }),
             Self::WithoutPath => rows.map2(|value: Json, path: &str| match value.is_scalar() {
                 true => Err(wrong("cannot delete path in scalar")),
+                false if value.parts().next().is_none() => Ok(value.text().into()),
                 false => change(value, &array::split(path)?, None, false),
             }),
             Self::Set => {
@@ -98,6 +99,7 @@ impl Documents {
                 rows.each(|row| match values(row).zip(paths(row)).zip(news(row).zip(creates(row))) {
                     None => Ok(None),
                     Some(((value, _), _)) if value.is_scalar() => Err(wrong("cannot set path in scalar")),
+                    Some(((value, _), (_, false))) if value.parts().next().is_none() => Ok(Some(value.text().into())),
                     Some(((value, path), (new, create))) => {
                         change(value, &array::split(path)?, Some(new), create).map(Some)
                     }
@@ -211,7 +213,7 @@ fn without_keys(value: Json, keys: &[Item]) -> Result<String> {
 /// With `new` at the end of `path`, or with nothing there. If the last step leads nowhere, `create` adds it.
 #[recursive]
 fn change(value: Json, path: &[Item], new: Option<Json>, create: bool) -> Result<String> {
-    let Some((step, rest)) = path.split_first().filter(|_| create || value.parts().next().is_some()) else {
+    let Some((step, rest)) = path.split_first() else {
         return Ok(value.text().into());
     };
     let step = step.as_deref().ok_or_else(|| NULL_NOT_ALLOWED.error("path element is null"))?;

@@ -141,7 +141,7 @@ fn read_time(text: &str, template: &str) -> Result<i64> {
                 continue;
             }
         };
-        if rest.0.is_empty() {
+        if text.is_empty() || place > 0 && rest.0.trim_start().is_empty() {
             break;
         }
         rest.spaces();

@@ -15,7 +15,7 @@ use arrow::row::{RowConverter, SortField};
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
-use super::Type;
+use super::{Object, Type};
 use super::rows::Output;
 use crate::error::{INVALID_TEXT, unsupported};
 
@@ -163,9 +163,11 @@ impl Type {
 
     /// The type of an array of these.
     pub(crate) fn array(self) -> Result<Self> {
-        match self.element() {
-            Some(_) => Err(unsupported("an array of more than one dimension")),
-            None => Ok(Self::Array(Element(self.oid()))),
+        match self {
+            Self::Array(_) | Self::Vector(_) => Err(unsupported("an array of more than one dimension")),
+            // They would be shown as numbers.
+            Self::Oid(kind) if kind != Object::Any => Err(unsupported(format!("an array of {self}"))),
+            _ => Ok(Self::Array(Element(self.oid()))),
         }
     }
 

@@ -14,6 +14,8 @@ use super::{Numeric, Rounding, Type, power_of_ten};
 use crate::error::{INVALID_LOGARITHM, INVALID_POWER, division_by_zero};
 
 const GUARD_DIGITS: u32 = 25;
+/// The most digits that a result may lose to an extreme argument. More would take minutes.
+const MAX_MAGNITUDE: i64 = 1000;
 /// `exp` overflows from here on.
 const MAX_EXPONENT: f64 = 6000.0;
 
@@ -117,6 +119,8 @@ impl Numeric {
         let digits = scale + GUARD_DIGITS + 2 * below.unsigned_abs() as u32;
         if *b == power_of_ten(*b_scale) {
             return Err(division_by_zero());
+        } else if below < -MAX_MAGNITUDE {
+            return Err(Type::Numeric.overflow());
         }
         let quotient = ln_scaled(a, *a_scale, digits) * power_of_ten(digits) / ln_scaled(b, *b_scale, digits);
         Ok(Self::new(quotient, digits).round(scale as i32, Rounding::Nearest))
@@ -134,7 +138,7 @@ impl Numeric {
             return Ok(Self::new(0, inexact_scale(0, 0)));
         }
         let (magnitude, extra) = (base.abs(), (times / power_of_ten(*times_scale)).to_string().len() as u32);
-        if extra > 1000 {
+        if i64::from(extra) > MAX_MAGNITUDE {
             return Err(Type::Numeric.overflow());
         }
         let product =

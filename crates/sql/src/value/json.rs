@@ -13,6 +13,8 @@ use crate::error::{INVALID_TEXT, TOO_COMPLEX, UNTRANSLATABLE_CHARACTER};
 
 /// Each level of nesting costs one more pass over the text inside it.
 const MAX_DEPTH: usize = 200;
+/// A number is written out in full, so a few bytes could become any number of them.
+const MAX_ZEROS: usize = 1 << 20;
 
 /// In the order in which `jsonb` sorts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,20 +141,25 @@ impl<'a> Json<'a> {
 
     /// As a `jsonb`.
     pub fn normal(self) -> Result<String> {
-        self.normal_within(MAX_DEPTH)
+        self.normal_within(MAX_DEPTH, &mut 0)
     }
 
+    /// `zeros` counts those that exponents have stood for so far.
     #[recursive::recursive]
-    fn normal_within(self, depth: usize) -> Result<String> {
+    fn normal_within(self, depth: usize, zeros: &mut usize) -> Result<String> {
         let depth = depth.checked_sub(1).ok_or_else(|| TOO_COMPLEX.error("JSON is nested too deeply"))?;
         Ok(match self.kind() {
             Kind::Null | Kind::Boolean => self.0.into(),
             Kind::String => quote(&self.unquoted()?),
-            Kind::Number => self.number()?.to_string(),
-            Kind::Array => array(self.parts().map(|part| part.normal_within(depth)).collect::<Result<Vec<_>>>()?),
+            Kind::Number => {
+                let printed = self.number()?.to_string();
+                *zeros += printed.len().saturating_sub(self.0.len());
+                (*zeros <= MAX_ZEROS).then_some(printed).ok_or_else(|| Type::Numeric.overflow())?
+            }
+            Kind::Array => array(self.parts().map(|part| part.normal_within(depth, zeros)).collect::<Result<Vec<_>>>()?),
             Kind::Object => {
                 let members =
-                    self.members().map(|it| it.and_then(|(key, value)| Ok((key, value.normal_within(depth)?))));
+                    self.members().map(|it| it.and_then(|(key, value)| Ok((key, value.normal_within(depth, zeros)?))));
                 object(members.collect::<Result<Vec<_>>>()?)
             }
         })

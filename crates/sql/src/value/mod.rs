@@ -107,8 +107,8 @@ pub enum Type {
 }
 
 impl Type {
-    /// Every type without bounds that an array can hold.
-    pub(crate) const ELEMENTS: [Self; 22] = {
+    /// Every type without bounds that is no array.
+    const SCALARS: [Self; 22] = {
         use Type::*;
         [
             Boolean,
@@ -160,8 +160,8 @@ impl Type {
 
     /// Every type without bounds.
     pub(crate) fn all() -> impl Iterator<Item = Self> {
-        let arrays = Self::ELEMENTS.into_iter().map(|ty| Self::Array(Element(ty.oid())));
-        Self::ELEMENTS.into_iter().chain(arrays).chain([Self::INT2VECTOR, Self::OIDVECTOR])
+        let arrays = Self::SCALARS.into_iter().filter_map(|ty| ty.array().ok());
+        Self::SCALARS.into_iter().chain(arrays).chain([Self::INT2VECTOR, Self::OIDVECTOR])
     }
 
     /// Its OID in PostgreSQL.
