@@ -136,7 +136,9 @@ impl Binder<'_> {
             ("concat" | "format", [_, ..]) | ("concat_ws", [_, _, ..]) => {
                 // Unlike a cast, these print a boolean as one letter.
                 let parts = arguments.into_iter().map(|part| match part.settle() {
-                    part if part.ty == Type::Boolean => self.resolve("left", vec![part.cast(Type::Text).into(), Scalar::literal(Type::Int, 1).into()]),
+                    part if part.ty == Type::Boolean => {
+                        self.resolve("left", vec![part.cast(Type::Text).into(), Scalar::literal(Type::Int, 1).into()])
+                    }
                     part => self.convert(part.into(), Type::Text),
                 });
                 let parts = (name == "concat").then(|| Ok(text(""))).into_iter().chain(parts).collect::<Result<_>>()?;

@@ -15,8 +15,8 @@ use arrow::row::{RowConverter, SortField};
 use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Object, Type};
 use super::rows::Output;
+use super::{Object, Type};
 use crate::error::{INVALID_TEXT, unsupported};
 
 /// The type of an array's elements, which has no bounds and is no array.

@@ -156,7 +156,9 @@ impl<'a> Json<'a> {
                 *zeros += printed.len().saturating_sub(self.0.len());
                 (*zeros <= MAX_ZEROS).then_some(printed).ok_or_else(|| Type::Numeric.overflow())?
             }
-            Kind::Array => array(self.parts().map(|part| part.normal_within(depth, zeros)).collect::<Result<Vec<_>>>()?),
+            Kind::Array => {
+                array(self.parts().map(|part| part.normal_within(depth, zeros)).collect::<Result<Vec<_>>>()?)
+            }
             Kind::Object => {
                 let members =
                     self.members().map(|it| it.and_then(|(key, value)| Ok((key, value.normal_within(depth, zeros)?))));
