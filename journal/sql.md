@@ -39,6 +39,12 @@ views between random edits, and 18,000 calls on random constants. No value diffe
 floats and the sign of a sum of negative zeros. The other differences were in which rows reach a failing expression or a
 malformed `LIKE` pattern, and in the length or precision reported for a column once PostgreSQL has folded its `CASE`.
 
+The functions of arrays, JSON, patterns, templates and zones had 50,000 random calls of their own. They showed that `to_timestamp`
+took texts that are too short for their template, and that `jsonb_set` missed an error inside an empty array; both are mended. What
+remains is which of two errors a malformed text gets, and what a repeated group captures (8 of about 1,100 calls of `regexp_match`).
+Hostile constants found two functions that ran for minutes or nearly: a logarithm to a base within 1e-16000 of 1 (99 s), and a
+`jsonb` of 3,000 numbers such as `1e100000` (31 s). Both are now refused.
+
 **Wrong guesses.** We took "the shortest digits that read back" to have one meaning. Rust and PostgreSQL break ties
 differently, and only Rust will print a number that lies just between two floats, so `1e23` came out unlike there. We
 took `sqlparser`'s PostgreSQL dialect to have PostgreSQL's keywords: trying each of its own as a name found 42 that
