@@ -41,7 +41,8 @@ malformed `LIKE` pattern, and in the length or precision reported for a column o
 
 The functions of arrays, JSON, patterns, templates and zones had 50,000 random calls of their own. They showed that `to_timestamp`
 took texts that are too short for their template, and that `jsonb_set` missed an error inside an empty array; both are mended. What
-remains is which of two errors a malformed text gets, and what a repeated group captures (8 of about 1,100 calls of `regexp_match`).
+remains is which of two errors a malformed text gets, stray separators that `to_timestamp` refuses, and
+what a repeated group captures (8 of about 1,100 calls of `regexp_match`).
 Hostile constants found two functions that ran for minutes or nearly: a logarithm to a base within 1e-16000 of 1 (99 s), and a
 `jsonb` of 3,000 numbers such as `1e100000` (31 s). Both are now refused.
 
