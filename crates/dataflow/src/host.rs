@@ -18,11 +18,13 @@ pub struct Host {
     pub store: Store,
     /// Compiles the expressions in plans.
     pub compiler: Arc<dyn Compiler>,
-    /// Runs the work that a barrier or a commit waits for.
+    /// Runs the work that a barrier waits for.
     pub foreground: Handle,
+    /// Runs flushes and the merges that can't wait. Among an epoch's hundreds of tasks, they would seldom get a turn.
+    pub storing: Handle,
     /// Runs scans and large merges. Its threads should have a lower priority.
     pub background: Handle,
-    /// How many threads each of the two has.
+    /// How many threads each of the three has.
     pub threads: usize,
     /// The memory that the worker may use.
     pub memory_bytes: u64,

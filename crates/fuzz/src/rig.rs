@@ -99,6 +99,7 @@ impl Rig {
                 store: Store::new(bucket.clone(), None).expect("no folder is needed"),
                 compiler: Arc::new(SqlCompiler),
                 foreground: runtime.clone(),
+                storing: runtime.clone(),
                 background: runtime.clone(),
                 threads: 1,
                 memory_bytes: MEMORY_BYTES,

@@ -169,6 +169,7 @@ impl Cluster {
                 store: Store::new(process.bucket(), self.disks.mount(name)).expect("a usable cache"),
                 compiler: Arc::new(Ops),
                 foreground: process.foreground().clone(),
+                storing: process.foreground().clone(),
                 background: process.background().clone(),
                 threads: 1,
                 memory_bytes: shape.memory_bytes,

@@ -266,6 +266,7 @@ impl Cluster {
             store: Store::new(Bucket::new(self.objects.clone()), None).unwrap(),
             compiler: Arc::new(Ops),
             foreground: Handle::current(),
+            storing: Handle::current(),
             background: Handle::current(),
             threads: 2,
             memory_bytes: 1 << 30,

@@ -117,6 +117,7 @@ impl Rig {
             store: Store::new(self.bucket.clone(), None).unwrap(),
             compiler: Arc::new(NoExpressions),
             foreground: Handle::current(),
+            storing: Handle::current(),
             background: Handle::current(),
             threads: 1,
             memory_bytes: 64 << 20,

@@ -31,7 +31,9 @@ pub enum Pool {
     Queries,
     /// The work that a barrier waits for.
     Foreground,
-    /// Scans and compaction, which get only the time that the others leave.
+    /// The flushes that a commit waits for, and the merges that keep lookups quick.
+    Storing,
+    /// Scans and large merges, which get only the time that the others leave.
     Background,
 }
 
@@ -56,6 +58,7 @@ impl Pool {
             Self::Sources => "sources",
             Self::Queries => "queries",
             Self::Foreground => "foreground",
+            Self::Storing => "storing",
             Self::Background => "background",
         }
     }

@@ -52,6 +52,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
             .fetching_at_most(resources.memory / 64),
         compiler: Arc::new(SqlCompiler),
         foreground: Pool::Foreground.start(threads)?.handle().clone(),
+        storing: Pool::Storing.start(threads)?.handle().clone(),
         background: scans.start(threads)?.handle().clone(),
         threads,
         memory_bytes: resources.memory,

@@ -52,6 +52,7 @@ impl Audit {
             store: Store::new(Bucket::new(objects), None).expect("a store without a folder"),
             compiler: Arc::new(Ops),
             foreground: runtime.handle().clone(),
+            storing: runtime.handle().clone(),
             background: runtime.handle().clone(),
             threads: 1,
             memory_bytes: u64::MAX,

@@ -111,12 +111,12 @@ fn bytes(runs: &[Arc<Run>]) -> u64 {
 }
 
 impl State {
-    /// No arrangements yet. What a commit may wait for runs on `foreground`, and large merges on `background`.
+    /// No arrangements yet. Flushes and the merges that can't wait run on `prompt`, and large merges on `background`.
     pub fn new(
         store: Store,
         (generation, worker): (Generation, WorkerIndex),
         sizes: Sizes,
-        foreground: &Handle,
+        prompt: &Handle,
         background: &Handle,
     ) -> Self {
         let shared = Arc::new(Shared {
@@ -129,9 +129,9 @@ impl State {
         });
         let (flushes, queue) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
-        tasks.spawn_on(flush::run(shared.clone(), queue), foreground);
-        tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), foreground);
-        tasks.spawn_on(compaction::run(shared.clone(), Lane::Overdue), foreground);
+        tasks.spawn_on(flush::run(shared.clone(), queue), prompt);
+        tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), prompt);
+        tasks.spawn_on(compaction::run(shared.clone(), Lane::Overdue), prompt);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), background);
         Self { shared, backlogs: BTreeMap::new(), flushes, fresh_bytes: 0, fresh_epochs: 0, tasks }
     }

@@ -83,7 +83,7 @@ impl Objects {
                 if merging.len() >= 3 * threads {
                     writer.append_next(&mut merging, &mut runs).await?;
                 }
-                // Epochs share these threads.
+                // Flushes and merges share these threads.
                 tokio::task::yield_now().await;
             }
         }
