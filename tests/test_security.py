@@ -119,11 +119,16 @@ def test_each_role_may_do_its_own_and_no_more(locked):
         "DELETE FROM t WHERE id = 11",
         "CREATE MATERIALIZED VIEW v AS SELECT * FROM t",
         "ALTER MATERIALIZED VIEW old SET backfill_rate_limit = 5",
-        "DROP MATERIALIZED VIEW old",
+        "ALTER MATERIALIZED VIEW old RENAME TO older",
+        "DROP MATERIALIZED VIEW older",
+        "CREATE INDEX by_id ON t (id)",
+        "CREATE OR REPLACE VIEW plain AS SELECT 1",
     ]
     for_admins = [
         "CREATE TABLE u (id int)",
         "DROP TABLE t CASCADE",
+        "ALTER TABLE t RENAME TO u",
+        "CREATE TABLE k (id int) WITH (connector = 'kafka', brokers = '127.0.0.1:1', topic = 't', format = 'json')",
         "ALTER SYSTEM SET hold_commits = on",
         "CREATE USER eve PASSWORD 'x' ROLE admin",
         "ALTER USER seamline PASSWORD 'x'",
@@ -142,6 +147,16 @@ def test_each_role_may_do_its_own_and_no_more(locked):
         for statement in for_admins:
             with refused("42501"):
                 will.execute(statement)
+        for user, disguised in [
+            (will, "DROP VIEW t CASCADE"),
+            (will, "ALTER VIEW t RENAME TO u"),
+            (will, "CREATE OR REPLACE VIEW t AS SELECT 1::bigint AS id"),
+            (rita, "WITH gone AS (DELETE FROM t RETURNING id) SELECT * FROM gone"),
+            (rita, "EXPLAIN ANALYZE DELETE FROM t"),
+            (rita, "SELECT * INTO u FROM t"),
+        ]:
+            with pytest.raises(psycopg.Error):
+                user.execute(disguised)
         for statement in for_writers:
             will.execute(statement)
         assert rita.execute("SELECT * FROM v").fetchall() == [(12,)]
@@ -158,6 +173,16 @@ def test_each_role_may_do_its_own_and_no_more(locked):
             will.execute("INSERT INTO t VALUES (2)")
         with refused("28P01"):
             rita.execute("SELECT * FROM t")
+
+
+def test_a_transaction_doesnt_outlast_its_users_role(locked):
+    locked.sql("ALTER USER will ROLE admin")
+    with connect(locked, "will", "writes") as will:
+        will.execute("BEGIN; CREATE USER back_door PASSWORD 'x' ROLE admin")
+        locked.sql("ALTER USER will ROLE writer")
+        with refused("42501"):
+            will.execute("COMMIT")
+    assert locked.value("SELECT count(*) FROM seamline.users") == 3
 
 
 def test_the_first_user_closes_an_open_cluster_for_good(launch, monkeypatch):

@@ -126,6 +126,7 @@ def test_the_console_shows_a_backfill_from_start_to_end(cluster, page):
     expect(run(page, "SELECT count(*), NULL FROM totals").locator("td")).to_have_text(["100", "NULL"])
     expect(run(page, "SELECT * FROM orders")).to_contain_text("The first 500 rows")
     expect(run(page, "SELECT nothing FROM orders")).to_contain_text("42703")
+    expect(run(page, "BEGIN; DELETE FROM orders")).to_contain_text("no COMMIT")
     with cluster.commits_held():
         expect(page.locator("#health")).to_contain_text("No commit for")
         expect(page.locator("#staleness .line.bad")).to_have_count(1)

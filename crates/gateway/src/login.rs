@@ -80,7 +80,7 @@ impl Challenge {
         let Self { name, id, .. } = self;
         let Some(id) = id.filter(|_| is_met) else {
             COUNTERS.refused_passwords.inc();
-            tracing::warn!(user = ?name, "a password was refused");
+            tracing::warn!(user = ?&name[..name.floor_char_boundary(64)], "a password was refused");
             return Err(SqlState::UNAUTHENTICATED.error(format!("password authentication failed for user \"{name}\"")));
         };
         Ok(Login::User { name, id })

@@ -14,7 +14,9 @@ use tokio::sync::mpsc;
 use super::{Refusal, Site, refusal, text};
 use crate::guard::compute;
 use crate::login::Login;
-use crate::session::{Interrupt, Response, Rows, Session, Settings, counted};
+use crate::session::{Block, Interrupt, Response, Rows, Session, Settings, counted};
+
+const OPEN_TRANSACTION: SqlState = SqlState::new("25001");
 
 const JSON: &str = "application/json";
 /// Of all results together, since they are held until the last has come.
@@ -91,7 +93,10 @@ impl Answer {
             };
             self.results.push(outcome);
         }
-        Ok(())
+        match session.block() {
+            Block::Outside => Ok(()),
+            _ => Err(OPEN_TRANSACTION.error("the transaction has no COMMIT, and ends with this request")),
+        }
     }
 
     async fn fetch(&mut self, mut rows: Rows, tag: &str, limit: usize) -> Result<Outcome> {

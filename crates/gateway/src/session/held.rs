@@ -7,6 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use futures::{TryStreamExt, stream};
 use seamline_core::cluster::{Command, Read};
+use seamline_core::user::Role;
 use seamline_core::write::{Action, Edit, Put, Write};
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Claim, Parsed};
@@ -23,6 +24,8 @@ pub enum Change {
 #[derive(Default)]
 pub struct Held {
     pub changes: Vec<Change>,
+    /// The most that any of them takes.
+    pub role: Option<Role>,
     bytes: usize,
     claim: Claim,
 }
@@ -131,6 +134,10 @@ impl Session {
 
     /// Makes the changes of a block that has just ended.
     pub(super) async fn release(&mut self, mut held: Held, interrupt: &Interrupt) -> Result<()> {
+        // Or else an admin could keep a `CREATE USER` at hand, for the day that it is dropped.
+        if let Some(role) = held.role.filter(|_| !held.changes.is_empty()) {
+            self.login.require(interrupt.guard(self.cluster.snapshot()).await?.catalog(), role)?;
+        }
         match held.merged()? {
             None => Ok(()),
             Some(Change::Write(write)) => self.write(write, held.claim, 1, interrupt).await.map(drop),

@@ -264,7 +264,10 @@ impl Session {
         COUNTERS.statements.inc();
         let (snapshot, tag, parsed) = (self.snapshot().await?, parsed.tag(), parsed.clone());
         let statement = self.in_context(&*snapshot, move |context| parsed.plan(context, &parameters)).await?;
-        self.login.require(snapshot.catalog(), statement.role(self.login.name()))?;
+        let role = statement.role(self.login.name());
+        self.login.require(snapshot.catalog(), role)?;
+        let held = &mut self.transaction().held;
+        held.role = held.role.max(Some(role));
         if !matches!(
             statement,
             Statement::Query(_) | Statement::Explain(_) | Statement::CopyOut(..) | Statement::Command(Command::Flush)

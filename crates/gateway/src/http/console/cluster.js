@@ -54,7 +54,7 @@ export async function overview() {
   const backfills = views.filter((view) => view.state === "backfilling").slice(0, MOST_BACKFILLS);
   const names = backfills.map((view) => `'${view.name.replaceAll("'", "''")}'`);
   const partitions = `SELECT view_name, upstream, rows_scanned, done FROM seamline.backfill_partitions
-    WHERE view_name IN (${names}) ORDER BY partition_id`;
+    WHERE view_name IN (${names}) ORDER BY upstream, partition_id`;
   // Every worker has to answer this one, and the rest is worth showing without it.
   const [scans] = backfills.length ? await select(partitions).catch(() => [[]]) : [[]];
   const costs = [...views, ...indexes.filter((index) => !relations.get(index.name)?.state)];

@@ -1,0 +1,46 @@
+# Security: who gets in, and how the first admin does
+
+**Problem.** Anyone who could reach a port was an admin. Yet `seamline up` must stay free of set-up, and a cluster with only
+`--secret-file` must go on taking clients without a password, as scripts rely on that. These options were weighed, not built.
+
+## The first admin
+
+| option | why not |
+| --- | --- |
+| The secret is also the admin's password. | It would lock out the clients of every cluster that has a secret. |
+| The cluster is open until the first `CREATE USER`. | Beyond loopback, that is a race with strangers. |
+| Each node has a built-in admin, from a flag. | Two homes for accounts, and a worker started without the flag is open. |
+
+**Chosen:** the second, and a flag that ends the race. A worker with `--admin-password-file` lets nobody in until it has put that
+admin in the catalog, by an ordinary command. The price: a secret alone leaves clients unchecked. Nodes warn of that.
+
+## Checking each statement
+
+A login only says who a client is. Its role is looked up in the catalog that each statement is planned against, which costs nothing
+more, and needs no message to revoke. It also lets an open cluster take connections while its log is down: if that guess is wrong,
+the statements are refused. The role that a statement takes is a `match` without a default, so a new one doesn't compile unguarded.
+
+**What that missed.** A transaction holds its changes until `COMMIT`, which isn't planned. So an admin could leave a `CREATE USER`
+pending, and commit it after being dropped. We found it by reading; `COMMIT` now checks again.
+
+## Peers
+
+The handshake had both ends send their proofs at once. So anyone who connected got an HMAC of known bytes, and could guess a weak
+secret offline. Now the dialer proves first, and a stranger gets zeros. TLS goes beneath it, and checks only the listener's name.
+
+rustls uses aws-lc-rs, not ring, because the S3 client links that already. The cost of TLS was not measured.
+
+## Browsers
+
+With HTTP's own password prompt, a browser adds the password to any site's request. So the console has its own form, and sets the header
+itself. An open cluster has no such defence, and relies on `Origin` and `Host`. Only there is `Host` checked, so that load balancers work.
+
+## The guide, as it was run
+
+The shell blocks of [deploying.md](../docs/deploying.md) were taken from the file and run with other host names: three machines of one
+core, systemd 252, etcd 3.4, and SeaweedFS over plain HTTP on a fourth. Three things differed. The binary was a dev build, etcd's was
+copied in rather than installed with apt, and systemd ran in a namespace, as those machines boot without it; so no reboot was tried.
+
+Then `seamline chaos --connect` ran for 180 s over TLS. Meanwhile a fourth worker joined and left, each machine restarted with a new
+certificate, and all of one machine's services were frozen for 20 s and then killed. No promise was broken in 6,721 reads and 2,055
+statements, and the longest time without a commit was 5.3 s. That mode doesn't judge the two promises about time.
