@@ -17,7 +17,7 @@ mod window;
 use std::ops::Range;
 
 use futures::future::try_join_all;
-use seamline_core::Result;
+use seamline_core::{Changes, Result};
 use seamline_store::{Cut, Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -86,10 +86,11 @@ impl Operator {
                 join.probe(layout, left, &inputs[1], output).await?
             }
             Self::Compare(_) => output.emit(&Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?),
-            Self::Reduce(_) | Self::TopN(_) | Self::Window(_) => {
+            Self::Window(window) => window.scan(layout, &page.by_key().1, output).await,
+            Self::Reduce(_) | Self::TopN(_) => {
                 let (keys, first) = page.by_key();
                 let located = [vec![first], locate(store, &inputs[1..], &keys).await?].concat();
-                self.emit_groups(&keys, &located, 1, output).await;
+                output.emit(&self.of_groups(&keys, &located));
             }
         }
         Ok(Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end })
@@ -105,29 +106,28 @@ impl Operator {
             Self::Pass(_) => changes[0].iter().for_each(|part| output.emit(region.select(layout, part).changes())),
             Self::Join(join) => join.update(before, &added_up(), region, output).await?,
             Self::Compare(_) => Compare::update(before, &added_up(), region, output).await?,
-            Self::Reduce(_) | Self::TopN(_) | Self::Window(_) => {
+            Self::Window(window) => window.update(&before[0], &region.select(layout, &added_up()[0]), output).await?,
+            Self::Reduce(_) | Self::TopN(_) => {
                 let (changes, layout) = (added_up(), layout.of_key());
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
                 let before = locate(store, before, &keys).await?;
                 let after: Vec<_> =
                     before.iter().zip(&changes).map(|(input, changes)| input.with(&keys, changes)).collect();
-                self.emit_groups(&keys, &before, -1, output).await;
-                self.emit_groups(&keys, &after, 1, output).await;
+                output.emit(&self.of_groups(&keys, &before).negated());
+                output.emit(&self.of_groups(&keys, &after));
             }
         }
         Ok(())
     }
 
-    /// Emits the whole output for some keys times `sign`, of an operator whose input can be cut only between keys.
-    async fn emit_groups(&self, keys: &Sorted, inputs: &[Located], sign: i64, output: &mut Output<'_>) {
-        let rows = match self {
+    /// The whole output for some keys, of an operator that reads only the head of each group.
+    fn of_groups(&self, keys: &Sorted, inputs: &[Located]) -> Changes {
+        match self {
             Self::Reduce(reduce) => reduce.of_groups(keys, inputs),
             Self::TopN(top_n) => top_n.of_groups(keys, &inputs[0]),
-            Self::Window(window) => return window.emit(keys, &inputs[0], sign, output).await,
-            Self::Pass(_) | Self::Join(_) | Self::Compare(_) => unreachable!("its output is by rows"),
-        };
-        output.emit(&if sign < 0 { rows.negated() } else { rows });
+            _ => unreachable!("it emits for itself"),
+        }
     }
 }
 

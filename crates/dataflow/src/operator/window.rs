@@ -1,17 +1,25 @@
 //! Functions of a whole group in order: running sums, neighbours, ranks, strings joined. The arrangement keeps the order,
-//! and the SQL layer supplies the functions. A change to a group costs all of that group.
+//! and the SQL layer supplies the functions.
+//!
+//! A change has its group read once and computed twice, as it was and as it is. Only the rows that differ go on.
 
 use std::iter::repeat_n;
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Int64Array, UInt32Array};
-use seamline_core::Changes;
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, UInt32Array};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::take;
 use seamline_core::plan::SortKey;
-use seamline_store::{Located, Rows, Sorted};
+use seamline_core::{Changes, Result};
+use seamline_store::{Layout, Located, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Output;
 use crate::scalar::Scalar;
+
+/// About what a narrow row takes while its group is being computed.
+const ROW_BYTES: i64 = 128;
 
 /// Each row of its input, with a column for each function.
 #[derive(Serialize, Deserialize)]
@@ -21,33 +29,118 @@ pub(crate) struct Window {
     pub functions: Vec<Scalar>,
 }
 
-impl Window {
-    /// Emits the output for some keys, times `sign`.
-    pub(super) async fn emit(&self, keys: &Sorted, input: &Located, sign: i64, output: &mut Output<'_>) {
-        // Copies of a row are stored as one, so a group that is too large has to be stopped before they are made.
-        let least_bytes = input.weights().iter().sum::<i64>().saturating_mul(32 + 8 * self.functions.len() as i64);
-        output.meter.hold(least_bytes);
-        tokio::task::yield_now().await;
+/// Every copy of every row of some groups, before and after a change, as indices into the old rows and then the changes.
+#[derive(Default)]
+struct Copies {
+    sides: [Vec<u32>; 2],
+    /// Where those that are on both sides lie on each.
+    kept: [Vec<u32>; 2],
+}
 
-        let found = input.all(None);
-        let partitions = found.partitions(keys);
-        let order = Rows::new(&partitions, &found.changes.columns, &self.order);
-        let (mut copies, mut groups, mut peers, mut peer) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        for (row, (&key, &weight)) in found.keys.iter().zip(&found.changes.weights).enumerate() {
-            peer += i64::from(row > 0 && (key != found.keys[row - 1] || order.compare(row - 1, &order, row).is_ne()));
-            let count = weight.max(0) as usize;
-            copies.extend(repeat_n(row as u32, count));
-            groups.extend(repeat_n(i64::from(key), count));
-            peers.extend(repeat_n(peer, count));
+impl Copies {
+    fn add(&mut self, row: usize, before: i64, after: i64) {
+        for ((side, kept), count) in self.sides.iter_mut().zip(&mut self.kept).zip([before, after]) {
+            kept.extend((side.len() as u32..).take(before.min(after) as usize));
+            side.extend(repeat_n(row as u32, count as usize));
         }
-        let mut columns = found.changes.take(&UInt32Array::from(copies)).columns;
-        let (width, weights, groups) = (columns.len(), vec![sign; groups.len()].into(), Int64Array::from(groups));
-        columns.extend([Arc::new(groups.clone()) as _, Arc::new(Int64Array::from(peers)) as _]);
-        let mut rows = Changes { columns, weights };
-        let values = self.functions.iter().map(|function| output.evaluate_groups(function, &rows, groups.values()));
-        let values: Vec<_> = values.collect();
-        rows.columns.splice(width.., values);
-        output.meter.hold(-least_bytes);
+    }
+}
+
+impl Window {
+    /// Emits the output for some groups.
+    pub(super) async fn scan(&self, layout: &Layout, groups: &Located, output: &mut Output<'_>) {
+        let held = reserve(groups.weights().iter().sum(), output).await;
+        let rows = groups.all(None).changes;
+        let copies = (0..).zip(&rows.weights).flat_map(|(row, &weight)| repeat_n(row, weight as usize));
+        let rows = self.compute(layout, &rows, Vec::from_iter(copies), 1, output);
+        output.meter.hold(-held);
         output.emit(&rows);
     }
+
+    /// Emits what `changes` do to the output, a few groups at a time.
+    pub(super) async fn update(&self, before: &Trace, changes: &Sorted, output: &mut Output<'_>) -> Result<()> {
+        let (store, layout) = (&output.host.store, before.layout());
+        let (keys, mut starts) = (changes.keys(layout), changes.rows_by_key(layout).firsts());
+        starts.push(changes.len() as u32);
+        let (sizes, mut first, mut size) = (before.locate(store, &keys).await?.weights(), 0, 0);
+        for (key, own_size) in sizes.into_iter().enumerate() {
+            size += own_size;
+            if size >= output.host.tuning.batch_rows as i64 || key + 1 == keys.len() {
+                let (keys, changes) =
+                    (keys.slice(first..key + 1), changes.slice(starts[first] as usize..starts[key + 1] as usize));
+                let held = reserve(2 * size + changes.changes().net_rows(), output).await;
+                let old = before.lookup(store, &keys).await?;
+                let (partitions, old) = (old.partitions(&keys), old.changes);
+                let copies =
+                    merge(&Rows::new(&partitions, &old.columns, layout.order()), &old.weights, &changes, layout);
+                self.emit_difference(layout, &Changes::concat([&old, changes.changes()]), copies, output)?;
+                output.meter.hold(-held);
+                (first, size) = (key + 1, 0);
+            }
+        }
+        Ok(())
+    }
+
+    fn emit_difference(&self, layout: &Layout, rows: &Changes, copies: Copies, output: &mut Output<'_>) -> Result<()> {
+        let (Copies { sides: [old, new], kept }, width) = (copies, rows.columns.len());
+        let sides = [self.compute(layout, rows, old, -1, output), self.compute(layout, rows, new, 1, output)];
+        let (mut differs, kept) = (sides.each_ref().map(|side| vec![true; side.len()]), kept.map(UInt32Array::from));
+        let mut is_changed = BooleanArray::from(vec![false; kept[0].len()]).into_parts().0;
+        for column in width..width + self.functions.len() {
+            let [old, new] = [0, 1].map(|side| take(&sides[side].columns[column], &kept[side], None));
+            is_changed = &is_changed | distinct(&old?, &new?)?.values();
+        }
+        for ((side, kept), differs) in sides.iter().zip(&kept).zip(&mut differs) {
+            kept.values().iter().zip(&is_changed).for_each(|(&row, is_changed)| differs[row as usize] = is_changed);
+            output.emit(&side.filter(&std::mem::take(differs).into()));
+        }
+        Ok(())
+    }
+
+    /// The output for whole groups, whose rows in order are these `copies`.
+    fn compute(
+        &self,
+        layout: &Layout,
+        rows: &Changes,
+        copies: Vec<u32>,
+        sign: i64,
+        output: &mut Output<'_>,
+    ) -> Changes {
+        let mut rows = Changes { weights: vec![sign; copies.len()].into(), ..rows.take(&copies.into()) };
+        let (width, partitions) = (rows.columns.len(), vec![0; rows.len()]);
+        let [groups, peers] = [layout.key().to_vec(), [layout.key(), &self.order].concat()].map(|order| {
+            let mut numbers = vec![0; rows.len()];
+            Rows::new(&partitions, &rows.columns, &order)
+                .firsts()
+                .into_iter()
+                .for_each(|row| numbers[row as usize] = 1);
+            (1..numbers.len()).for_each(|row| numbers[row] += numbers[row - 1]);
+            Int64Array::from(numbers)
+        });
+        rows.columns.extend([Arc::new(groups.clone()) as ArrayRef, Arc::new(peers)]);
+        let values = Vec::from_iter(self.functions.iter().map(|it| output.evaluate_groups(it, &rows, groups.values())));
+        rows.columns.splice(width.., values);
+        rows
+    }
+}
+
+/// Copies of a row are stored as one, so a group that is too large has to be stopped before they are made.
+async fn reserve(rows: i64, output: &Output<'_>) -> i64 {
+    output.meter.hold(rows.saturating_mul(ROW_BYTES));
+    tokio::task::yield_now().await;
+    rows.saturating_mul(ROW_BYTES)
+}
+
+/// Puts each change in its place among the `old` rows.
+fn merge(old: &Rows, weights: &[i64], changes: &Sorted, layout: &Layout) -> Copies {
+    let (mut copies, mut next, places) = (Copies::default(), 0, changes.rows(layout));
+    for (change, &weight) in changes.changes().weights.iter().enumerate() {
+        let Range { start, end } = old.within(&(places.key(change)..places.key(change).successor()));
+        (next..start).for_each(|row| copies.add(row, weights[row], weights[row]));
+        let before = weights[start..end].iter().sum();
+        copies.add(weights.len() + change, before, before + weight);
+        next = end;
+    }
+    (next..weights.len()).for_each(|row| copies.add(row, weights[row], weights[row]));
+    copies
 }
