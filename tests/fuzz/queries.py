@@ -32,7 +32,7 @@ class Queries:
 
     def view(self):
         """A query, and its columns."""
-        self.breadth, known = BREADTH, dict(self.relations)
+        self.breadth, self.has_sets, known = BREADTH, False, dict(self.relations)
         prefix = ""
         if self.chance(0.15):
             shared, self.relations["shared"] = self.query(1, [])
@@ -143,8 +143,9 @@ class Queries:
         keys = self.random.sample(scope, min(len(scope), self.pick([0, 1, 1, 1, 2, 3])))
         keys += [self.of_a_row(scope)] * self.chance(0.2)
         above = keys + [self.aggregate(scope) for _ in range(self.pick([1, 1, 2, 3]))]
-        if not keys or self.chance(0.7):
+        if not keys or self.has_sets or self.chance(0.6):
             return f" GROUP BY {listed(keys)}" * bool(keys), above
+        self.has_sets = True  # Once is enough: each copies its input, and a statement may have only so many operators.
         sets = [f"({listed(self.random.sample(keys, self.random.randrange(len(keys) + 1)))})" for _ in range(2)]
         forms = [f"ROLLUP ({listed(keys)})", f"CUBE ({listed(keys)})", f"{keys[0].sql}, ROLLUP (({listed(keys)}))"]
         forms += [f"GROUPING SETS (({listed(keys)}), {', '.join(sets)})", f"GROUPING SETS (CUBE ({listed(keys)}), ())"]

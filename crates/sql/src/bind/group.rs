@@ -236,7 +236,7 @@ impl Binder<'_> {
     /// window gives one row of each group the whole result.
     pub(super) fn group_once(
         &mut self,
-        mut rel: Rel,
+        rel: Rel,
         keys: Vec<(Var, Scalar)>,
         mut aggregates: Vec<(Var, Aggregate)>,
     ) -> Rel {
@@ -253,7 +253,6 @@ impl Binder<'_> {
             let over = Window::rank(Ranking::RowNumber, keys.iter().map(|key| key.1.clone().key()).collect(), order);
             windows.push((gathered, Window { function: WindowFunction::Gather { distinct }, arguments, ..over }));
         }
-        rel = rel.windows(windows);
-        rel.group(&mut self.ids, keys, aggregates)
+        rel.windows(windows).group(&mut self.ids, keys, aggregates)
     }
 }

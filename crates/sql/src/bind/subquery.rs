@@ -36,6 +36,10 @@ impl Subquery {
     }
 }
 
+fn count_of<const N: usize>(values: [Scalar; N]) -> Aggregate {
+    Aggregate::of(Fold::Count, values.into())
+}
+
 fn number(value: i64) -> Scalar {
     Scalar::literal(Type::BigInt, value)
 }
@@ -126,10 +130,15 @@ impl Binder<'_> {
         Some(sign)
     }
 
-    /// Aggregates over all rows of `rel`.
-    fn summarize(&mut self, rel: Rel, aggregates: impl IntoIterator<Item = Aggregate>) -> Vec<Scalar> {
-        let aggregates = Vec::from_iter(aggregates.into_iter().map(|it| (self.ids.var(it.ty()), it)));
-        let columns = aggregates.iter().map(|(var, aggregate)| aggregate.or_of_nothing(*var)).collect();
+    /// Values computed from aggregates over all rows of `rel`. `compute` is given a way to get each.
+    fn summarize<T>(&mut self, rel: Rel, compute: impl FnOnce(&mut dyn FnMut(Aggregate) -> Scalar) -> T) -> T {
+        let mut aggregates = Vec::new();
+        let columns = compute(&mut |aggregate| {
+            let var = self.ids.var(aggregate.ty());
+            let column = aggregate.or_of_nothing(var);
+            aggregates.push((var, aggregate));
+            column
+        });
         let whole = self.summary(rel.clone(), Vec::new(), aggregates.clone());
         if whole.free().is_empty() {
             self.set_aside(whole, JoinKind::Inner, Vec::new());
@@ -149,20 +158,10 @@ impl Binder<'_> {
         }
     }
 
-    /// The least or greatest of some values of `rel`, and what else is asked about its rows.
-    fn extreme(&mut self, rel: Rel, fold: Fold, value: Scalar, other: Option<Aggregate>) -> (Scalar, Option<Scalar>) {
-        let mut columns = Vec::new();
-        let extreme = Aggregate::extreme(fold, value, |extreme| {
-            columns = self.summarize(rel, [extreme].into_iter().chain(other));
-            columns.remove(0)
-        });
-        (extreme, columns.pop())
-    }
-
     /// Whether `rel` has a row for which the second of each pair equals the first.
     fn has_match(&mut self, rel: Rel, pairs: Vec<(Scalar, Scalar)>) -> Scalar {
         if pairs.is_empty() && rel.free().is_empty() {
-            let count = self.summarize(rel, [Aggregate::of(Fold::Count, Vec::new())]).remove(0);
+            let count = self.summarize(rel, |column| column(count_of([])));
             return self.compare_keys(count, Comparison::Greater, number(0));
         }
         let (outer, mut keys): (Vec<_>, Vec<_>) =
@@ -191,10 +190,10 @@ impl Binder<'_> {
         let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
         let (ty, order) = (var.ty.array()?, table.rel.expose_order(&mut self.ids));
         let element = Scalar::call(Function::Arrays(Arrays::Quote), vec![var.into()], Type::Text);
-        let mut column = |aggregate| self.summarize(table.rel.clone(), [aggregate]).remove(0);
         let operands = Operands { values: vec![element], order, list: Some(ty) };
-        Ok(expand("array_agg", operands, Folds { distinct: false, column: &mut column })?
-            .or_else(Scalar::literal(ty, "{}")))
+        let array =
+            self.summarize(table.rel, |column| expand("array_agg", operands, Folds { distinct: false, column }));
+        Ok(array?.or_else(Scalar::literal(ty, "{}")))
     }
 
     pub(super) fn scalar_subquery(&mut self, query: &Query) -> Result<Scalar> {
@@ -204,13 +203,16 @@ impl Binder<'_> {
             && keys.is_empty()
             && aggregates.iter().any(|(var, _)| value.columns().contains(&var.id))
         {
-            let columns = self.summarize((**input).clone(), aggregates.iter().map(|(_, call)| call.clone()));
-            value.inline(&Vec::from_iter(aggregates.iter().map(|(var, _)| *var).zip(columns)));
+            let columns = self.summarize((**input).clone(), |column| {
+                Vec::from_iter(aggregates.iter().map(|(var, call)| (*var, column(call.clone()))))
+            });
+            value.inline(&columns);
             return Ok(value);
         }
-        let (value, count) =
-            self.extreme(table.rel, Fold::Min, var.into(), Some(Aggregate::of(Fold::Count, Vec::new())));
-        Ok(Scalar::test(Function::AtMostOne, count.into_iter().collect()).choose(value, Scalar::null(var.ty)))
+        Ok(self.summarize(table.rel, |column| {
+            let is_alone = Scalar::test(Function::AtMostOne, vec![column(count_of([]))]);
+            is_alone.choose(Aggregate::extreme(Fold::Min, var.into(), column), Scalar::null(var.ty))
+        }))
     }
 
     /// True if the comparison is true for some row; if not, NULL if it is NULL for some row; if not, false.
@@ -232,36 +234,35 @@ impl Binder<'_> {
             .zip(table.vars())
             .map(|(left, own)| self.comparable(comparison, left, Scalar::from(own).into()));
         let pairs: Vec<_> = pairs.collect::<Result<_>>()?;
-        let found = match comparison {
-            Comparison::Equal => self.has_match(table.rel.clone(), pairs.clone()),
-            _ => self.beats_an_extreme(&table.rel, comparison, &pairs[0]),
-        };
-        let unknown = if let [(outer, own)] = pairs.as_slice() {
-            let counts = [Aggregate::of(Fold::Count, Vec::new()), Aggregate::of(Fold::Count, vec![own.clone()])];
-            let counts = self.summarize(table.rel, counts);
+        let matched = (comparison == Comparison::Equal).then(|| self.has_match(table.rel.clone(), pairs.clone()));
+        let (found, unknown) = if let [(outer, own)] = pairs.as_slice() {
+            // An inequality holds for some row if it holds for the least or the greatest.
+            let folds: &[Fold] = match comparison {
+                Comparison::Equal | Comparison::Same => &[],
+                Comparison::Less | Comparison::AtMost => &[Fold::Max],
+                Comparison::Greater | Comparison::AtLeast => &[Fold::Min],
+                Comparison::NotEqual => &[Fold::Min, Fold::Max],
+            };
+            let (rows, values, extremes) = self.summarize(table.rel, |column| {
+                let extremes =
+                    Vec::from_iter(folds.iter().map(|&fold| Aggregate::extreme(fold, own.clone(), &mut *column)));
+                (column(count_of([])), column(count_of([own.clone()])), extremes)
+            });
+            let beats = extremes.into_iter().map(|extreme| self.compare_keys(outer.clone(), comparison, extreme));
+            let beats = Vec::from_iter(beats);
+            let found =
+                matched.unwrap_or_else(|| Scalar::test(Function::IsTrue, vec![Scalar::test(Function::Or, beats)]));
             // 2 with a NULL, 1 with any other row, or else 0: unlike the counts, that seldom changes.
-            let exceeds = |other: &Scalar| counts[0].clone().compare(Comparison::Greater, other.clone());
-            let doubt = exceeds(&counts[1]).choose(number(2), exceeds(&number(0)).choose(number(1), number(0)));
-            self.compare_keys(outer.is_null().choose(number(0), number(1)), Comparison::Less, doubt)
+            let exceeds = |other| rows.clone().compare(Comparison::Greater, other);
+            let doubt = exceeds(values).choose(number(2), exceeds(number(0)).choose(number(1), number(0)));
+            (found, self.compare_keys(outer.is_null().choose(number(0), number(1)), Comparison::Less, doubt))
         } else {
             let tests = pairs.into_iter().map(|(outer, own)| outer.compare(comparison, own)).collect();
-            self.has_match(table.rel.filter(vec![Scalar::test(Function::And, tests).is_null()]), Vec::new())
+            let unknown =
+                self.has_match(table.rel.filter(vec![Scalar::test(Function::And, tests).is_null()]), Vec::new());
+            (matched.expect("rows are compared only by ="), unknown)
         };
         Ok(Scalar::test(Function::Or, vec![found, unknown.choose(Scalar::null(Type::Boolean), Scalar::boolean(false))]))
-    }
-
-    /// Whether an inequality holds for some row, which it does if it holds for the least or the greatest.
-    fn beats_an_extreme(&mut self, rel: &Rel, comparison: Comparison, (outer, own): &(Scalar, Scalar)) -> Scalar {
-        let folds: &[Fold] = match comparison {
-            Comparison::Less | Comparison::AtMost => &[Fold::Max],
-            Comparison::Greater | Comparison::AtLeast => &[Fold::Min],
-            _ => &[Fold::Min, Fold::Max],
-        };
-        let tests = folds.iter().map(|&fold| {
-            let (extreme, _) = self.extreme(rel.clone(), fold, own.clone(), None);
-            self.compare_keys(outer.clone(), comparison, extreme)
-        });
-        Scalar::test(Function::IsTrue, vec![Scalar::test(Function::Or, tests.collect())])
     }
 
     /// The subqueries that are needed to compute these expressions from the columns `present`, in order.

@@ -12,6 +12,8 @@ use crate::value::Type;
 
 /// Each doubles the size of a plan.
 const MAX_NESTED_FULL_JOINS: usize = 8;
+/// Each row of a series is a part of the plan.
+const MAX_SERIES_ROWS: usize = 2000;
 
 fn position(operand: &Scalar, row: &[Var]) -> usize {
     match operand.encode(row) {
@@ -107,6 +109,19 @@ fn full_join(left: &Rel, right: &Rel, keys: &[(Scalar, Scalar)], tests: &[Scalar
     Rel::Union(matched.columns(), vec![matched, unmatched.project(padded.collect())])
 }
 
+/// A short series, as its values.
+fn series(start: i64, stop: i64, step: i64, columns: Vec<Var>) -> Result<Rel> {
+    let values = std::iter::successors(Some(start), |value| value.checked_add(step));
+    let values = values.take_while(|&value| if step > 0 { value <= stop } else { value >= stop });
+    let row = |value: i64| columns.iter().map(|var| Scalar::literal(var.ty, value)).collect();
+    let rows = Vec::from_iter(values.take(MAX_SERIES_ROWS + 1).map(row));
+    match rows.len() {
+        0 => Ok(Rel::Values(columns.clone(), vec![row(0)]).filter(vec![Scalar::boolean(false)])),
+        1..=MAX_SERIES_ROWS => Ok(Rel::Values(columns, rows)),
+        _ => Err(unmaintainable(format!("generate_series of over {MAX_SERIES_ROWS} rows"))),
+    }
+}
+
 fn aggregate(aggregate: &Aggregate, row: &[Var]) -> plan::Aggregate {
     let Some(argument) = aggregate.arguments.first() else { return plan::Aggregate::CountRows };
     let operand = Operand { column: position(argument, row), distinct: aggregate.distinct };
@@ -138,7 +153,9 @@ impl Rel {
             Self::Scan(Source::System(view), _) => {
                 return Err(unmaintainable(format!("the system view seamline.{}", view.name())));
             }
-            Self::Scan(Source::Series { .. }, _) => return Err(unmaintainable("generate_series")),
+            &Self::Scan(Source::Series { start, stop, step }, _) => {
+                series(start, stop, step, self.columns())?.to_plan()?
+            }
             Self::Filter(input, tests) => input.filtered_plan(tests.clone())?,
             Self::Project(input, columns) => {
                 let row = input.columns();
