@@ -48,11 +48,9 @@ fn main() -> ExitCode {
     let options = Options::parse();
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        // Even one that a session would survive. The exception is Arrow's way of saying that a header lies.
-        if !(target::expects_arrow_to_panic() && panic.location().is_some_and(|at| at.file().contains("/arrow-"))) {
-            report(panic);
-            std::process::exit(1);
-        }
+        // Even one that a session would survive.
+        report(panic);
+        std::process::exit(1);
     }));
     let run = move || {
         for &target in if options.targets.is_empty() { Target::value_variants() } else { &options.targets } {
@@ -77,7 +75,7 @@ async fn fuzz(target: Target, options: &Options) {
 
     // Each input is written down first, since a lack of memory or of stack leaves no chance to.
     let seed = options.seed.unwrap_or_else(rand::random);
-    let path = std::env::temp_dir().join(format!("seamline-fuzz-{seed}"));
+    let path = std::env::temp_dir().join(format!("seamline-fuzz-{}", std::process::id()));
     println!("{target:?}: seed {seed}; if it fails, try --replay {}", path.display());
     let last = fs::File::create(&path).expect("a file for the last input");
     let (rng, began, valid) = (&mut StdRng::seed_from_u64(seed), Instant::now(), kept.len());

@@ -16,7 +16,7 @@ const MOST_ROWS: usize = 100_000;
 static LAYOUT: LazyLock<Layout> =
     LazyLock::new(|| Layout::new(columns(0).iter().map(|column| column.data_type().clone()).collect(), &[0], &[]));
 
-fn columns(rows: i64) -> Vec<ArrayRef> {
+pub fn columns(rows: i64) -> Vec<ArrayRef> {
     let numbers = Int64Array::from_iter((0..rows).map(|row| (row % 5 != 3).then_some(row * row)));
     let wide = Decimal128Array::from_iter_values((0..rows).map(|row| i128::from(row) << 70));
     let few = StringArray::from_iter((0..rows).map(|row| [Some("größer"), None, Some("")][row as usize % 3]));

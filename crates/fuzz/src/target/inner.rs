@@ -9,13 +9,15 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use seamline_control::message::{FromLeader, ToLeader};
 use seamline_core::cluster::PartitionScan;
-use seamline_core::write::Write;
-use seamline_core::{Extent, Generation, ObjectName, Result};
+use seamline_core::ipc::batch_of;
+use seamline_core::write::{Put, Write};
+use seamline_core::{Extent, Generation, ObjectName, RelationId, Result};
 use seamline_dataflow::{Frame, Request, Response};
 use seamline_store::log::Entry;
 use seamline_store::{Bucket, Catalogs, Store};
 use serde::de::DeserializeOwned;
 
+use super::block;
 use super::postgres::run;
 use crate::mutate::Input;
 use crate::rig::Rig;
@@ -31,7 +33,7 @@ const DECODERS: [Decoder; 8] = [
     decode::<FromLeader>,
     decode::<Frame>,
     decode::<(u8, Request)>,
-    decode::<(u8, Write)>,
+    decode::<Write>,
     decode::<Result<Response>>,
     decode::<Result<Vec<PartitionScan>>>,
     decode::<Entry>,
@@ -60,7 +62,10 @@ async fn work(rig: &Rig) {
 pub async fn messages(rig: &Rig) -> Vec<Input> {
     work(rig).await;
     let entry = rig.log.latest().await.expect("the log").expect("an entry");
-    let (mut messages, mut all) = (vec![postcard::to_stdvec(&entry).expect("writing to memory")], Vec::new());
+    // Only a worker without partitions would send a write.
+    let write = Write::Put(Put { table: RelationId(2), rows: batch_of(block::columns(3), 3), deletes: vec![false; 3] });
+    let made = [postcard::to_stdvec(&entry), postcard::to_stdvec(&write)];
+    let (mut messages, mut all) = (made.map(|bytes| bytes.expect("writing to memory")).to_vec(), Vec::new());
     for recording in rig.recordings() {
         let Some((handshake, mut rest)) = recording.split_at_checked(HANDSHAKE_BYTES) else { continue };
         all.push(vec![[&[u8::MAX], handshake].concat()]);
@@ -71,12 +76,14 @@ pub async fn messages(rig: &Rig) -> Vec<Input> {
             rest = after;
         }
     }
-    // Most are barriers and their reports, of which a few will do.
+    all.truncate(1);
     messages.sort_by_key(Vec::len);
-    messages.dedup_by_key(|message| message.len());
     for (kind, decode) in (0..).zip(DECODERS) {
-        let valid = messages.iter().filter(|message| decode(message).is_ok());
-        all.extend(valid.map(|message| vec![[&[kind], &message[..]].concat()]));
+        let mut valid = Vec::from_iter(messages.iter().filter(|message| decode(message).is_ok()));
+        // Most are barriers and their reports, of which a few will do.
+        valid.dedup_by_key(|message| message.len());
+        assert!(!valid.is_empty(), "no message of kind {kind} was seen");
+        all.extend(valid.into_iter().map(|message| vec![[&[kind], &message[..]].concat()]));
     }
     all
 }

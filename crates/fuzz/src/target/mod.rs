@@ -5,12 +5,8 @@ mod flight;
 mod inner;
 mod postgres;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use crate::mutate::Input;
 use crate::rig::Rig;
-
-static IS_FLIGHT: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Target {
@@ -35,7 +31,6 @@ pub enum Target {
 impl Target {
     /// Sets the cluster up, and returns the valid inputs.
     pub async fn prepare(self, rig: &Rig) -> Vec<Input> {
-        IS_FLIGHT.store(self == Self::Flight, Relaxed);
         postgres::create_table(rig).await;
         match self {
             Self::Postgres => postgres::conversations(),
@@ -61,11 +56,6 @@ impl Target {
             Self::Block => block::unpack(input),
         }
     }
-}
-
-/// The gateway catches those panics, and refuses the batch.
-pub fn expects_arrow_to_panic() -> bool {
-    IS_FLIGHT.load(Relaxed)
 }
 
 fn requests() -> Vec<Input> {

@@ -51,3 +51,36 @@ impl Block {
         if are_sound { Ok(()) } else { Err(SqlState::CORRUPT.error("a block's strings are malformed")) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Int64Array, StringArray};
+    use seamline_core::Changes;
+
+    use super::*;
+    use crate::{Layout, Sorted};
+
+    #[test]
+    fn with_any_one_byte_changed_a_block_is_refused_or_can_be_read() {
+        let layout = Layout::new(vec![DataType::Int64, DataType::Utf8], &[0], &[]);
+        let columns: Vec<ArrayRef> = vec![
+            Arc::new(Int64Array::from(vec![Some(5), None, Some(900)])),
+            Arc::new(StringArray::from(vec![Some("größer"), Some("a"), None])),
+        ];
+        let block = Block::pack(&Sorted::new(&layout, &Changes { columns, weights: vec![1, -1, 2].into() }, 2));
+        let mut read = 0;
+        for (at, byte) in (0..block.bytes().len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+            let mut bytes = block.bytes().to_vec();
+            bytes[at] = byte;
+            if let Ok(changed) = Block::open(bytes.into())
+                && changed.types().eq(layout.types())
+                && changed.check_strings().is_ok()
+            {
+                read += Block::merge(&layout, &[changed]).len();
+            }
+        }
+        assert!(read > 0);
+    }
+}
