@@ -9,6 +9,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
 | [governor](governor.md) | keeping the five seconds: budgets, the governor and admission |
 | [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
+| [sharing](sharing.md) | indexes that views share, and who pays for them |
 | [state-store](state-store.md) | weighted columnar runs |
 | [commit-log](commit-log.md), [recovery](recovery.md), [rebalancing](rebalancing.md) | commits, generations and ownership |
 | [sql](sql.md), [clients](clients.md) | PostgreSQL's semantics, and what clients are told |

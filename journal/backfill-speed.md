@@ -66,5 +66,5 @@ were within the noise of a busy machine.
 
 - A row of a large join or aggregate is sorted three times: by the scan, by the flush, and by the next stage.
 - The standing views' upkeep takes 2 of the 8 cores, mostly in searching 10 to 20 runs for each key.
-- A join on a table's own key still copies that table, and views created together don't share a scan.
+- Views created together don't share a scan.
 - Dictionary-coded strings are unpacked only to be numbered again.

@@ -43,6 +43,9 @@ It takes about 3 minutes, nearly all of it compiling, and is not part of `./test
 | positions are saved apart from the view | the invariant |
 | live changes are filtered by the new position | the invariant |
 | a read-ahead is an epoch newer than its step assumes | the invariant |
+| a change to a join's right side is paired with left rows that the scan has yet to reach | the invariant |
+| a minimum is read from an index in another order | a commit with wrong rows |
+| a view leaves its filters behind on a shared index | a commit with wrong rows |
 | a batch is acknowledged before its commit | the acknowledgement isn't in the log |
 | a leader that loses writes the next entry anyway | an entry that doesn't follow from the last |
 | garbage collection ignores readers | a pinned object is deleted |
