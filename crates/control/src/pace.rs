@@ -155,9 +155,11 @@ impl Pace {
         let due = self.timed_since_commit >= commit_every || now >= self.last_commit.1 + between;
         let commit = urgent || may_commit && due;
         let spacing = (self.intake_took * INTAKE_SPACING).min(self.between_commits().mul_f64(0.48));
-        let intake = std::mem::take(&mut self.is_intake_called_for)
-            || commit && (due || self.forced)
-            || now >= self.intake_at + spacing;
+        let (spaced, regular) = (self.intake_at + spacing, self.last_commit.1 + between);
+        // One just before the regular commit's own would be wasted.
+        let next_intake = if regular <= spaced + spacing / 2 { spaced.max(regular) } else { spaced };
+        let intake =
+            std::mem::take(&mut self.is_intake_called_for) || commit && (due || self.forced) || now >= next_intake;
         if intake {
             self.intake_at = now;
         }

@@ -42,6 +42,12 @@ impl Trace {
         self.runs.is_empty()
     }
 
+    /// Its one block, if that is all of it and is in memory.
+    pub(crate) fn as_block(&self) -> Option<&Block> {
+        let [run] = &self.runs[..] else { return None };
+        if let [Entry { place: Place::Memory(block), .. }] = &run.entries[..] { Some(block) } else { None }
+    }
+
     /// The objects that its stored rows lie in, or are listed in.
     pub fn objects(&self) -> impl Iterator<Item = ObjectName> {
         let blocks = self.runs.iter().flat_map(|run| &run.entries).filter_map(Entry::extent);

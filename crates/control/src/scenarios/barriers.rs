@@ -69,3 +69,11 @@ fn a_commit_without_an_intake_does_not_put_off_the_regular_one() {
     story.stall(RAN).wait(300).resume().wait(400).create("t", None).expect("2; 3; 4! +t; committed 4; ok");
     story.wait(550).expect("5; 6; 7!; committed 7");
 }
+
+#[test]
+fn no_intake_comes_just_before_the_regular_commit() {
+    let mut story = Story::running(true);
+    story.wait(250).stall(RAN).wait(350).resume().wait(390).report("a", Progress::Hurry(Epoch(4)));
+    story.wait(10).expect("2; 3; 4; 5; 6!; committed 6");
+    assert_eq!(story.intakes, [1, 2, 3, 6]);
+}

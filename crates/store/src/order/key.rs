@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use arrow::datatypes::DataType;
 use seamline_core::Partition;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::column::{Column, float_order};
 
@@ -21,7 +21,11 @@ const ESCAPE: u8 = 1;
 
 /// A place in the order of an arrangement's rows. Ranges of keys include their start and not their end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Key(Vec<u8>);
+pub struct Key(#[serde(serialize_with = "all_at_once")] Vec<u8>);
+
+fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
 
 impl Key {
     /// The range of all rows.

@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_core::{ObjectName, Result};
 
@@ -20,6 +21,7 @@ use crate::{ArrangementId, Cut, Key, Store, Trace};
 const SMALL_FAN_IN: u64 = 4;
 const LARGE_FAN_IN: u64 = 8;
 const LARGE_ROWS: u64 = 1 << 21;
+const REST_FOR_AN_ARRANGEMENT: Duration = Duration::from_micros(200);
 /// How much of a run is checked at a time.
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -39,6 +41,9 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
     while stored.changed().await.is_ok() {
         let merges = claim(&shared, lane);
         if merges.is_empty() {
+            // Looking costs something for each arrangement, and commits can come in quick succession.
+            let arrangements = shared.arrangements.lock().len() as u32;
+            tokio::time::sleep(REST_FOR_AN_ARRANGEMENT * arrangements).await;
             continue;
         }
         let traces = merges.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())).collect();

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Sizes;
 use crate::bucket::FORMAT;
 use crate::run::{Entry, Hold, Place, Run};
-use crate::{Block, Cut, Key, Layout, Page, Store, Trace, joined, persevere};
+use crate::{Block, Cut, Key, Layout, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
 
@@ -72,14 +72,17 @@ impl Objects {
         let threads = Handle::current().metrics().num_workers();
         for (index, trace) in traces.iter().enumerate() {
             let (block_rows, mut range) = (trace.rows_in(self.sizes.block_bytes), Key::everything());
+            if let Some(block) = trace.as_block().filter(|block| block.rows() <= block_rows) {
+                Merged::of(&trace.layout, block.clone()).into_iter().for_each(|it| writer.append(it, &mut runs[index]));
+                writer.wait_for_uploads(UPLOADS_AT_ONCE).await?;
+                continue;
+            }
             while !range.is_empty() {
                 let page = persevere(|| trace.page(&self.store, &range, block_rows, Cut::Anywhere)).await?;
                 range.start = page.end.clone();
                 let layout = trace.layout.clone();
-                merging.push_back((
-                    index,
-                    AbortOnDropHandle::new(tokio::spawn(async move { Ok(Merged::of(&layout, &page)) })),
-                ));
+                let merge = async move { Ok(Merged::of(&layout, Block::pack(&page.sorted(None)))) };
+                merging.push_back((index, AbortOnDropHandle::new(tokio::spawn(merge))));
                 if merging.len() >= 3 * threads {
                     writer.append_next(&mut merging, &mut runs).await?;
                 }
@@ -118,11 +121,10 @@ struct Merged {
 type Merging = VecDeque<(usize, AbortOnDropHandle<Result<Option<Merged>>>)>;
 
 impl Merged {
-    fn of(layout: &Layout, page: &Page) -> Option<Self> {
-        let sorted = page.sorted(None);
-        let (rows, last) = (sorted.rows(layout), sorted.len().checked_sub(1)?);
-        let block = Block::pack(&sorted);
-        Some(Self { bounds: Key::enclosing(rows.key(0), rows.key(last)), highest: block.highest_key(layout), block })
+    fn of(layout: &Layout, block: Block) -> Option<Self> {
+        let (last, rows, partitions) = (block.rows().checked_sub(1)?, block.columns(layout.order()), block.span());
+        let bounds = Key::enclosing(rows.key(partitions.start, 0), rows.key(partitions.end - 1, last));
+        Some(Self { bounds, highest: block.highest_key(layout), block })
     }
 }
 
