@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use seamline_core::{ObjectName, Result};
 
+use super::writer::Errand;
 use super::{Arrangement, Shared};
 use crate::run::{Entry, Run};
 use crate::{ArrangementId, Cut, Key, Store, Trace};
@@ -47,7 +48,7 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
             continue;
         }
         let traces = merges.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())).collect();
-        let written = match shared.objects.write(traces).await {
+        let written = match shared.objects.write(traces, Errand::Merge).await {
             Err(error) if error.is_damage() => {
                 set_damaged_aside(&shared.objects.store, merges).await;
                 continue;

@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::backlog::{Backlog, Slot};
+use super::writer::Errand;
 use super::{Arrangement, Shared};
 use crate::run::Run;
 use crate::{ArrangementId, Manifest};
@@ -59,7 +60,7 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
         let (began, all_bytes) = (Instant::now(), runs.iter().map(|(_, runs)| super::bytes(runs)).sum::<u64>());
         let traces = runs.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone()));
         let traces = traces.chain(backlogs.iter().map(|slot| slot.lock().clone())).collect();
-        let mut written = shared.objects.write(traces).await?;
+        let mut written = shared.objects.write(traces, Errand::Flush).await?;
         for (slot, stored) in backlogs.into_iter().zip(written.split_off(runs.len())) {
             slot.lock().runs = stored.into_iter().collect();
         }
@@ -100,6 +101,7 @@ async fn write_manifest(shared: &Shared, checkpoint: Checkpoint) -> Result<()> {
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (mut held, next_sequence) = shared.objects.held();
     held.insert(extent.object);
+    shared.objects.is_committing.send_replace(false);
     store.keep_own(extent, manifest);
     let _ = done.send(Upload { manifest: extent, failing, held: held.iter().copied().collect(), next_sequence });
     store.cache.sweep(&held);

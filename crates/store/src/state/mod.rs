@@ -275,6 +275,7 @@ impl State {
     pub fn checkpoint(&mut self, scans: Bytes, failing: Vec<RelationId>) -> BoxFuture<'static, Result<Upload>> {
         let (done, upload) = oneshot::channel();
         let arrangements = self.shared.arrangements.lock().clone();
+        self.shared.objects.is_committing.send_replace(true);
         self.flush(Some(Checkpoint { arrangements, backlogs: self.backlogs.clone(), scans, failing, done }));
         upload.map(|upload| upload.map_err(|_| SqlState::UNAVAILABLE.error("the upload was abandoned"))).boxed()
     }

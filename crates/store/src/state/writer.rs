@@ -1,5 +1,8 @@
 //! Writes runs. Many small ones share an object and a large one spans several, so the number of objects follows the
 //! bytes written and not the number of arrangements.
+//!
+//! All workers get the same shares of the same changes, so their merges fall due in the same second. Lest they fill the
+//! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -9,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use seamline_core::{Extent, Generation, ObjectName, Result, WorkerIndex};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -19,10 +23,19 @@ use crate::{Block, Cut, Key, Layout, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
 
+/// Why runs are written.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Errand {
+    Flush,
+    Merge,
+}
+
 /// The objects of one worker in one generation: their names, and which are still needed.
 pub(super) struct Objects {
     pub store: Store,
     pub sizes: Sizes,
+    /// From a checkpoint until its manifest is stored.
+    pub is_committing: watch::Sender<bool>,
     names: Mutex<Names>,
 }
 
@@ -42,7 +55,12 @@ impl Names {
 impl Objects {
     pub fn new(store: Store, generation: Generation, worker: WorkerIndex, sizes: Sizes) -> Self {
         let next = ObjectName { generation, writer: worker as u32, sequence: 0 };
-        Self { store, sizes, names: Mutex::new(Names { next, holds: Vec::new() }) }
+        Self {
+            store,
+            sizes,
+            is_committing: watch::Sender::new(false),
+            names: Mutex::new(Names { next, holds: Vec::new() }),
+        }
     }
 
     pub fn hold(&self, name: ObjectName) -> Hold {
@@ -66,8 +84,9 @@ impl Objects {
 
     /// Stores the sum of each trace as one run, or as none if it comes to nothing. Pages are found in order, and then
     /// merged on all the threads of the caller's pool.
-    pub async fn write(&self, traces: Vec<Trace>) -> Result<Vec<Option<Arc<Run>>>> {
-        let mut writer = Writer { objects: self, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() };
+    pub async fn write(&self, traces: Vec<Trace>, errand: Errand) -> Result<Vec<Option<Arc<Run>>>> {
+        let mut writer =
+            Writer { objects: self, errand, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() };
         let (mut runs, mut merging) = (vec![Run::default(); traces.len()], VecDeque::new());
         let threads = Handle::current().metrics().num_workers();
         for (index, trace) in traces.iter().enumerate() {
@@ -93,7 +112,7 @@ impl Objects {
         while !merging.is_empty() {
             writer.append_next(&mut merging, &mut runs).await?;
         }
-        writer.close_object();
+        writer.close_object().await?;
         writer.wait_for_uploads(0).await?;
         let finish = |mut run: Run| {
             run.objects = run.holds.iter().map(|name| (**name, writer.lengths[&**name])).collect();
@@ -105,6 +124,7 @@ impl Objects {
 
 struct Writer<'a> {
     objects: &'a Objects,
+    errand: Errand,
     open: Option<(Hold, Vec<u8>)>,
     lengths: BTreeMap<ObjectName, u64>,
     uploads: JoinSet<Result<()>>,
@@ -134,7 +154,8 @@ impl Writer<'_> {
         if let Some(merged) = joined(merged.await)? {
             self.append(merged, &mut runs[index]);
         }
-        self.wait_for_uploads(UPLOADS_AT_ONCE).await
+        let is_full = self.open.as_ref().is_some_and(|(_, bytes)| bytes.len() >= self.objects.sizes.object_bytes);
+        if is_full { self.close_object().await } else { Ok(()) }
     }
 
     fn append(&mut self, Merged { block, bounds, highest }: Merged, run: &mut Run) {
@@ -148,13 +169,14 @@ impl Writer<'_> {
         if run.holds.last() != Some(object) {
             run.holds.push(object.clone());
         }
-        if bytes.len() >= self.objects.sizes.object_bytes {
-            self.close_object();
-        }
     }
 
-    fn close_object(&mut self) {
-        let Some((name, bytes)) = self.open.take() else { return };
+    async fn close_object(&mut self) -> Result<()> {
+        let Some((name, bytes)) = self.open.take() else { return Ok(()) };
+        if self.errand == Errand::Merge {
+            self.wait_for_uploads(0).await?;
+            let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
+        }
         let (store, name, bytes) = (self.objects.store.clone(), *name, Bytes::from(bytes));
         self.lengths.insert(name, bytes.len() as u64);
         self.uploads.spawn(async move {
@@ -162,6 +184,7 @@ impl Writer<'_> {
             let keep = async { store.cache.put_object(name, bytes.clone()) };
             futures::join!(upload, keep).0
         });
+        self.wait_for_uploads(UPLOADS_AT_ONCE).await
     }
 
     async fn wait_for_uploads(&mut self, at_most: usize) -> Result<()> {
