@@ -19,6 +19,9 @@ const EPOCH: Duration = Duration::from_millis(750);
 const RUNS: f64 = 48.0;
 const MEMORY: f64 = 0.9;
 const LEAST_SHARE: f64 = 1.0 / 64.0;
+/// All workers start a backfill in the same moment. Beyond a few, they start with less, as the store has to take it all.
+const FEW_WORKERS: f64 = 4.0;
+const FIRST_SHARE: f64 = 0.25;
 /// A cut needs this long to show.
 const BETWEEN_CUTS: Duration = Duration::from_millis(500);
 /// Views are queued while commits take this long. A store may simply be that slow, so now and then they start anyway.
@@ -28,6 +31,8 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(15);
 pub(crate) struct Governor {
     share: f64,
     is_building: bool,
+    /// Whether any worker is. A window holds back only the steps of its own worker, and their rows go to all.
+    pub(crate) is_swamped: bool,
     /// Why it was last cut, and when.
     cut: Option<(&'static str, Duration)>,
     /// That of the last commit, and whether the share has yet to answer for it.
@@ -47,6 +52,7 @@ impl Governor {
         Self {
             share: 1.0,
             is_building: false,
+            is_swamped: false,
             cut: None,
             latency: zero,
             is_news: false,
@@ -99,9 +105,10 @@ impl Governor {
         self.queue_closed_for = if self.has_slack() { Duration::ZERO } else { self.queue_closed_for + lap.elapsed };
         let news = if std::mem::take(&mut self.is_news) { self.latency } else { Duration::ZERO };
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
+        self.is_swamped = reports.iter().any(|report| report.is_swamped);
         if !self.is_building {
             // Whatever is wrong is not the doing of the next backfill, which gets its chance.
-            self.share = 1.0;
+            (self.share, self.cut) = ((FEW_WORKERS / reports.len() as f64).clamp(FIRST_SHARE, 1.0), None);
             return;
         }
         let worst = |symptom: fn(&EpochReport) -> f64| reports.iter().map(symptom).fold(0.0, f64::max);

@@ -358,10 +358,10 @@ impl Run {
                 self.course = Course::Closed;
             }
         }
-        let may_scan = self.committing.as_ref().is_none_or(|it| now.elapsed < it.barrier_at.elapsed + STUCK_AFTER);
+        let is_stuck = self.committing.as_ref().is_some_and(|it| now.elapsed >= it.barrier_at.elapsed + STUCK_AFTER);
         let allowance = Allowance {
             share: self.governor.share(),
-            may_scan,
+            may_scan: !is_stuck && !self.governor.is_swamped,
             is_enforced: self.protection,
             scanners: roster.scanners(),
         };

@@ -57,7 +57,8 @@ pub struct Barrier {
 pub struct Allowance {
     /// Above 0, and 1 for all that they can use.
     pub share: f64,
-    /// Whether scans may be started. They aren't while a commit is stuck, as a failure would undo all that they did.
+    /// Whether scans may be started. They aren't while a commit is stuck, as a failure would undo all that they did;
+    /// or while a worker is swamped.
     pub may_scan: bool,
     /// Whether their output is held to what can be flushed in time. Only to see what happens otherwise is it ever false.
     pub is_enforced: bool,
@@ -95,6 +96,8 @@ pub struct EpochReport {
     pub store_free_bytes: Option<u64>,
     /// Whether writes had to wait for room in this epoch.
     pub pushed_back: bool,
+    /// Whether backfills have sent it so much that all workers should stop theirs until it has flushed.
+    pub is_swamped: bool,
     /// Its rows that only memory holds, as a share of what makes it push back.
     pub memory_used: f64,
     /// The most stored runs that any table or ready view has in one arrangement. Each lookup visits them all.

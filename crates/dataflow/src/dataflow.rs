@@ -171,6 +171,7 @@ impl Dataflow {
             store_free_bytes,
             memory_used: self.state.unflushed_bytes() as f64 / (self.host.memory_bytes / 4) as f64,
             pushed_back: false,
+            is_swamped: self.scheduler.is_swamped(&self.views, &self.state),
         };
         Ok(Sealed { report, outcomes, upload })
     }

@@ -126,8 +126,7 @@ impl Scheduler {
         if !self.allowance.may_scan || unfinished.is_empty() {
             return false;
         }
-        let unflushed: u64 = unfinished.iter().map(|&view| state.unflushed_bytes_of(view)).sum();
-        if unflushed + output_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes {
+        if unflushed_bytes(views, state) + output_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes {
             return true;
         }
         loop {
@@ -142,6 +141,12 @@ impl Scheduler {
             let scanner = scanner.filter(|_| choice.max_rows > 0);
             self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner);
         }
+    }
+
+    /// Whether the other workers have sent it far more than its window, as they do to the owner of a hot key.
+    pub fn is_swamped(&self, views: &Views, state: &State) -> bool {
+        let least = self.host.tuning.sizes.flush_bytes;
+        unflushed_bytes(views, state) > (2 * FLUSHES_AHEAD * self.flush_bytes).max(least)
     }
 
     /// Hands finished steps to their backfills. It is ready if there were any.
@@ -282,6 +287,10 @@ fn partitions_with(rows: usize, all_rows: u64, backfill: &Backfill) -> usize {
 
 fn unfinished(views: &Views) -> impl Iterator<Item = RelationId> {
     views.iter().filter(|(_, view)| view.build.is_some()).map(|(id, _)| *id)
+}
+
+fn unflushed_bytes(views: &Views, state: &State) -> u64 {
+    unfinished(views).map(|view| state.unflushed_bytes_of(view)).sum()
 }
 
 fn output_bytes(views: &Views) -> u64 {
