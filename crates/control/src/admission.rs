@@ -12,6 +12,10 @@ use seamline_core::{BuildProgress, EpochReport};
 
 /// The share of the time that epochs may take, with the view in them. What is left is the reserve.
 const MOST_BUSY: f64 = 0.9;
+/// Epochs that come back to back may still have room, as larger ones cost less for each change. So they are taken to
+/// have this much of it, if for this long nothing has been held back.
+const HIDDEN_ROOM: f64 = 0.25;
+const CALM: Duration = Duration::from_secs(10);
 /// With this much room, there is no need to look twice.
 const AT_EASE: f64 = 0.5;
 /// Shorter epochs don't count as busy. They come back to back only because somebody has asked for them.
@@ -48,6 +52,8 @@ pub(crate) struct Lap {
     pub(crate) took: Duration,
     /// Its changes to tables.
     pub(crate) changes: u64,
+    /// Whether the governor was holding backfills back.
+    pub(crate) was_governed: bool,
 }
 
 impl Lap {
@@ -105,6 +111,8 @@ pub(crate) struct Admission {
     /// For how long it has mostly been costly and heavy, and for how long held up for lack of room.
     strain: Duration,
     waited: Duration,
+    /// For how long it has kept up, with nothing held back.
+    calm: Duration,
     /// Room has to last a while, as the load comes in bursts.
     crowded_until: Duration,
     is_crowded: bool,
@@ -131,7 +139,8 @@ impl Admission {
         }
 
         let is_trailing = parts.iter().any(|part| part.is_trailing);
-        let lacks_room = load.with(self.threads) > MOST_BUSY;
+        self.calm = if is_trailing || lap.was_governed { Duration::ZERO } else { self.calm + lap.elapsed.min(MOMENT) };
+        let lacks_room = load.with(self.threads) > if self.calm >= CALM { 1.0 + HIDDEN_ROOM } else { MOST_BUSY };
         let is_kept_out = is_built && self.threads >= NEGLIGIBLE && load.pushing_back < BULK_LOAD;
         if lacks_room && (is_trailing || is_kept_out) {
             self.crowded_until = lap.now + 3 * MOMENT / 2;

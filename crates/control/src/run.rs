@@ -257,7 +257,9 @@ impl Run {
         }
         let reports = self.reports.remove(&epoch).expect("just added to");
         let (elapsed, took) = self.pace.finish(epoch, now);
-        let lap = Lap { now, elapsed, took, changes: reports.iter().map(|report| report.row_count).sum() };
+        let was_governed = self.governor.share() < 1.0;
+        let lap =
+            Lap { now, elapsed, took, was_governed, changes: reports.iter().map(|report| report.row_count).sum() };
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += lap.changes;

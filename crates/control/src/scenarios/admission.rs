@@ -56,16 +56,28 @@ fn only_a_join_of_many_with_many_has_to_show_what_live_changes_cost_it() {
     );
 }
 
-/// A view whose upkeep takes half a thread is built, while each epoch takes 400 ms.
+/// A view is built, while each epoch takes 400 ms.
 fn crowded(epochs: usize, symptoms: fn(&Barrier, &mut EpochReport)) -> Story {
     let mut story = backfilling(true);
     story.symptoms(symptoms).slow_epochs(10, 400).finish_stages("a", 2).finish_stages("b", 2).slow_epochs(epochs, 400);
     story
 }
 
+/// Its upkeep takes a third of a thread, and producers are pushed back now and then.
+fn near_capacity(barrier: &Barrier, report: &mut EpochReport) {
+    upkeep(report, 200_000, 130);
+    report.pushed_back = barrier.epoch.0.is_multiple_of(3);
+}
+
+#[test]
+fn epochs_that_are_back_to_back_have_room_for_a_view_once_all_has_been_calm_for_a_while() {
+    let after = |epochs| committed_state(&crowded(epochs, |_, report| upkeep(report, 200_000, 130)));
+    assert_eq!([after(10), after(30)], ["stage1", "ready"]);
+}
+
 #[test]
 fn an_ordinary_view_waits_for_a_high_load_to_pass() {
-    let mut story = crowded(100, |_, report| upkeep(report, 200_000, 200));
+    let mut story = crowded(100, near_capacity);
     story.expect_views("v stage1 10/16 live load");
     story.symptoms(|_, report| upkeep(report, 20_000, 20)).resume().wait(3000);
     assert_eq!(committed_state(&story), "ready");
@@ -73,7 +85,7 @@ fn an_ordinary_view_waits_for_a_high_load_to_pass() {
 
 #[test]
 fn and_is_refused_if_it_does_not() {
-    assert_eq!(committed_state(crowded(160, |_, report| upkeep(report, 200_000, 200)).resume()), "failed");
+    assert_eq!(committed_state(crowded(160, near_capacity).resume()), "failed");
 }
 
 #[test]
