@@ -30,6 +30,9 @@ pub(crate) struct Run {
     /// Where all this is written down, once a manifest has found it too long to repeat.
     #[serde(skip)]
     pub listed: OnceLock<(Listed, Hold)>,
+    /// See [`Self::unheld`].
+    #[serde(skip)]
+    pub unheld: OnceLock<Arc<Run>>,
 }
 
 /// A run's place in a *listing*, which is an object that holds a list of runs.
@@ -92,6 +95,19 @@ impl Run {
         let bounds = Key::start_of(partitions.start)..Key::start_of(partitions.end);
         let entry = Entry { bounds, place: Place::Memory(block), gone: BTreeSet::new() };
         Self { entries: vec![entry], size, ..Self::default() }
+    }
+
+    /// A copy that keeps no objects from the collector.
+    pub fn unheld(&self) -> Arc<Self> {
+        let Self { entries, size, highest, objects, .. } = self;
+        let copy = || Self {
+            entries: entries.clone(),
+            size: *size,
+            highest: highest.clone(),
+            objects: objects.clone(),
+            ..Self::default()
+        };
+        self.unheld.get_or_init(|| Arc::new(copy())).clone()
     }
 
     pub fn packed_bytes(&self) -> u64 {

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use seamline_core::{Extent, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::cache::Cache;
-use crate::run::{Entry, FETCHES_AT_ONCE, Run};
+use crate::run::{Entry, FETCHES_AT_ONCE};
 use crate::{Block, Bucket, Manifest};
 
 /// Enough for the commit in flight, the latest, and reads that began just before that.
@@ -79,7 +79,7 @@ impl Store {
         // It must no more keep objects from the collector than one that was fetched.
         let backlogs = manifest.backlogs.values_mut().flatten().map(|(_, trace)| trace);
         for run in manifest.traces.values_mut().chain(backlogs).flat_map(|trace| &mut trace.runs) {
-            *run = Arc::new(Run { holds: Vec::new(), listed: OnceLock::new(), ..Run::clone(run) });
+            *run = run.unheld();
         }
         let own = &mut self.manifests.lock().own;
         own.truncate(OWN_MANIFESTS_KEPT - 1);

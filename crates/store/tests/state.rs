@@ -212,7 +212,7 @@ async fn a_manifest_does_not_repeat_the_blocks_of_long_runs() {
     let rows: Vec<_> = (0..20_000).map(|key| ((key, key), 1)).collect();
     state.append(ID, Epoch(1), Block::pack(&sorted(&rows)));
     let (first, second) = (checkpoint(&mut state).await, checkpoint(&mut state).await);
-    assert!(second.manifest.len < 100, "{} bytes", second.manifest.len);
+    assert!(first.manifest.len < 150, "{} bytes", first.manifest.len);
     assert_eq!(second.next_sequence, first.next_sequence + 1);
 
     for object in bucket.list().await.unwrap() {
@@ -240,4 +240,25 @@ async fn flushes_that_pile_up_share_their_objects_but_not_across_a_checkpoint() 
     append_and_flush(&mut state, 20);
     let upload = upload.await.unwrap();
     assert_eq!((upload.manifest.object.sequence, committed(&store, &upload).await.unwrap()), (1, model));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_repeats_nothing_of_the_many_arrangements_that_have_not_changed() {
+    let bucket = Bucket::new(Arc::new(InMemory::new()));
+    let mut state = state_in(&Store::new(bucket.clone(), None).unwrap());
+    let others = (3..100).map(|relation| ArrangementId { relation: RelationId(relation), index: 0 });
+    for id in others.clone().chain([ID]) {
+        state.create(id, Arc::new(layout()));
+        state.append(id, Epoch(1), Block::pack(&sorted(&[((1, 1), 1)])));
+    }
+    let whole = checkpoint(&mut state).await;
+    state.append(ID, Epoch(2), Block::pack(&sorted(&[((2, 2), 1)])));
+    state.remove(RelationId(3));
+    let later = checkpoint(&mut state).await;
+    assert!(later.manifest.len * 20 < whole.manifest.len && later.held.contains(&whole.manifest.object));
+
+    let elsewhere = Store::new(bucket, None).unwrap();
+    assert_eq!(committed(&elsewhere, &later).await.unwrap(), Model::from([((1, 1), 1), ((2, 2), 1)]));
+    let manifest = elsewhere.manifest(later.manifest).await.unwrap();
+    assert!(manifest.traces.keys().copied().eq([ID].into_iter().chain(others.skip(1))));
 }

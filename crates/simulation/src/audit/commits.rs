@@ -75,7 +75,8 @@ impl Audit {
         let traces = manifests.iter().flat_map(|manifest| manifest.traces.values());
         let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
         let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
-        let objects = traces.flat_map(|trace| trace.objects()).chain(documents).collect();
+        let bases = manifests.iter().filter_map(|manifest| manifest.base);
+        let objects = traces.flat_map(|trace| trace.objects()).chain(documents).chain(bases).collect();
         self.objects.named_by_commit(&objects);
 
         for offsets in self.stored(&commit, &manifests, RelationId::OFFSETS, 0) {

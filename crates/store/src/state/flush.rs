@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::backlog::{Backlog, Slot};
 use super::writer::Errand;
 use super::{Arrangement, Shared};
+use crate::manifest::Scribe;
 use crate::run::Run;
 use crate::{ArrangementId, Manifest};
 
@@ -49,6 +50,7 @@ impl Flush {
 }
 
 pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Flush>) -> Result<()> {
+    let mut scribe = Scribe::default();
     while let Some(mut flush) = queue.recv().await {
         // Each costs a round trip to the bucket, so those that have piled up go together; but none with an earlier commit.
         while flush.checkpoint.is_none()
@@ -81,7 +83,7 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
         }
         tracing::debug!(bytes = all_bytes, took = ?began.elapsed(), "flushed");
         if let Some(checkpoint) = checkpoint {
-            write_manifest(&shared, checkpoint).await?;
+            write_manifest(&shared, &mut scribe, checkpoint).await?;
             tracing::debug!(took = ?began.elapsed(), "and wrote a manifest");
         }
         shared.stored.send_replace(());
@@ -89,15 +91,16 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
     Ok(())
 }
 
-async fn write_manifest(shared: &Shared, checkpoint: Checkpoint) -> Result<()> {
+async fn write_manifest(shared: &Shared, scribe: &mut Scribe, checkpoint: Checkpoint) -> Result<()> {
     let Checkpoint { arrangements, backlogs, scans, failing, done } = checkpoint;
     let traces =
         arrangements.iter().map(|(id, arrangement)| (*id, arrangement.trace(arrangement.runs.lock().stored.clone())));
     let traces = traces.filter(|(_, trace)| !trace.is_blank()).collect();
-    let manifest = Manifest { traces, backlogs: backlogs.iter().map(|(id, it)| (*id, it.traces())).collect(), scans };
+    let manifest =
+        Manifest { traces, backlogs: backlogs.iter().map(|(id, it)| (*id, it.traces())).collect(), scans, base: None };
 
     let store = &shared.objects.store;
-    let extent = manifest.write(store.bucket(), || shared.objects.next_name()).await?;
+    let extent = scribe.write(&manifest, store.bucket(), || shared.objects.next_name()).await?;
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (mut held, next_sequence) = shared.objects.held();
     held.insert(extent.object);
