@@ -2,6 +2,9 @@
 
 None leaves anything to chance. Whatever goes by position is ordered by all columns, so rows that tie are alike. And an
 expression that can fail stands only in the outermost list, where every plan evaluates it for the same rows.
+
+Nothing is sorted right above grouping sets: PostgreSQL 15 takes a key that `WHERE` pins to be constant there, though
+some sets make it NULL, and gives wrong answers.
 """
 
 import itertools
@@ -56,6 +59,7 @@ class Queries:
             sql, columns = self.select(depth, outer, kinds)
         if self.chance(0.12):
             limit = self.pick(["LIMIT 1", "LIMIT 3", "LIMIT 2 OFFSET 2", "OFFSET 1", "LIMIT 0"])
+            sql = f"SELECT * FROM ({sql} /* fence */) f" if self.has_sets else sql
             sql += f" ORDER BY {self.order(columns, total=True)} {limit}"
         else:
             sql += " /* fence */"
@@ -70,7 +74,7 @@ class Queries:
         if shape == "groups":
             grouping, scope = self.groups(scope)
             clauses += grouping + (f" HAVING {self.test(scope, 0)}" if self.chance(0.25) else "")
-        if shape == "windows" or shape == "groups" and self.chance(0.1):
+        if shape == "windows" or shape == "groups" and not self.has_sets and self.chance(0.15):
             common = self.partition(scope)
             scope = scope + [self.window(scope, common) for _ in range(self.pick([1, 1, 2, 3]))]
         if kinds is None:

@@ -173,7 +173,7 @@ impl Binder<'_> {
                 {
                     literals.extend(literals.is_empty().then_some(value).into_iter().chain([item]));
                 }
-                (value, item) => choices.push(value.compare(Comparison::Equal, item)),
+                (value, item) => choices.push(self.compare_keys(value, Comparison::Equal, item)),
             }
         }
         choices.extend((!literals.is_empty()).then(|| Scalar::test(Function::In, literals)));

@@ -10,9 +10,10 @@ use seamline_core::Result;
 
 use super::aggregate::{Folds, Operands, expand};
 use super::expr::unnest;
+use super::query::Table;
 use super::{Binder, bounded};
 use crate::error::{SYNTAX_ERROR, refuse, unsupported};
-use crate::rel::{Aggregate, JoinKind, Rel, Source};
+use crate::rel::{Aggregate, JoinKind, Rel, Sort, Source};
 use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
 
@@ -89,6 +90,18 @@ impl Binder<'_> {
     /// Whether a value is computed from that time alone.
     pub(super) fn is_of_clock(&mut self, value: &Scalar) -> bool {
         self.known_clock().is_some_and(|now| value.columns() == BTreeSet::from([now.id]))
+    }
+
+    /// Any rows would do for a `LIMIT` without an order, but a view needs the same ones each time.
+    fn subquery(&mut self, query: &Query) -> Result<Table> {
+        let mut table = self.query(query)?;
+        if let Rel::Sort { order, .. } = &mut table.rel
+            && self.in_view
+            && order.is_empty()
+        {
+            order.extend(table.columns.iter().map(|column| Sort::ascending(column.var.into())));
+        }
+        Ok(table)
     }
 
     fn set_aside(&mut self, rel: Rel, kind: JoinKind, tests: Vec<Scalar>) {
@@ -180,7 +193,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn exists(&mut self, query: &Query) -> Result<Scalar> {
-        let table = self.query(query)?;
+        let table = self.subquery(query)?;
         Ok(self.has_match(table.rel, Vec::new()))
     }
 
@@ -197,7 +210,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn scalar_subquery(&mut self, query: &Query) -> Result<Scalar> {
-        let table = self.query(query)?;
+        let table = self.subquery(query)?;
         let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
         if let (Rel::Aggregate { input, keys, aggregates }, mut value) = unprojected(&table.rel, var.into())
             && keys.is_empty()
@@ -218,7 +231,7 @@ impl Binder<'_> {
     /// True if the comparison is true for some row; if not, NULL if it is NULL for some row; if not, false.
     pub(super) fn any(&mut self, left: &Expr, comparison: Comparison, query: &Query) -> Result<Scalar> {
         let left = if let Expr::Tuple(row) = unnest(left) { self.exprs(row)? } else { vec![self.expr(left)?] };
-        let table = self.query(query)?;
+        let table = self.subquery(query)?;
         if left.len() != table.columns.len() {
             return Err(SYNTAX_ERROR.error(format!(
                 "subquery has too {} columns",

@@ -164,9 +164,10 @@ impl Binder<'_> {
         }
         let mut distance = |expr: &Expr| {
             let value = self.expr(expr)?;
-            match self.count_of(value, Type::BigInt, "a frame")?.unwrap_or(0) {
-                ..0 => Err(INVALID_FRAME_SIZE.error("frame offset must not be negative")),
-                distance => Ok(distance.min(i32::MAX.into())),
+            match self.count_of(value, Type::BigInt, "a frame")? {
+                None => Err(SqlState::new("22004").error("frame offset must not be null")),
+                Some(..0) => Err(INVALID_FRAME_SIZE.error("frame offset must not be negative")),
+                Some(distance) => Ok(distance.min(i32::MAX.into())),
             }
         };
         let mut end = |bound: &WindowFrameBound| match bound {

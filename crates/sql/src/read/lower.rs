@@ -57,6 +57,17 @@ fn conform(plan: LogicalPlan, rel: &Rel) -> Result<LogicalPlan> {
     project(plan, rel.columns().into_iter().map(|var| (var, cast(column(var.id), var.ty.data_type()))))
 }
 
+/// The rows of `rel`, with nothing known about these keys. Where DataFusion knows some to be equal or constant, it leaves
+/// them out of a sort, and then misses them.
+fn disguise<'a>(plan: LogicalPlan, rel: &Rel, keys: impl Iterator<Item = &'a Scalar>) -> Result<LogicalPlan> {
+    let keys = BTreeSet::from_iter(keys.flat_map(Scalar::columns));
+    let copy = |var: Var| match keys.contains(&var.id) {
+        true => (var, value(&Scalar::call(Function::Coalesce, vec![var.into()], var.ty))),
+        false => (var, column(var.id)),
+    };
+    if keys.is_empty() { Ok(plan) } else { project(plan, rel.columns().into_iter().map(copy)) }
+}
+
 pub fn lower<'a>(rel: &'a Rel, sources: &'a Sources) -> BoxFuture<'a, Result<LogicalPlan>> {
     async move {
         if let Some(streams) = sources.open(rel).await.map_err(external)? {
@@ -100,7 +111,8 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
             });
             logical::Union::try_new_with_loose_types(renamed.collect::<Result<_>>()?).map(LogicalPlan::Union)
         }
-        Rel::Aggregate { keys, aggregates, .. } => {
+        Rel::Aggregate { input: below, keys, aggregates } => {
+            let input = disguise(input, below, aggregates.iter().flat_map(|it| &it.1.order).map(|sort| &sort.key))?;
             let keys = keys.iter().map(|(var, key)| value(key).alias(name(var.id))).collect();
             let aggregates = aggregates.iter().map(|(var, call)| aggregate(call).alias(name(var.id))).collect();
             conform(LogicalPlan::Aggregate(logical::Aggregate::try_new(Arc::new(input), keys, aggregates)?), rel)
@@ -128,18 +140,8 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
             conform(unnest_with_options(project(input, kept.chain(lists))?, spread, options)?, rel)
         }
         Rel::Window(below, calls) => {
-            // Where DataFusion knows keys to be equal or constant it leaves them out of the sort, and then misses them.
             let Window { partition, order, .. } = &calls[0].1;
-            let is_key = |var: Var| {
-                partition
-                    .iter()
-                    .chain(order.iter().map(|sort| &sort.key))
-                    .any(|key| key.as_var().is_some_and(|key| key.id == var.id))
-            };
-            let hide = |var: Var| {
-                if is_key(var) { Scalar::call(Function::Coalesce, vec![var.into()], var.ty) } else { var.into() }
-            };
-            let input = project(input, below.columns().into_iter().map(|var| (var, value(&hide(var)))))?;
+            let input = disguise(input, below, partition.iter().chain(order.iter().map(|sort| &sort.key)))?;
             let calls = calls.iter().map(|(var, call)| window(call, var.ty).alias(name(var.id))).collect();
             let windowed = logical::Window::try_new(calls, Arc::new(input))?;
             conform(LogicalPlan::Window(windowed), rel)
