@@ -88,7 +88,8 @@ impl Sources {
         for table in (1..).map(|copy| Fed { copy, ..first }) {
             self.define(&self.upstreams.create(table), &mut rng).await?;
             let rows = if table.is_keyed { 0 } else { self.sent[table.system as usize].load(Relaxed) };
-            let limit = rows.max(300) / BACKFILL_SECONDS;
+            // A scan that is slower than the table changes would never end.
+            let limit = rows / BACKFILL_SECONDS + if table.system == System::Kafka { 100 } else { 600 };
             self.define(&format!("SET backfill_rate_limit = {limit}; {}", create_view(table)), &mut rng).await?;
             let mut views_read = 0;
             while views_read < 3 {
