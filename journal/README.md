@@ -13,6 +13,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [state-store](state-store.md) | weighted columnar runs |
 | [commit-log](commit-log.md), [recovery](recovery.md), [rebalancing](rebalancing.md) | commits, generations and ownership |
 | [sql](sql.md), [clients](clients.md) | PostgreSQL's semantics, and what clients are told |
+| [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [benchmark](benchmark.md) | how answers are checked and staleness is measured |
 | [testing-the-seam](testing-the-seam.md), [simulation](simulation.md), [chaos](chaos.md), [real-machines](real-machines.md) | how it is tested |
 | [bugs](bugs.md) | every bug that those found |

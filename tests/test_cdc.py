@@ -197,8 +197,8 @@ def test_unchanged_large_values_and_truncation(cluster, upstream):
 
 
 def test_a_table_without_a_key_keeps_its_equal_rows(cluster, upstream):
-    filling = ["ALTER TABLE t REPLICA IDENTITY FULL", "INSERT INTO t SELECT i % 3, nullif(i % 2, 0) FROM generate_series(1, 30) i"]
-    mirror(cluster, upstream, "t", "n int, s text", *filling)
+    filling = "INSERT INTO t SELECT i % 3, nullif(i % 2, 0) FROM generate_series(1, 30) i"
+    mirror(cluster, upstream, "t", "n int, s text", "ALTER TABLE t REPLICA IDENTITY FULL", filling)
     pairs = "SELECT a.n, count(*) FROM t a JOIN t b ON a.n = b.n GROUP BY a.n"
     equals = "SELECT a.n, count(*) FROM t a JOIN t b ON a.n = b.n AND a.s = b.s GROUP BY a.n"
     cluster.sql(f"CREATE MATERIALIZED VIEW v AS {pairs}", f"CREATE MATERIALIZED VIEW w AS {equals}")

@@ -12,7 +12,11 @@ SMALL = ["--changes", "200000", "--workers", "2", "--threads", "1", "--memory", 
 
 @pytest.mark.parametrize(
     "arguments",
-    [["chaos", "--faults", "12", "--sources", "URL"], ["bench", "--source", "URL", *SMALL], ["bench", "--source", "kafka", *SMALL]],
+    [
+        ["chaos", "--faults", "20", "--sources", "URL"],
+        ["bench", "--source", "URL", *SMALL],
+        ["bench", "--source", "kafka", *SMALL],
+    ],
     ids=["chaos", "bench-postgres", "bench-kafka"],
 )
 def test_drill(arguments):

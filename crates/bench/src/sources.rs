@@ -57,8 +57,9 @@ impl Order {
 
     fn json(&self) -> String {
         let Self { id, version, customer, region, status, cents, is_rush, .. } = self;
+        let start = format!(r#""id":{id},"version":{version},"customer":{customer},"region":{region}"#);
         format!(
-            r#"{{"id":{id},"version":{version},"customer":{customer},"region":{region},"status":"{status}","price":{}.{:02},"is_rush":{is_rush},"placed_at":"{}"}}"#,
+            r#"{{{start},"status":"{status}","price":{}.{:02},"is_rush":{is_rush},"placed_at":"{}"}}"#,
             cents / 100,
             cents % 100,
             self.placed_at()

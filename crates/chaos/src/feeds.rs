@@ -59,7 +59,8 @@ impl Fed {
         match part {
             Part::Rows => format!("SELECT id, lane, step, amount FROM {rows}"),
             Part::Summary => format!(
-                "SELECT lane, id % {GROUPS} AS g, count(*) AS n, sum(step) AS steps, sum(amount) AS total FROM {rows} GROUP BY 1, 2"
+                "SELECT lane, id % {GROUPS} AS g, count(*) AS n, sum(step) AS steps, sum(amount) AS total
+                    FROM {rows} GROUP BY 1, 2"
             ),
             Part::View => format!("SELECT * FROM {self}_view"),
             Part::Rejects => format!("SELECT split_part(producer, '/', 2), count(*) FROM {self}_rejected GROUP BY 1"),

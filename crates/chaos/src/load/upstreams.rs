@@ -70,7 +70,8 @@ impl Upstreams {
         let (key, brokers) = (if table.is_keyed { "PRIMARY KEY" } else { "" }, &self.brokers);
         let kafka = |format| {
             format!(
-                "WITH (connector = 'kafka', brokers = '{brokers}', topic = '{TOPIC}', format = '{format}', group_id = '{table}')"
+                "WITH (connector = 'kafka', brokers = '{brokers}', topic = '{TOPIC}',
+                    format = '{format}', group_id = '{table}')"
             )
         };
         let (note, source) = match (table.system, table.is_keyed) {

@@ -58,7 +58,10 @@ pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined
 
     let notice = shape.is_insert_only().then(|| {
         let name = &shape.name;
-        format!("{name} has no key, so PostgreSQL will refuse to update or delete its rows, unless its REPLICA IDENTITY is FULL")
+        format!(
+            "{name} has no key, so PostgreSQL will refuse to update or delete its rows, \
+            unless its REPLICA IDENTITY is FULL"
+        )
     });
     table.source =
         Some(options.into_source(CONNECTOR, &link, Some(format!("seamline_{:016x}", rand::random::<u64>()))));
