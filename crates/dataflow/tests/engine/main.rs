@@ -3,6 +3,7 @@
 mod backfill;
 mod cluster;
 mod containment;
+mod costs;
 mod operators;
 mod sharing;
 mod writes;

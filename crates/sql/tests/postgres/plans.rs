@@ -1,5 +1,6 @@
 //! What answers don't show: the shape of plans, parameters' types, errors' positions, and the bounds on size.
 
+use seamline_core::cluster::Command;
 use seamline_core::expr::Expr;
 use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan};
 use seamline_core::write::{Action, Edit, Write};
@@ -25,10 +26,7 @@ fn plan(memory: &Memory, sql: &str) -> Statement {
 async fn a_view_reads_only_what_it_needs_and_probes_the_side_with_the_key() {
     let sql = "CREATE MATERIALIZED VIEW v AS
                SELECT region, sum(price) FROM customers c, orders o WHERE c.id = o.customer GROUP BY 1";
-    let Statement::CreateView(seamline_core::cluster::Command::Create { relation, .. }) = plan(&tables().await, sql)
-    else {
-        panic!()
-    };
+    let Statement::CreateView(Command::Create { relation, .. }) = plan(&tables().await, sql) else { panic!() };
     let scan = |id, columns: &[usize]| Box::new(Plan::Scan { relation: RelationId(id), columns: columns.into() });
     let join = Plan::Join {
         left: scan(2, &[1, 2]),
@@ -40,6 +38,52 @@ async fn a_view_reads_only_what_it_needs_and_probes_the_side_with_the_key() {
     let input = Box::new(Plan::Project(Box::new(join), vec![Expr::Column(1), Expr::Column(3)]));
     let aggregates = vec![Aggregate::Sum(Operand { column: 0, distinct: false })];
     assert_eq!(*relation.view().unwrap().plan, Plan::Aggregate { input, keys: vec![1], aggregates });
+}
+
+/// The stateful operators of a view, from the top down, and the tables at the bottom.
+async fn outline(query: &str) -> String {
+    fn outline(plan: &Plan) -> String {
+        let inputs = Vec::from_iter(plan.inputs().into_iter().map(outline)).join(", ");
+        match plan {
+            Plan::Scan { relation, .. } => ["orders", "customers"][relation.0 as usize - 2].into(),
+            Plan::Filter(..) | Plan::Project(..) => inputs,
+            Plan::Join { kind, on, .. } => format!("{kind:?} on {}({inputs})", on.len()),
+            Plan::Now => "now".into(),
+            _ => format!(
+                "{}({inputs})",
+                String::from_iter(format!("{plan:?}").chars().take_while(char::is_ascii_alphabetic))
+            ),
+        }
+    }
+    let statement = plan(&tables().await, &format!("CREATE MATERIALIZED VIEW v AS {query}"));
+    let Statement::CreateView(Command::Create { relation, .. }) = statement else { panic!() };
+    outline(&relation.view().unwrap().plan)
+}
+
+#[tokio::test]
+async fn subqueries_and_joins_take_their_cheap_forms() {
+    for (query, expected) in [
+        (
+            "SELECT name FROM customers c WHERE NOT EXISTS (SELECT 1 FROM orders WHERE customer = c.id AND id > c.id)",
+            "Mark on 1(customers, orders)",
+        ),
+        (
+            "SELECT (SELECT count(*) FROM orders WHERE customer = c.id) FROM customers c",
+            "Left on 1(customers, Aggregate(orders))",
+        ),
+        ("SELECT id FROM orders WHERE price > (SELECT avg(price) FROM orders)", "Compare(orders, Aggregate(orders))"),
+        (
+            "SELECT name FROM orders JOIN customers c ON c.id = customer WHERE note::date > now() - interval '1 day'",
+            "Inner on 1(Compare(orders, now), customers)",
+        ),
+        // As written, it would pair all customers of a region.
+        (
+            "SELECT 1 FROM customers a, customers b, orders o WHERE a.region = b.region AND a.id = o.customer AND b.id = o.id",
+            "Inner on 2(Inner on 1(customers, orders), customers)",
+        ),
+    ] {
+        assert_eq!(outline(query).await, expected, "{query}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,56 @@
+//! How many rows a small change makes an operator emit. Each that it does takes a millisecond of made-up time.
+
+use seamline_core::RelationId;
+use seamline_core::catalog::Placement;
+use seamline_core::plan::{Aggregate, JoinKind, Plan, SortKey};
+use seamline_model::{Op, PROCESSOR_TIME};
+
+use crate::cluster::{Cluster, for_seeds};
+
+fn scan(relation: RelationId) -> Box<Plan> {
+    Box::new(Plan::Scan { relation, columns: vec![0, 1] })
+}
+
+/// Two tables have the rows `(0, 1)` to `(199, 1)` and `(0, 1)` to `(99, 1)`. The second then gets `(110, 1)`.
+async fn rows_emitted(seed: u64, plan: impl FnOnce(Box<Plan>, Box<Plan>) -> Plan) -> u128 {
+    let mut cluster = Cluster::start(seed, 2, 4).await;
+    let [long, short] = [200, 100].map(|rows| {
+        let table = cluster.create_table(2, &[0]);
+        cluster.put(table, (0..rows).map(|key| (vec![Some(key), Some(1)], false)).collect());
+        table
+    });
+    let counted = Plan::Project(Box::new(plan(scan(long), scan(short))), vec![Op::Slow(1).of(&[2])]);
+    cluster.create_view(counted, None, Placement::Owner);
+    cluster.finish_backfills().await;
+
+    let began = PROCESSOR_TIME.get();
+    cluster.put(short, vec![(vec![Some(110), Some(1)], false)]);
+    cluster.commit().await;
+    (PROCESSOR_TIME.get() - began).as_millis()
+}
+
+#[test]
+fn a_bound_that_moves_costs_the_rows_that_it_passes() {
+    for_seeds(5, |seed| async move {
+        let greatest =
+            |input| Box::new(Plan::Aggregate { input, keys: Vec::new(), aggregates: vec![Aggregate::Max(0)] });
+        let emitted = rows_emitted(seed, |input, short| Plan::Compare { input, column: 0, bound: greatest(short) });
+        assert_eq!(emitted.await, 2 * (99..=110).count() as u128);
+    });
+}
+
+#[test]
+fn a_row_at_the_end_of_a_window_leaves_the_others_alone() {
+    for_seeds(5, |seed| async move {
+        let (order, functions) = (vec![SortKey::ascending(0)], vec![Op::RunningSum.of(&[2, 3, 1])]);
+        assert_eq!(rows_emitted(seed, |_, input| Plan::Window { input, keys: vec![1], order, functions }).await, 1);
+    });
+}
+
+#[test]
+fn another_match_changes_no_mark() {
+    for_seeds(5, |seed| async move {
+        let join = |left, right| Plan::Join { left, right, kind: JoinKind::Mark, on: vec![(1, 1)], condition: None };
+        assert_eq!(rows_emitted(seed, join).await, 0);
+    });
+}
