@@ -184,7 +184,7 @@ fn random_duration() -> Duration {
 }
 
 /// Takes a worker or the leader from a healthy cluster, or cuts it off from a worker or the bucket, unless it has no other.
-pub fn strike_for_good(cluster: &mut Cluster) -> bool {
+pub fn strike_for_good(cluster: &mut Cluster) -> Option<Loss> {
     const EVER: Duration = Duration::from_secs(3_600);
     let (world, workers, nodes) = (cluster.world, cluster.workers(), cluster.nodes());
     let nodes = Vec::from_iter(nodes.into_iter().filter(|node| node.name != SCANNER));
@@ -195,7 +195,7 @@ pub fn strike_for_good(cluster: &mut Cluster) -> bool {
     };
     let victims = Vec::from_iter(nodes.iter().map(|node| node.name).filter(can_be_spared));
     if victims.is_empty() {
-        return false;
+        return None;
     }
     let name = dice::pick(&victims);
     let others = Vec::from_iter(workers.iter().copied().filter(|&other| other != name));
@@ -204,9 +204,20 @@ pub fn strike_for_good(cluster: &mut Cluster) -> bool {
         [Trouble::Paused(name), Trouble::Isolated(name), Trouble::Cut(name, other), Trouble::Cut(other, name)];
     let stranding = workers.contains(&name).then_some(Trouble::Ailing(Service::Bucket, Some(name), Ailment::Down));
     let troubles = Vec::from_iter(troubles.into_iter().chain(stranding));
-    match troubles.get(dice::within(0..troubles.len() + 1)) {
+    let trouble = troubles.get(dice::within(0..troubles.len() + 1));
+    match trouble {
         Some(&trouble) => world.afflict(trouble, EVER),
         None => cluster.crash(name, EVER),
     }
-    true
+    let is_between_workers = matches!(trouble, Some(Trouble::Cut(..))) && workers.contains(&name);
+    Some(if is_between_workers { Loss::LinkBetweenWorkers } else { Loss::Needed })
+}
+
+/// What was struck for good.
+#[derive(PartialEq)]
+pub enum Loss {
+    /// Something that the generation can't do without.
+    Needed,
+    /// Workers that exchange their frames by way of a third may never use it.
+    LinkBetweenWorkers,
 }

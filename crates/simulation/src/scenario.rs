@@ -11,7 +11,7 @@ use crate::causes::Causes;
 use crate::clients::Task;
 use crate::cluster::Cluster;
 use crate::marks::Mark;
-use crate::nemesis::{self, Nemesis};
+use crate::nemesis::{self, Loss, Nemesis};
 use crate::{clock, dice};
 
 /// How long the cluster gets for each thing that it owes, once faults have stopped.
@@ -126,14 +126,17 @@ impl Scenario {
     fn bereave(&mut self) {
         let generation = |this: &Self| this.cluster.world.audit().latest().map(|latest| latest.commit.generation);
         let last = generation(self);
-        if !nemesis::strike_for_good(&mut self.cluster) {
-            return;
-        }
-        self.run_until("commits resume in spite of it", FAILOVER, |this| generation(this) > last);
-        Mark::FailedOver.hit();
+        let Some(loss) = nemesis::strike_for_good(&mut self.cluster) else { return };
+        // The first may have been in flight, and the second may have run its epochs before the loss was felt.
+        let third = Mark::CommitChecked.count() + 3;
+        let goes_on = || loss == Loss::LinkBetweenWorkers && Mark::CommitChecked.count() >= third;
+        self.run_until("commits resume in spite of it", FAILOVER, |this| generation(this) > last || goes_on());
+        let has_failed_over = generation(self) > last;
+        Mark::FailedOver.hit_if(has_failed_over);
 
         // A node that is half cut off is tried again from time to time.
-        let end = clock::now() + dice::pick(&[Duration::ZERO, Duration::ZERO, 2 * FAILOVER]);
+        let watch = dice::pick(&[Duration::ZERO, Duration::ZERO, 2 * FAILOVER]);
+        let end = clock::now() + if has_failed_over { watch } else { 2 * FAILOVER };
         while clock::now() < end {
             self.step();
             let last = self.cluster.world.audit().latest().expect("a commit").at;
