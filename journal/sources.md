@@ -1,0 +1,73 @@
+# Sources
+
+**Problem.** Kafka and PostgreSQL must feed tables exactly once through any fault. For PostgreSQL, a transaction must also be
+seen whole across tables, however large it is, and a table must be able to join at any time. [docs/streams.md](../docs/streams.md)
+says what a user sees. Options without figures were only reasoned about.
+
+## Fencing comes from the generation
+
+The plan was to make each connector a producer, as Flight's clients are. But a producer has one table and counts its batches,
+where a transaction has many tables, and Kafka's offsets have gaps. So a connector runs on a worker's *seat*, and can write
+only to that generation. A replaced one needs no fence, as nothing that it admits will commit. Consumer groups were left
+out for the same reason: their rebalances would be a second, unrelated idea of who owns a partition.
+
+What a replaced worker can still do is harm upstream: drop a table from the publication that its successor has just added,
+say. So such changes go over the one connection that holds an advisory lock, and a successor ends that connection first.
+
+## One rule joins a copy to the log
+
+| option | why not |
+| --- | --- |
+| pause the log while a table is copied | the database's other tables would stand still for the whole copy |
+| let the new table catch up on a slot of its own, then hand over | two readers that must meet at one place, with a state for each step, and a crash possible in each |
+| copy by ranges of keys, beside the log | it could resume, but needs a key, which `pgbench_history` lacks; and the same order of keys on both sides |
+
+Chosen: each table has an offset, and takes the transactions that commit at or after it. A copy only gives a table its first
+offset, and the reader then starts again from the least. So the handover *is* the recovery path. It costs a reconnection,
+and a copy that is interrupted starts over. While 8M rows were copied, another table of that database stayed within 2.8 s.
+
+## A transaction is in one commit, not one epoch
+
+Only commits can be read. So a large transaction goes to a file as it arrives, and is then applied over many epochs while the
+leader commits none. The other way is to gather it in memory for one epoch, which is this code with `PART_BYTES` unbounded.
+Two workers of 2 threads and 512 MiB, rows of 100 bytes, one run each, on a busy machine:
+
+| one `INSERT` of | in one epoch | in one commit |
+| --- | --- | --- |
+| 2.5M rows | 971 MiB; 3.4 s between commits | 254 MiB; 3.0 s |
+| 8M rows | 1.7 GiB, and not done in 6 minutes | 312 MiB; 5.7 s |
+
+The run that never ended had outgrown the 256 MiB that one column of a batch may hold. Either way everybody waits, so the fourth
+promise does not hold through such a transaction. To avoid that, its effects would have to trail in a lane of their own.
+
+`TRUNCATE` has the same problem backwards, which the first version overlooked: a few bytes of log undo a whole table in one
+epoch. Now deletions of the committed rows go first, in parts. For the 8M rows that took 385 MiB, and 8.7 s between commits.
+
+## Values that the log leaves out
+
+An update omits a large value that it didn't touch. The connector could look it up in the last commit and in its own
+uncommitted batches, but during a large transaction those have no bound. The owner of the key has the latest row, but not if
+the update moves the row to another key, on another worker. So the sender asks the owners for the old rows, in two extra
+rounds that only such epochs pay for (`dataflow/write/replay`).
+
+## Libraries
+
+- `pgwire-replication` takes certificates only as paths, and no option may name a file. So the connection is our own, on
+  `postgres-protocol`, which also spares a second client for the copy.
+- `jiter` and `sonic-rs` were looked at for JSON, and not measured. `serde_json` finds where each value ends, the text goes to
+  SQL's own parsers a column at a time, and that already gives 330,000 messages a second a core. Comparing it with
+  `serde_json` on mutated input found one difference: we took a form feed for a space.
+- OpenSSL and librdkafka are built from source, so that no system library is needed. That takes 6 processor-minutes.
+- Tansu 0.6 could not test TLS (it refuses `--cert` beside `--key`), nor SASL (with `--authentication`, no first user can be
+  made), nor a topic that grows. Deleting and remaking a topic instead **killed the workers that read it**: librdkafka 2.16 looks
+  up a null topic name when a fetch's answer names a new leader without a topic id. No setting avoids it. It remains, and the
+  test's proxy keeps to an older version of the request.
+
+## Can the checks fail?
+
+`seamline chaos --sources` found nothing, so three mistakes were planted, and each was caught within 20 faults: a table that
+takes transactions from before its offset (102 violations), a group that is told before the commit (326), and a large
+transaction without the hold (278). That also showed a weakness in the load: a view's rate limit was below its table's rate of
+change, so it never finished, and only four copies were made of PostgreSQL's tables. With that mended, 100 faults saw 50 such
+copies and no violation, and neither did 40 more with `--early-commit off`. The decoders of JSON and of the log each ran for
+10 minutes on mutated input (`SEAMLINE_FUZZ`) without a failure.
