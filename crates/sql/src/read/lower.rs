@@ -148,7 +148,8 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
         }
         // DataFusion would take the 0 for the size of a heap, and panic.
         Rel::Sort { limit: Some(0), .. } => leaf(&rel.columns(), Vec::new()),
-        Rel::Sort { order, offset, limit, .. } => {
+        Rel::Sort { input: below, order, offset, limit } => {
+            let input = disguise(input, below, order.iter().map(|sort| &sort.key))?;
             let (offset, limit) = (*offset as usize, limit.map(|limit| limit as usize));
             // A heap of the best rows beats a sort only while it is small.
             let fetch = limit.map(|limit| offset + limit).filter(|&fetch| fetch < 1 << 20);
