@@ -11,6 +11,7 @@ use clap::builder::RangedU64ValueParser;
 
 use crate::cluster::{Cluster, Cores, Local, Size, text};
 use crate::export::export;
+use crate::kept;
 use crate::oracle::Verdict;
 use crate::report::{Line, Report, thousands};
 use crate::run::{Built, Run, interrupted};
@@ -69,6 +70,10 @@ pub struct Options {
     /// Use the running cluster at this PostgreSQL URL. The tables are created there, and dropped at the end
     #[arg(long, value_name = "URL")]
     connect: Option<String>,
+    /// Leave everything there instead, and note in this file how far the load came. If the file exists, go on from it
+    /// without loading; --rows, --seed, --variant and --standing must be as they were
+    #[arg(long, value_name = "FILE", requires_all = ["connect", "seed"], conflicts_with = "shard")]
+    keep: Option<PathBuf>,
     /// Be the I-th of N processes that share the load and the checks. Give all the same flags; the first reports
     #[arg(long, value_name = "I/N", default_value = "1/1", requires_all = ["connect", "seed"])]
     shard: Shard,
@@ -125,12 +130,13 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     if let Some(source) = &options.source {
         return runtime.block_on(measure_source(source, &options, cores));
     }
+    let earlier = kept::recall(options.keep.as_deref())?;
     let report = runtime.block_on(async {
         let interrupted = interrupted()?;
         let measure = async |cluster| {
             tokio::select! {
                 () = interrupted => bail!("interrupted"),
-                report = measure(cluster, &views, &options) => report,
+                report = measure(cluster, &views, &options, earlier) => report,
             }
         };
         if let Some(url) = &options.connect {
@@ -142,9 +148,12 @@ pub fn bench(options: Options) -> Result<ExitCode> {
             if !options.shard.is_first() {
                 return measure(cluster).await;
             }
-            Run::create_tables(&cluster, options.variant).await?;
+            match earlier {
+                Some(_) => Run::clear_up(&cluster, &views).await?,
+                None => Run::create_tables(&cluster, options.variant).await?,
+            }
             let report = measure(cluster.clone()).await;
-            if let Err(error) = tidy(&cluster, options.scenario).await {
+            if let Err(error) = tidy(&cluster, &options).await {
                 eprintln!("the benchmark's tables are left behind: {error:#}");
             }
             return report;
@@ -207,30 +216,25 @@ fn chosen(names: &[String]) -> Result<Vec<View>> {
     Ok(all.iter().filter(|view| names.is_empty() || wanted.contains(&view.name.as_str())).cloned().collect())
 }
 
-/// Only the first shard has a report.
-async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<Option<Report>> {
+/// Only the first shard has a report. With `earlier` runs' changes, the history and the standing views are there already.
+async fn measure(
+    cluster: Cluster,
+    views: &[View],
+    options: &Options,
+    earlier: Option<[u64; 4]>,
+) -> Result<Option<Report>> {
     let shard = options.shard;
     shard.gather(&cluster).await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let [rows, rate] = [options.rows, options.rate].map(thousands);
     println!("{rows} rows, {rate} changes a second, {} standing views, seed {seed}", options.standing);
-    let workload = Arc::new(Workload::new(seed, options.rows).varied(options.variant).sent_by(options.producers));
+    let workload = Workload::new(seed, options.rows).varied(options.variant).sent_by(options.producers);
+    let workload = Arc::new(workload.after(earlier.unwrap_or_default()));
     let families = workload.standing_views(options.standing);
     let standing = families.concat();
 
-    let began = Instant::now();
-    Run::load_history(&cluster, &workload, shard, |_| ()).await?;
-    let seconds = began.elapsed().as_secs_f64();
-    let loaded = Table::ALL.map(|table| workload.history(table)).iter().sum::<u64>() as f64 / seconds;
-    let (per, cores) = if options.connect.is_none() { (" a core", options.workers * options.threads) } else { ("", 1) };
-    println!(
-        "the history is loaded after {seconds:.1} s: {} rows a second{per}",
-        thousands(loaded as u64 / cores as u64)
-    );
-    if shard.is_first() {
-        let began = Instant::now();
-        Run::create_standing(&cluster, &standing, || ()).await?;
-        eprintln!("the standing views are ready after {:.1} s", began.elapsed().as_secs_f64());
+    if earlier.is_none() {
+        fill(&cluster, &workload, &standing, options).await?;
     }
 
     let sample: Vec<_> = families.iter().map(|family| &family[seed as usize % family.len()]).collect();
@@ -238,7 +242,7 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
     let checked =
         if options.check_one_copy { &views[seed as usize % options.copies * kinds..][..kinds] } else { views };
     let checked: Vec<_> = checked.iter().chain(sample.iter().copied()).collect();
-    let report = Run::under_load(cluster.clone(), workload, standing, options.rate, shard, async |run| {
+    let work = async |run: &Run| {
         if !shard.is_first() {
             return check(run, shard, &checked).await.map(|_| None);
         }
@@ -269,9 +273,34 @@ async fn measure(cluster: Cluster, views: &[View], options: &Options) -> Result<
         let [staleness, staleness_in_checks] =
             [began..ended, ended..Instant::now()].map(|span| run.staleness_during(span));
         Ok(Some(Report { views, staleness, staleness_in_checks, storage, peak_rss_mib: None }))
+    };
+    let report = Run::under_load(cluster.clone(), workload, standing, options.rate, shard, async |run| {
+        tokio::select! {
+            Err(error) = kept::note(run, options.keep.as_deref()) => Err(error),
+            report = work(run) => report,
+        }
     })
     .await?;
     shard.leave(&cluster).await.map(|()| report)
+}
+
+/// Loads the history, and creates the standing views.
+async fn fill(cluster: &Cluster, workload: &Arc<Workload>, standing: &[View], options: &Options) -> Result<()> {
+    let began = Instant::now();
+    Run::load_history(cluster, workload, options.shard, |_| ()).await?;
+    let seconds = began.elapsed().as_secs_f64();
+    let loaded = Table::ALL.map(|table| workload.history(table)).iter().sum::<u64>() as f64 / seconds;
+    let (per, cores) = if options.connect.is_none() { (" a core", options.workers * options.threads) } else { ("", 1) };
+    println!(
+        "the history is loaded after {seconds:.1} s: {} rows a second{per}",
+        thousands(loaded as u64 / cores as u64)
+    );
+    if options.shard.is_first() {
+        let began = Instant::now();
+        Run::create_standing(cluster, standing, || ()).await?;
+        eprintln!("the standing views are ready after {:.1} s", began.elapsed().as_secs_f64());
+    }
+    Ok(())
 }
 
 /// Once the views are built, checks this shard's part of them. Returns all shards' verdicts, by view.
@@ -299,9 +328,9 @@ async fn print_scan_rate(run: &Run, built: &[Built]) -> Result<()> {
 }
 
 /// Leaves someone else's cluster as it was found, even after a scenario that was cut short.
-async fn tidy(cluster: &Cluster, scenario: Scenario) -> Result<()> {
-    if matches!(scenario, Scenario::UncommittedBefore | Scenario::UncommittedMidScan) {
+async fn tidy(cluster: &Cluster, options: &Options) -> Result<()> {
+    if matches!(options.scenario, Scenario::UncommittedBefore | Scenario::UncommittedMidScan) {
         cluster.query("ALTER SYSTEM SET hold_commits = off").await?;
     }
-    Run::drop_tables(cluster).await
+    if options.keep.is_some() { Ok(()) } else { Run::drop_tables(cluster).await }
 }

@@ -12,6 +12,7 @@ pub mod workload;
 
 mod command;
 mod export;
+mod kept;
 mod load;
 mod report;
 mod run;

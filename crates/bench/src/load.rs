@@ -88,6 +88,21 @@ impl Load {
         Self { workload, rate: rate.into(), ledger, bursts: AtomicU64::new(0), progress }
     }
 
+    /// Has each producer go on from the offset that the cluster has for it, which is 0 unless runs came before.
+    pub(crate) fn resume(&self, offsets: &Offsets) {
+        self.ledger.send_modify(|Ledger { batches, through }| {
+            for (table, offsets) in offsets.iter().enumerate() {
+                let earlier = self.workload.earlier[table];
+                let listed = offsets.iter().max().map_or(0, |&offset| offset as usize);
+                batches[table].resize_with(listed, || Batch { changes: earlier..earlier, due: *through });
+                for (progress, &offset) in self.progress[table].iter().zip(offsets) {
+                    progress.sent.store(offset, Relaxed);
+                    progress.acknowledged.store(offset, Relaxed);
+                }
+            }
+        });
+    }
+
     /// Makes this many changes a second fall due from now on.
     pub(crate) fn set_rate(&self, rate: u64) {
         self.rate.store(rate, Relaxed);
@@ -106,7 +121,10 @@ impl Load {
             self.ledger.send_modify(|Ledger { batches, through }| {
                 for (table, batches) in Table::ALL.into_iter().zip(batches) {
                     let listed = batches.last().map_or(0, |batch| batch.changes.end);
-                    let new = split(listed..Workload::share(table, due, seconds), self.workload.producers);
+                    let new = split(
+                        listed..self.workload.earlier[table as usize] + Workload::share(table, due, seconds),
+                        self.workload.producers,
+                    );
                     batches.extend(new.map(|changes| Batch { changes, due: *through }));
                 }
                 *through = now;
@@ -158,19 +176,24 @@ impl Load {
 
     /// How many changes have been sent.
     pub(crate) fn sent(&self) -> u64 {
-        self.total(|progress| &progress.sent)
+        self.passed(|progress| &progress.sent).iter().sum()
     }
 
     /// How many changes have been sent and not acknowledged.
     pub(crate) fn unacknowledged(&self) -> u64 {
-        self.sent().saturating_sub(self.total(|progress| &progress.acknowledged))
+        self.sent().saturating_sub(self.acknowledged().iter().sum())
     }
 
-    /// The changes that all producers have come past.
-    fn total(&self, offset: fn(&Progress) -> &AtomicU64) -> u64 {
+    /// How many of each table's changes have been acknowledged.
+    pub(crate) fn acknowledged(&self) -> [u64; 4] {
+        self.passed(|progress| &progress.acknowledged)
+    }
+
+    /// The changes to each table that all its producers have come past.
+    fn passed(&self, offset: fn(&Progress) -> &AtomicU64) -> [u64; 4] {
         let offsets = self.progress.each_ref().map(|all| all.iter().map(|it| offset(it).load(Relaxed)).collect());
         let applied = self.applied(&offsets).expect("offsets of the ledger");
-        applied.iter().filter_map(|counts| counts.iter().min()).sum()
+        applied.map(|counts| counts.into_iter().min().unwrap_or(0))
     }
 
     /// What the offsets cover. None if one of them hasn't even fallen due.

@@ -71,6 +71,14 @@ impl Run {
         cluster.query(&format!("DROP TABLE IF EXISTS {tables}, {} CASCADE", shard::TABLE)).await.map(drop)
     }
 
+    /// Clears up after an earlier run: removes those of its views that are there, and commits its last changes.
+    pub(crate) async fn clear_up(cluster: &Cluster, views: &[View]) -> Result<()> {
+        for View { name, .. } in views {
+            cluster.query(&format!("DROP MATERIALIZED VIEW IF EXISTS {name} CASCADE")).await?;
+        }
+        cluster.query("FLUSH").await.map(drop)
+    }
+
     /// Fills the tables. `sent` hears of the rows as they go.
     pub async fn load_history(
         cluster: &Cluster,
@@ -103,9 +111,11 @@ impl Run {
         shard: Shard,
         work: impl AsyncFnOnce(&Run) -> Result<T>,
     ) -> Result<T> {
+        let offsets = cluster.query(READ_OFFSETS).await?;
         let start = shard.agree_on_start(&cluster).await?;
         tokio::time::sleep_until(start.into()).await;
         let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(Load::new(workload.clone(), rate, start)));
+        load.resume(&load.offsets(&offsets)?);
         let run = Arc::new(Self { cluster, workload, load, staleness, standing });
 
         // Tasks of their own, so that nothing in `work` can make them late.

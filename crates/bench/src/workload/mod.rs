@@ -34,6 +34,8 @@ pub struct Workload {
     pub(crate) variant: Variant,
     /// How many live producers each table has.
     pub(crate) producers: usize,
+    /// How many changes each table has had from earlier runs.
+    pub(crate) earlier: [u64; 4],
     shipments: u64,
     carriers: Zipf,
     shippers: Zipf,
@@ -65,6 +67,7 @@ impl Workload {
             seed,
             variant: Variant::Standard,
             producers: 1,
+            earlier: [0; 4],
             shipments: (rows / 10).max(1),
             carriers,
             shippers,
@@ -80,6 +83,11 @@ impl Workload {
     /// The same workload, with this many live producers for each table.
     pub(crate) fn sent_by(self, producers: usize) -> Self {
         Self { producers, ..self }
+    }
+
+    /// The same workload, going on after this many changes to each table.
+    pub(crate) fn after(self, earlier: [u64; 4]) -> Self {
+        Self { earlier, ..self }
     }
 
     /// The one that sends all changes to a key, which keeps them in order.
