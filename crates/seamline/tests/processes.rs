@@ -198,6 +198,20 @@ fn the_benchmark_leaves_a_running_cluster_as_it_found_it() {
 }
 
 #[test]
+fn the_benchmark_goes_on_from_the_data_that_it_has_kept() {
+    let up = Up::start("--no-restart");
+    for (rate, loads) in [(3000, true), (5000, false)] {
+        let mut bench = seamline(&format!("bench --rows 20000 --rate {rate} --standing 1 --views best_bid --seed 1"));
+        bench.arg("--keep").arg(up.dir.path().join("note")).arg("--connect").arg(up.nodes[0]["sql"].as_str().unwrap());
+        let (succeeded, said) = outcome(&mut bench);
+        assert!(
+            succeeded && said.contains("\nexact=true") && said.contains("the history is loaded") == loads,
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn shards_of_the_benchmark_share_its_load_and_its_checks() {
     let up = Up::start("--no-restart");
     let flags = "--rows 20000 --rate 2000 --standing 10 --together --seed 3 --producers 3 --seconds 2";

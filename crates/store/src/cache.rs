@@ -5,7 +5,7 @@
 //! they hold the blocks that were asked for.
 //!
 //! A lookup wants a few pages of a block. Left to guess, the kernel reads up to megabytes around each, which is ruinous
-//! once the files are larger than memory. So it is told not to, and whoever reads a block through says so first.
+//! once the files are larger than memory. So it is told not to, and readers say what they [expect](Paged::expect).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -20,11 +20,10 @@ use parking_lot::Mutex;
 use seamline_core::{Extent, ObjectName, Result};
 
 use crate::Block;
+use crate::block::Paged;
 
 /// Reads of the last commits may still want an object that the worker itself has replaced.
 const SWEEPS_OF_GRACE: u32 = 2;
-/// The kernel cuts longer requests down to a device's own limit, which may be this low.
-const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 pub(crate) struct Cache {
     /// Without one, objects are kept in memory.
@@ -59,16 +58,6 @@ struct Object {
     evicted: bool,
 }
 
-impl Object {
-    fn read_ahead(&self, Extent { offset, len, .. }: Extent) {
-        let Some(mapping) = self.mapping.as_ref().filter(|it| offset + len <= it.len() as u64) else { return };
-        for start in (offset..offset + len).step_by(READ_AHEAD_BYTES as usize) {
-            let len = READ_AHEAD_BYTES.min(offset + len - start);
-            let _ = mapping.advise_range(Advice::WillNeed, start as usize, len as usize);
-        }
-    }
-}
-
 struct Mapped(Arc<Mmap>);
 
 impl AsRef<[u8]> for Mapped {
@@ -97,11 +86,6 @@ impl Cache {
         let object = self.touch(extent.object, 0);
         let mut object = object.lock();
         object.blocks.get(&extent.offset).cloned().or_else(|| self.decode(&mut object, extent))
-    }
-
-    /// Has the disk start on all of a block that is about to be read through.
-    pub fn read_ahead(&self, extent: Extent) {
-        self.touch(extent.object, 0).lock().read_ahead(extent);
     }
 
     /// Keeps a block that was fetched and found sound, if there is room on the disk.
@@ -190,13 +174,14 @@ impl Cache {
             object.mapping = Some(mapping);
         }
         let bytes = object.contents.as_ref().filter(|contents| reaches(contents))?.slice(offset..offset + len);
+        let paged = object.mapping.clone().map(|mapping| Paged { mapping, offset });
         if !object.written_here {
-            object.read_ahead(extent);
+            paged.iter().for_each(|paged| paged.expect(Some(0..len)));
             if crc32fast::hash(&bytes) != extent.checksum {
                 return None;
             }
         }
-        let block = Block::open(bytes).ok()?;
+        let block = Block::open_in(bytes, paged).ok()?;
         object.blocks.insert(extent.offset, block.clone());
         Some(block)
     }

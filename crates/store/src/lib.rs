@@ -13,6 +13,7 @@
 
 pub mod log;
 
+mod approach;
 mod block;
 mod bucket;
 mod cache;

@@ -9,11 +9,12 @@ use arrow::datatypes::DataType;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
-use crate::block::{Pick, unpack};
+use crate::approach::{Search, approach};
+use crate::block::{Pick, expect, may_fault, unpack};
 use crate::consolidate::{add_sums, add_up, matters};
 use crate::order;
 use crate::probes::Probes;
-use crate::run::{Entry, Place};
+use crate::run::Place;
 use crate::{Block, Layout, Sorted, Store, Trace};
 
 /// The rows of some keys, added up, in the order of the keys and then in their own.
@@ -79,7 +80,7 @@ impl Trace {
     pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
         let mut located = Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new() };
         let (places, probes) = (keys.rows(&self.layout.of_key()), Probes::new(keys));
-        let mut missing = Vec::new();
+        let (mut searches, mut missing) = (Vec::new(), Vec::new());
         for run in self.runs.iter().filter(|_| !keys.is_empty()) {
             let (mut wanted, mut entries) = (0..keys.len(), &run.entries[..]);
             while let Some(entry) = entries.split_off_first() {
@@ -94,7 +95,7 @@ impl Trace {
                 }
                 if !within.is_empty() {
                     match entry.at_hand(store) {
-                        Some(block) => located.search(block, Some(entry), &probes, within),
+                        Some(block) => searches.push(Search::new(block, Some(entry), &probes, within)),
                         None => missing.push((entry, within)),
                     }
                 } else if let Some(next) = wanted.clone().next().map(|key| places.key(key)) {
@@ -104,13 +105,17 @@ impl Trace {
                 }
             }
         }
+        if may_fault(searches.iter().map(|search| &search.block)) {
+            approach(&self.layout, &probes, &mut searches);
+        }
+        searches.into_iter().for_each(|search| located.finish(search, &probes));
         let (at_once, mut fetches) = (store.fetches_at_once(missing.iter().map(|(entry, _)| *entry)), Vec::new());
         for (entry, within) in missing {
             fetches.push(async move { entry.load(store).await.map(|block| (block, entry, within)) });
         }
         let mut fetched = stream::iter(fetches).buffered(at_once);
         while let Some((block, entry, within)) = fetched.try_next().await? {
-            located.search(block, Some(entry), &probes, within);
+            located.finish(Search::new(block, Some(entry), &probes, within), &probes);
         }
         Ok(located)
     }
@@ -129,8 +134,8 @@ impl Located {
 
     /// Where the same `keys` lie after these changes.
     pub fn with(&self, keys: &Sorted, changes: &Sorted) -> Self {
-        let mut located = self.clone();
-        located.search(Block::pack(changes), None, &Probes::new(keys), 0..keys.len());
+        let (mut located, probes) = (self.clone(), Probes::new(keys));
+        located.finish(Search::new(Block::pack(changes), None, &probes, 0..keys.len()), &probes);
         located
     }
 
@@ -141,6 +146,9 @@ impl Located {
 
     /// The sum of the weights of each key's rows.
     pub fn weights(&self) -> Vec<i64> {
+        if may_fault(self.picks.iter().map(|pick| &pick.block)) {
+            expect(&self.picks, std::iter::empty());
+        }
         let mut weights = vec![0; self.key_count];
         for pick in &self.picks {
             for ((key, _), rows) in pick.ranges.iter().zip(pick.rows()) {
@@ -204,9 +212,8 @@ impl Located {
         Found { changes, keys }
     }
 
-    fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, wanted: Range<usize>) {
-        let is_gone = |partition| entry.is_some_and(|entry| entry.gone.contains(&partition));
-        let ranges = probes.search(&self.layout, &block, wanted, is_gone);
+    fn finish(&mut self, Search { block, stretches }: Search, probes: &Probes) {
+        let ranges = probes.search(&self.layout, &block, stretches);
         if !ranges.is_empty() {
             self.picks.push(Pick { block, ranges });
         }

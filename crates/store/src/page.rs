@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
-use crate::block::{Pick, unpack, unpack_sorted};
+use crate::block::{Pick, may_fault, unpack, unpack_sorted};
 use crate::run::Entry;
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
@@ -62,9 +62,7 @@ impl Trace {
         for (entries, density) in runs {
             allowed = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed);
             for entry in entries {
-                if entry.bounds.start >= page.end
-                    || page.add(entry.load_to_scan(store).await?, &entry.gone, &mut allowed)
-                {
+                if entry.bounds.start >= page.end || page.add(entry.load(store).await?, &entry.gone, &mut allowed) {
                     break;
                 }
             }
@@ -155,6 +153,11 @@ impl Page {
         {
             if is_full || partition > self.end.partition() {
                 break;
+            }
+            let is_cut = |bound: &Key| bound.partition() == partition && !bound.is_start();
+            if (is_cut(&self.start) || is_cut(&self.end)) && may_fault([&block]) {
+                // One wait for all the keys is shorter than one for each halving.
+                self.layout.key().iter().for_each(|by| block.expect(by.column, std::iter::once(rows.clone())));
             }
             let first = first_from(partition, rows.clone(), &self.start);
             let mut end = first_from(partition, first..rows.end, &self.end);

@@ -17,6 +17,13 @@ use crate::{Block, Layout, Sorted};
 /// The index of a key, and the rows that it has or may yet have.
 type Candidates = (u32, Range<u32>);
 
+/// Some keys, and some rows of a block that include all of theirs. Neither is empty.
+#[derive(Clone)]
+pub(crate) struct Stretch {
+    pub keys: Range<usize>,
+    pub rows: Range<usize>,
+}
+
 /// About as many loads as a processor can wait for at once.
 const IN_STEP: usize = 16;
 
@@ -39,24 +46,28 @@ impl<'a> Probes<'a> {
         Self { by_partition: keys.by_partition().collect(), integers: integers.collect(), columns }
     }
 
-    /// The rows of each of the `wanted` keys that has any, in order.
-    pub fn search(
-        &self,
-        layout: &Layout,
-        block: &Block,
-        wanted: Range<usize>,
-        is_gone: impl Fn(Partition) -> bool,
-    ) -> Vec<Candidates> {
+    /// Where in a block the `wanted` keys may be: a stretch for each partition that both have.
+    pub fn stretches(&self, block: &Block, wanted: Range<usize>, is_gone: impl Fn(Partition) -> bool) -> Vec<Stretch> {
+        let theirs = &self.by_partition[self.by_partition.partition_point(|(_, keys)| keys.end <= wanted.start)..];
+        let mut partitions = block.partitions_from(theirs.first().map_or(0, |(first, _)| *first)).peekable();
+        let stretch = |(partition, keys): &(Partition, Range<usize>)| {
+            while partitions.next_if(|(other, _)| other < partition).is_some() {}
+            let (_, rows) = partitions.next_if(|(other, _)| other == partition && !is_gone(*other))?;
+            Some(Stretch { keys: keys.start.max(wanted.start)..keys.end.min(wanted.end), rows })
+        };
+        theirs.iter().take_while(|(_, keys)| keys.start < wanted.end).filter_map(stretch).collect()
+    }
+
+    /// How a row compares with a key.
+    pub fn compare(&self, ours: &Columns, row: usize, key: usize) -> Ordering {
+        ours.compare(row, &self.columns, key)
+    }
+
+    /// The rows of each key that has any, in order. So must the stretches be.
+    pub fn search(&self, layout: &Layout, block: &Block, stretches: Vec<Stretch>) -> Vec<Candidates> {
         let ours = block.columns(layout.key());
         let (mut found, mut sparse) = (Vec::new(), Vec::new());
-        let stretches = &self.by_partition[self.by_partition.partition_point(|(_, keys)| keys.end <= wanted.start)..];
-        let mut partitions = block.partitions_from(stretches.first().map_or(0, |(first, _)| *first)).peekable();
-        for (partition, keys) in stretches.iter().take_while(|(_, keys)| keys.start < wanted.end) {
-            while partitions.next_if(|(other, _)| other < partition).is_some() {}
-            let Some((_, rows)) = partitions.next_if(|(other, _)| other == partition && !is_gone(*other)) else {
-                continue;
-            };
-            let mut keys = keys.start.max(wanted.start)..keys.end.min(wanted.end);
+        for Stretch { mut keys, rows } in stretches {
             // Where keys grow with time, most that are written lie above all but the latest runs.
             if ours.compare(rows.end - 1, &self.columns, keys.end - 1).is_lt() {
                 keys.end = gallop(keys.clone(), |key| ours.compare(rows.end - 1, &self.columns, key).is_ge());

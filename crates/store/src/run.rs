@@ -66,13 +66,6 @@ impl Entry {
         }
     }
 
-    /// The same, for one who will read many of its rows.
-    pub async fn load_to_scan(&self, store: &Store) -> Result<Block> {
-        let block = self.load(store).await?;
-        self.extent().into_iter().for_each(|extent| store.cache.read_ahead(extent));
-        Ok(block)
-    }
-
     /// The block, if it can be had without the bucket.
     pub fn at_hand(&self, store: &Store) -> Option<Block> {
         match &self.place {

@@ -9,6 +9,7 @@
 
 mod check;
 mod integers;
+mod paging;
 mod places;
 mod strings;
 mod unpack;
@@ -26,9 +27,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub(crate) use self::integers::Integers;
 use self::integers::Plane;
+pub(crate) use self::paging::{Paged, may_fault};
 use self::strings::StringPlanes;
 pub(crate) use self::strings::Strings;
-pub(crate) use self::unpack::{Pick, unpack, unpack_sorted};
+pub(crate) use self::unpack::{Pick, expect, unpack, unpack_sorted};
 use crate::order::{Column, Columns, Values};
 use crate::{Key, Layout, Sorted};
 
@@ -41,6 +43,8 @@ pub struct Block(Arc<Contents>);
 
 struct Contents {
     bytes: Bytes,
+    /// If they are in a file.
+    paged: Option<Paged>,
     footer: Footer,
     nulls: Vec<Option<NullBuffer>>,
     running_totals: OnceLock<Vec<i64>>,
@@ -107,7 +111,7 @@ impl Block {
         let mut bytes = postcard::to_extend(&footer, bytes).expect("writing to memory");
         bytes.extend(((bytes.len() - footer_start) as u32).to_le_bytes());
         bytes.shrink_to_fit();
-        Self::new(bytes.into(), footer)
+        Self::new(bytes.into(), None, footer)
     }
 
     /// The sum of some blocks.
@@ -131,11 +135,16 @@ impl Block {
 
     /// The block whose packed form is `bytes`, which have passed a checksum or come from a peer.
     pub(crate) fn open(bytes: Bytes) -> Result<Self> {
+        Self::open_in(bytes, None)
+    }
+
+    /// The same, of bytes that may be in a file.
+    pub(crate) fn open_in(bytes: Bytes, paged: Option<Paged>) -> Result<Self> {
         let footer = bytes.split_last_chunk().and_then(|(rest, len)| {
             postcard::from_bytes(&rest[rest.len().checked_sub(u32::from_le_bytes(*len) as usize)?..]).ok()
         });
         let footer = footer.filter(|footer: &Footer| footer.fits(bytes.len()));
-        Ok(Self::new(bytes, footer.ok_or_else(|| SqlState::CORRUPT.error("a block's footer is malformed"))?))
+        Ok(Self::new(bytes, paged, footer.ok_or_else(|| SqlState::CORRUPT.error("a block's footer is malformed"))?))
     }
 
     pub(crate) fn size(&self) -> Size {
@@ -197,11 +206,11 @@ impl Block {
         }
     }
 
-    fn new(bytes: Bytes, footer: Footer) -> Self {
+    fn new(bytes: Bytes, paged: Option<Paged>, footer: Footer) -> Self {
         let rows = footer.size.rows as usize;
         let nulls_at = |start: usize| NullBuffer::new(BooleanBuffer::new(bytes.slice(start..).into(), 0, rows));
         let nulls = footer.columns.iter().map(|column| column.validity.map(nulls_at)).collect();
-        Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new() }))
+        Self(Arc::new(Contents { bytes, paged, footer, nulls, running_totals: OnceLock::new() }))
     }
 
     fn values(&self, column: usize) -> Values<'_> {

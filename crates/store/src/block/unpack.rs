@@ -9,7 +9,7 @@ use arrow::datatypes::{BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf
 use seamline_core::{Changes, Partition};
 
 use super::places::{FEW_ROWS, Places};
-use super::{Block, Integers};
+use super::{Block, Integers, may_fault};
 use crate::order::{Values, float_order};
 use crate::{Layout, Sorted};
 
@@ -21,7 +21,7 @@ pub(crate) struct Pick<L> {
 }
 
 impl<L> Pick<L> {
-    pub fn rows(&self) -> impl ExactSizeIterator<Item = Range<usize>> {
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = Range<usize>> + Clone {
         self.ranges.iter().map(|(_, rows)| rows.start as usize..rows.end as usize)
     }
 }
@@ -29,6 +29,9 @@ impl<L> Pick<L> {
 /// The picked rows one after another, and the lead of each. If only some columns are `wanted`, the others keep their
 /// places as arrays of the type `Null`.
 pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option<&[usize]>) -> (Vec<L>, Changes) {
+    if may_fault(picks.iter().map(|pick| &pick.block)) {
+        expect(picks, (0..layout.types().len()).filter(|column| wanted.is_none_or(|it| it.contains(column))));
+    }
     let picked = Picked::new(picks);
     let (mut leads, len) = (Vec::with_capacity(picked.len + FEW_ROWS), picked.len);
     for (lead, rows) in picks.iter().flat_map(|pick| &pick.ranges) {
@@ -46,6 +49,17 @@ pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option
     };
     let columns = layout.types().iter().enumerate().map(column).collect();
     (leads, Changes { columns, weights: picked.integers(Block::weights, |weight| weight).into() })
+}
+
+/// Has the disk start on the picked rows' weights, and on these columns.
+pub(crate) fn expect<L>(picks: &[Pick<L>], columns: impl Iterator<Item = usize> + Clone) {
+    for pick in picks {
+        columns.clone().for_each(|column| pick.block.expect(column, pick.rows()));
+        pick.block.expect_weights(pick.rows());
+    }
+    for pick in picks {
+        columns.clone().for_each(|column| pick.block.expect_strings(column, pick.rows()));
+    }
 }
 
 /// The sum of the picked rows, as if they had no columns but those `wanted`.

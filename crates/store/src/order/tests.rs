@@ -122,7 +122,8 @@ fn searches_and_the_combiner_agree_with_the_sort_for_every_type() {
         let sorted = |rows| Sorted::new(&layout, &changes.slice(rows), partitions);
 
         let (stored, sought) = (sorted(0..len / 2), sorted(len / 3..rng.random_range(len / 2..=len)).keys(&layout));
-        let found = Probes::new(&sought).search(&layout, &Block::pack(&stored), 0..sought.len(), |_| false);
+        let (probes, block) = (Probes::new(&sought), Block::pack(&stored));
+        let found = probes.search(&layout, &block, probes.stretches(&block, 0..sought.len(), |_| false));
         let (rows, keys) = (stored.rows_by_key(&layout), sought.rows(&layout.of_key()));
         let places: Vec<_> = (0..stored.len()).map(|row| rows.key(row)).collect();
         let expected = (0..sought.len()).filter_map(|key| {
