@@ -160,3 +160,10 @@
   which is up to 3 s old.
 - **Fix.** Only its own good probe brings a worker back, and leaving it out takes a recent good probe of another.
   Tests: `a_worker_that_lacks_the_store_is_left_out...` and `a_worker_is_not_left_out_for_an_outage_that_the_others_have_yet_to_notice`.
+
+## A bulk load ran the slower of two workers out of memory
+
+- **Symptom.** With `--memory 1GiB`, one worker grew by 10 MB a second until the kernel killed it at 3.6 GiB. The other stayed at 0.4.
+- **Found by** loading 800M rows into two real machines; see [beyond memory](beyond-memory.md).
+- **Cause.** A worker with too much unflushed pushed back only on the producers whose home it was. Half of what the others' sent came to it too.
+- **Fix.** Each barrier says whether any worker is congested. Test: `test_a_producer_is_pushed_back_whichever_worker_its_rows_go_to`.

@@ -8,7 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 
-from harness import PATIENCE_S, Stream, in_background, refused
+from harness import PATIENCE_S, Stream, in_background, patiently, refused, until
 
 MEMORY_MIB = 256
 ROW = "id bigint PRIMARY KEY, key int, n bigint, text text"
@@ -135,3 +135,28 @@ def test_many_streams_may_send_large_batches_at_once(cluster):
     for producing in [in_background(produce, number) for number in range(len(streams))]:
         producing.result(PATIENCE_S)
     assert cluster.value("SELECT count(*) FROM t") == 2 * rows * len(streams)
+
+
+def test_a_change_that_yields_more_than_memory_has_its_view_built_anew(cluster):
+    load(cluster, 2_000_000)
+    cluster.sql("CREATE TABLE keys (key int PRIMARY KEY, name text)", "INSERT INTO keys VALUES (7, 'old')")
+    cluster.sql("CREATE MATERIALIZED VIEW named AS SELECT id, text, name FROM t JOIN keys USING (key)")
+    cluster.sql("CREATE MATERIALIZED VIEW names AS SELECT name, count(*) FROM named GROUP BY name")
+    cluster.sql("CREATE MATERIALIZED VIEW bystander AS SELECT name FROM keys")
+    patiently(cluster.sql, "UPDATE keys SET name = 'new'")
+    assert cluster.value("SELECT name FROM bystander") == "new"
+    cluster.await_ready("named", "names")
+    assert cluster.sql("SELECT * FROM names") == [("new", 2_000_000)]
+
+
+def test_a_partition_of_a_window_that_outgrows_memory_fails_only_its_view(cluster):
+    load(cluster, 0)
+    ranked = "SELECT id, text, row_number() OVER (PARTITION BY key ORDER BY id) FROM t"
+    cluster.sql(f"CREATE MATERIALIZED VIEW ranked AS {ranked}")
+    wide = "INSERT INTO t SELECT id, 7, 0, repeat(md5(id::text), 100) FROM generate_series({}, {}) AS ids (id)"
+    for first in range(0, 60_000, 4000):
+        patiently(cluster.sql, wide.format(first + 1, first + 4000))
+    until(lambda: cluster.view("ranked").state == "failed", "the view fails")
+    with refused("53000", "a single row or group"):
+        cluster.sql(f"CREATE MATERIALIZED VIEW again AS {ranked}")
+    assert cluster.value("SELECT count(*) FROM t") == 60_000

@@ -92,3 +92,25 @@ def test_a_cluster_whose_uploads_hang_pushes_back_and_loses_nothing(bucket):
         released.set()
         producer.result(2 * PATIENCE_S)
         assert cluster.value("SELECT count(*) FROM blobs") == 512 * 1024
+
+
+def test_a_producer_is_pushed_back_whichever_worker_its_rows_go_to(bucket):
+    """All have one key, whose owner is not the producer's home."""
+    with Cluster(**bucket.flags(), workers=2, memory="64MiB") as cluster:
+        cluster.sql("CREATE TABLE latest (id bigint PRIMARY KEY, payload text)")
+        released = threading.Event()
+        bucket.delay = lambda method, _: method == "PUT" and released.wait()
+        stream = Stream(cluster, "latest", pa.schema({"id": pa.int64(), "payload": pa.utf8()}))
+        sent_at = [time.monotonic()]
+
+        def produce():
+            for offset in range(1, 257):
+                stream.send(offset, [(1, os.urandom(1 << 19).hex())])
+                sent_at.append(time.monotonic())
+            stream.await_offset(256)
+
+        producer = in_background(produce)
+        until(lambda: time.monotonic() - sent_at[-1] > 2, "the producer has stood still for two seconds")
+        assert len(sent_at) < 128
+        released.set()
+        producer.result(2 * PATIENCE_S)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use seamline_core::catalog::{Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
-use seamline_core::{BuildProgress, Catalog, EpochReport, RelationId};
+use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId};
 
 use crate::admission::{self, Admission, Lap, Load};
 use crate::fan_out::may_fan_out;
@@ -35,18 +35,18 @@ pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
     catalog.views().filter(|(_, view)| view.state == ViewState::Queued).flat_map(next).collect()
 }
 
-/// Sends ready views whose upkeep met damage back to the queue, with all that are built on them. If one meets damage
-/// again while it is built, that lies upstream, and it fails. The damage may lie in an index, so those that such a view
-/// shares go back too, with their other readers.
-pub(crate) fn mend(catalog: &Catalog, damaged: &BTreeMap<RelationId, String>) -> Vec<Definition> {
+/// Sends ready views whose upkeep came to an impasse back to the queue, with all that are built on them. A backfill needs
+/// none of a view's old state, and yields its rows a bounded part at a time; if it too comes to an impasse, the view fails.
+/// Damage may lie in an index, so those that a damaged view shares go back too, with their other readers.
+pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Vec<Definition> {
     let mut states = BTreeMap::new();
-    let harmed = catalog.views().filter(|(id, _)| damaged.contains_key(id));
+    let harmed = catalog.views().filter(|(id, _)| stuck.get(id).is_some_and(Error::is_damage));
     let suspects: BTreeSet<_> = harmed.flat_map(|(id, view)| view.shared().chain([id])).collect();
     for (id, view) in catalog.views().filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
         let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
             || view.shared().chain([id]).any(|index| suspects.contains(&index));
-        match (damaged.get(&id), &view.state) {
-            (Some(reason), ViewState::Backfilling { .. }) => states.insert(id, ViewState::Failed(reason.clone())),
+        match (stuck.get(&id), &view.state) {
+            (Some(error), ViewState::Backfilling { .. }) => states.insert(id, ViewState::Failed(error.message.clone())),
             (None, _) if !is_reached => None,
             _ => states.insert(id, ViewState::Queued),
         };

@@ -12,7 +12,7 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
-use seamline_core::{Catalog, Commit, Generation, RelationId, SqlState};
+use seamline_core::{Catalog, Commit, Error, Generation, RelationId, SqlState};
 
 use crate::balance::balance;
 use crate::builds::Builds;
@@ -64,9 +64,10 @@ pub struct Leader {
     builds: Builds,
     /// Commands that can't be dealt with yet, and when they came.
     commands: Vec<(Duration, Asker, Command)>,
-    /// When an epoch last met damage, and the views that the next generation is to mend, with what they met.
+    /// When an epoch last met damage.
     damage_met_at: Option<Duration>,
-    damaged: BTreeMap<RelationId, String>,
+    /// The views that the next generation is to mend, with what they met.
+    stuck: BTreeMap<RelationId, Error>,
     has_reserve: bool,
     next_tick: Duration,
 }
@@ -93,7 +94,7 @@ impl Leader {
             builds: Builds::default(),
             commands: Vec::new(),
             damage_met_at: None,
-            damaged: BTreeMap::new(),
+            stuck: BTreeMap::new(),
             has_reserve: false,
             next_tick: Duration::ZERO,
         }
@@ -223,9 +224,9 @@ impl Leader {
                 if let Progress::Unreachable(name) = &progress {
                     self.roster.exclude(name, generation, now);
                 }
-                if let Progress::Damage(view, reason) = &progress {
-                    self.damage_met_at = Some(now);
-                    self.damaged.extend(view.filter(|_| generation == self.generation).zip(Some(reason.clone())));
+                if let Progress::Impasse(view, error) = &progress {
+                    self.damage_met_at = error.is_damage().then_some(now).or(self.damage_met_at);
+                    self.stuck.extend(view.filter(|_| generation == self.generation).zip(Some(error.clone())));
                 }
                 let Phase::Running(run) = &mut self.phase else { return };
                 let worker = run.links.iter().position(|member| *member == link);
@@ -238,7 +239,7 @@ impl Leader {
                     Progress::Awaited(epoch) => run.await_commit(epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(run.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(run.sources_down.remove(&(table, worker))),
-                    Progress::Unreachable(_) | Progress::Damage(..) | Progress::Failed(_) => run.abandon(),
+                    Progress::Unreachable(_) | Progress::Impasse(..) | Progress::Failed(_) => run.abandon(),
                 }
             }
         }
@@ -267,7 +268,7 @@ impl Leader {
         self.attempts += 1;
         self.roster.enlist(&links, self.generation);
         let mut run = Run::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
-        run.mend(&take(&mut self.damaged));
+        run.mend(&take(&mut self.stuck));
         self.phase = Phase::Running(Box::new(run));
     }
 

@@ -2,7 +2,7 @@
 
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
-    Addresses, Barrier, Commit, Epoch, EpochReport, Generation, Ownership, RelationId, Result, Upload,
+    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Ownership, RelationId, Result, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,8 +72,9 @@ pub enum Progress {
     SourceTrouble(RelationId, Option<String>),
     /// It can't connect to the member with this name.
     Unreachable(String),
-    /// An epoch has met damaged rows: for a write, or for the upkeep of this view. `Failed` follows.
-    Damage(Option<RelationId>, String),
+    /// An epoch would fail in the same way if it were run again: a write has met damaged rows, or the upkeep of this view
+    /// has, or has yielded more than memory holds. `Failed` follows.
+    Impasse(Option<RelationId>, Error),
     /// It can't go on, for this reason.
     Failed(String),
 }

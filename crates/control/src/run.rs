@@ -10,7 +10,7 @@ use std::time::Duration;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
 use seamline_core::{
-    Allowance, Barrier, Catalog, Epoch, EpochReport, Member, RelationId, Result, RowsScanned, SqlState, Upload,
+    Allowance, Barrier, Catalog, Epoch, EpochReport, Error, Member, RelationId, Result, RowsScanned, SqlState, Upload,
     WorkerIndex,
 };
 
@@ -86,6 +86,8 @@ pub(crate) struct Run {
     reports: BTreeMap<Epoch, Vec<EpochReport>>,
     uncommitted: Uncommitted,
     committing: Option<Committing>,
+    /// As of the last epoch that all have run.
+    congested: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     /// The objects that the workers had named by the last proposal.
@@ -107,6 +109,7 @@ impl Run {
             course: Course::Open,
             reports: BTreeMap::new(),
             committing: None,
+            congested: false,
             sources_down: BTreeMap::new(),
             objects_named: 0,
         }
@@ -211,9 +214,9 @@ impl Run {
         self.pace.await_commit(self.pace.sent().next());
     }
 
-    /// Has these views built anew, or failed, as their upkeep needs rows that are damaged.
-    pub(crate) fn mend(&mut self, damaged: &BTreeMap<RelationId, String>) {
-        self.define(builds::mend(&self.catalog, damaged));
+    /// Has these views built anew, or failed, as their upkeep has come to an impasse.
+    pub(crate) fn mend(&mut self, stuck: &BTreeMap<RelationId, Error>) {
+        self.define(builds::mend(&self.catalog, stuck));
     }
 
     fn define(&mut self, mut definitions: Vec<Definition>) {
@@ -256,6 +259,7 @@ impl Run {
             return;
         }
         let reports = self.reports.remove(&epoch).expect("just added to");
+        self.congested = reports.iter().any(EpochReport::is_congested);
         let (elapsed, took) = self.pace.finish(epoch, now);
         let was_governed = self.governor.share() < 1.0;
         let lap =
@@ -367,8 +371,8 @@ impl Run {
             is_enforced: self.protection,
             scanners: roster.scanners(),
         };
-        let barrier =
-            Barrier { epoch, at: now.wall, commit, intake, definitions: take(&mut self.definitions), allowance };
+        let (congested, definitions) = (self.congested, take(&mut self.definitions));
+        let barrier = Barrier { epoch, at: now.wall, commit, intake, congested, definitions, allowance };
         if !barrier.definitions.is_empty() || epoch == self.terms.epoch().next() {
             self.define(indexes::settle(&self.catalog));
         }

@@ -46,6 +46,8 @@ pub struct Barrier {
     pub commit: bool,
     /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
     pub intake: bool,
+    /// Whether any worker holds too much that the store doesn't have yet. All streams then wait, as each feeds all workers.
+    pub congested: bool,
     /// Changes to the catalog, which take effect as the epoch starts.
     pub definitions: Vec<Definition>,
     /// What the unfinished views may take, from this barrier to the next.
@@ -102,6 +104,13 @@ pub struct EpochReport {
     pub memory_used: f64,
     /// The most stored runs that any table or ready view has in one arrangement. Each lookup visits them all.
     pub most_runs: usize,
+}
+
+impl EpochReport {
+    /// See [`Barrier::congested`].
+    pub fn is_congested(&self) -> bool {
+        self.memory_used > 1.0
+    }
 }
 
 /// One worker's part in building one view.

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, UNIX_EPOCH};
 
 use arrow::array::TimestampMicrosecondArray;
+use futures::TryFutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::{Definition, Kind, Placement, Relation, ViewState};
 use seamline_core::write::{Put, Write};
@@ -135,13 +136,17 @@ impl Dataflow {
         if let Poll::Ready(outcome) = self.scheduler.poll(&mut self.views, &mut Context::from_waker(Waker::noop())) {
             outcome?;
         }
-        let mut cargo = Cargo::new();
-        let loads = self.views.values_mut().map(|view| view.cargo(host, state, &exchange.ownership));
-        for (round, pieces) in try_join_all(loads).await?.into_iter().flatten() {
+        let (mut cargo, surplus) = (Cargo::new(), &Arc::default());
+        let loads = self
+            .views
+            .iter_mut()
+            .map(|(&id, view)| view.cargo(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error)));
+        let loads = try_join_all(loads).await.inspect_err(|(id, _)| self.failed = Some(*id));
+        for (round, pieces) in loads.map_err(|(_, error)| error)?.into_iter().flatten() {
             cargo.entry(round).or_default().extend(pieces);
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let rounds = Rounds { host, exchange, state, views: &self.views, spending: &self.scheduler.spending };
+        let rounds = Rounds { host, exchange, state, views: &self.views, spending: &self.scheduler.spending, surplus };
         for (id, block) in rounds.run(delta, cargo, &mut self.failed).await? {
             self.state.append(id, barrier.epoch, block);
         }

@@ -31,6 +31,7 @@ mod scheduler;
 mod selection;
 mod spending;
 mod spread;
+mod surplus;
 mod view;
 mod witness;
 mod write;

@@ -19,6 +19,7 @@ use crate::host::run_on;
 use crate::meter::Meter;
 use crate::operator::{Region, Update};
 use crate::output::Output;
+use crate::surplus::Surplus;
 use crate::view::View;
 use crate::{Host, Spending};
 
@@ -34,6 +35,7 @@ pub(crate) struct Rounds<'a> {
     pub state: &'a State,
     pub views: &'a BTreeMap<RelationId, View>,
     pub spending: &'a Spending,
+    pub surplus: &'a Arc<Surplus>,
 }
 
 impl Rounds<'_> {
@@ -97,9 +99,9 @@ impl Rounds<'_> {
         let before = flow.inputs.iter().map(|&input| self.state.trace(input)).collect();
         let update = Update { before, changes, region: Region::outside(Vec::new()) };
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
-        let (view, spending) = (flow.errors.id.relation, self.spending.clone());
+        let (view, spending, surplus) = (flow.errors.id.relation, self.spending.clone(), self.surplus.clone());
         Some(run_on(&self.host.foreground, async move {
-            spending.charge(&host, view, persevere(|| emit(&host, &flow, &update, &ownership))).await
+            spending.charge(&host, view, persevere(|| emit(&host, &flow, &update, &ownership, &surplus))).await
         }))
     }
 
@@ -115,9 +117,16 @@ impl Rounds<'_> {
     }
 }
 
-async fn emit(host: &Host, flow: &Flow, update: &Update, ownership: &Ownership) -> Result<Vec<Piece>> {
+async fn emit(
+    host: &Host,
+    flow: &Flow,
+    update: &Update,
+    ownership: &Ownership,
+    surplus: &Surplus,
+) -> Result<Vec<Piece>> {
     let meter = Meter::default();
     let mut output = Output::new(host, &meter, &flow.sinks, &flow.errors, ownership);
-    flow.operator.update(update, &mut output).await?;
+    let given_bytes = update.changes.iter().flatten().map(|changes| changes.bytes() as u64).sum();
+    surplus.bound(host, &meter, given_bytes, flow.operator.update(update, &mut output)).await?;
     Ok(output.finish())
 }

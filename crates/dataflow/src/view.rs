@@ -22,6 +22,7 @@ use crate::exchange::Piece;
 use crate::graph::{Flow, Graph, rows_of};
 use crate::host::run_on;
 use crate::meter::Meter;
+use crate::surplus::Surplus;
 
 pub(crate) struct View {
     pub graph: Arc<Graph>,
@@ -91,6 +92,7 @@ impl View {
         host: &Host,
         state: &State,
         ownership: &Arc<Ownership>,
+        surplus: &Arc<Surplus>,
     ) -> Result<Vec<(u32, Vec<Piece>)>> {
         let Some(build) = &mut self.build else { return Ok(Vec::new()) };
         if !build.is_joining {
@@ -98,9 +100,9 @@ impl View {
         }
         let last_steps = std::mem::take(&mut build.backfills).into_iter().map(|(index, mut backfill)| {
             let step = Step::new(self.graph.flows[index].clone(), &backfill, |_| true, state, ownership.clone());
-            let (host, mut pieces) = (host.clone(), backfill.take_output());
+            let (host, surplus, mut pieces) = (host.clone(), surplus.clone(), backfill.take_output());
             run_on(&host.foreground.clone(), async move {
-                pieces.extend(persevere(|| step.run_whole(&host)).await?.pieces);
+                pieces.extend(persevere(|| step.run_whole(&host, &surplus)).await?.pieces);
                 Ok((step.flow.round, pieces))
             })
         });

@@ -144,6 +144,15 @@ impl Located {
         self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum()
     }
 
+    /// About what one of them takes in memory.
+    pub fn row_bytes(&self) -> usize {
+        let bytes = |pick: &Pick<u32>| {
+            let rows: usize = pick.rows().map(|rows| rows.len()).sum();
+            rows * pick.block.size().unpacked_bytes as usize / pick.block.rows().max(1)
+        };
+        self.picks.iter().map(bytes).sum::<usize>() / self.rows().max(1)
+    }
+
     /// The sum of the weights of each key's rows.
     pub fn weights(&self) -> Vec<i64> {
         if may_fault(self.picks.iter().map(|pick| &pick.block)) {

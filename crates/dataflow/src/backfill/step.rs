@@ -23,6 +23,7 @@ use crate::graph::Flow;
 use crate::meter::{Cost, Meter};
 use crate::operator::{Region, Update};
 use crate::output::{Output, negate};
+use crate::surplus::{FAN_OUT, Surplus};
 
 /// Wide rows are scanned fewer at a time.
 const PAGE_BYTES: usize = 16 << 20;
@@ -30,8 +31,6 @@ const PAGE_BYTES: usize = 16 << 20;
 const ENOUGH_TIME: Duration = Duration::from_millis(500);
 /// By how much a page that was too much is cut.
 const SHRINK: usize = 8;
-/// A partition's changes may yield this many times their own size, on top of a fixed share of the memory.
-const FAN_OUT: u64 = 4;
 const ADVICE: &str = "Filter or aggregate before the join, or join on a more selective key";
 
 /// The partitions of a [`Stretch`], each with its uncovered range.
@@ -117,8 +116,7 @@ impl Step {
         let mut page_rows =
             self.page_rows.min(self.inputs[0].rows_in(PAGE_BYTES.min(host.tuning.output_bytes as usize / 64)));
         // A bulk load is not the view's fault.
-        let backlog_bytes = self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::unpacked_bytes).sum::<u64>());
-        let given_bytes = backlog_bytes.max().unwrap_or(0) / self.partitions as u64;
+        let given_bytes = self.backlog_bytes() / self.partitions as u64;
         loop {
             let is_too_much = |cost: Cost| match page_rows {
                 _ if cost.pairs > self.pairs_left => true,
@@ -143,9 +141,15 @@ impl Step {
         }
     }
 
-    /// Goes all the way, whatever it costs.
-    pub async fn run_whole(&self, host: &Host) -> Result<Stepped> {
-        self.attempt(host, &Meter::default(), host.tuning.batch_rows, |_| false).await
+    /// Goes all the way, as part of an epoch.
+    pub async fn run_whole(&self, host: &Host, surplus: &Surplus) -> Result<Stepped> {
+        let meter = Meter::default();
+        let attempt = self.attempt(host, &meter, host.tuning.batch_rows, |_| false);
+        surplus.bound(host, &meter, self.backlog_bytes(), attempt).await
+    }
+
+    fn backlog_bytes(&self) -> u64 {
+        self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::unpacked_bytes).sum()).max().unwrap_or(0)
     }
 
     async fn attempt(

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::output::Output;
 use crate::scalar::Scalar;
 
-/// About what a narrow row takes while its group is being computed.
-const ROW_BYTES: i64 = 128;
+/// About what a row takes while its group is being computed, besides two copies of its values.
+const ROW_BYTES: usize = 80;
 
 /// Each row of its input, with a column for each function.
 #[derive(Serialize, Deserialize)]
@@ -49,7 +49,8 @@ impl Copies {
 impl Window {
     /// Emits the output for some groups.
     pub(super) async fn scan(&self, layout: &Layout, groups: &Located, output: &mut Output<'_>) {
-        let held = reserve(groups.weights().iter().sum(), output).await;
+        // As much as a change would, or the view could become ready with a group that it can't keep up to date.
+        let held = reserve(2 * groups.weights().iter().sum::<i64>(), groups, output).await;
         let rows = groups.all(None).changes;
         let copies = (0..).zip(&rows.weights).flat_map(|(row, &weight)| repeat_n(row, weight as usize));
         let rows = self.compute(layout, &rows, Vec::from_iter(copies), 1, output);
@@ -62,13 +63,15 @@ impl Window {
         let (store, layout) = (&output.host.store, before.layout());
         let (keys, mut starts) = (changes.keys(layout), changes.rows_by_key(layout).firsts());
         starts.push(changes.len() as u32);
-        let (sizes, mut first, mut size) = (before.locate(store, &keys).await?.weights(), 0, 0);
-        for (key, own_size) in sizes.into_iter().enumerate() {
+        let (groups, mut first, mut size) = (before.locate(store, &keys).await?, 0, 0);
+        let batch_rows =
+            output.host.tuning.batch_rows.min(before.rows_in(output.host.tuning.output_bytes as usize / 128));
+        for (key, own_size) in groups.weights().into_iter().enumerate() {
             size += own_size;
-            if size >= output.host.tuning.batch_rows as i64 || key + 1 == keys.len() {
+            if size >= batch_rows as i64 || key + 1 == keys.len() {
                 let (keys, changes) =
                     (keys.slice(first..key + 1), changes.slice(starts[first] as usize..starts[key + 1] as usize));
-                let held = reserve(2 * size + changes.changes().net_rows(), output).await;
+                let held = reserve(2 * size + changes.changes().net_rows(), &groups, output).await;
                 let old = before.lookup(store, &keys).await?;
                 let (partitions, old) = (old.partitions(&keys), old.changes);
                 let copies =
@@ -125,10 +128,11 @@ impl Window {
 }
 
 /// Copies of a row are stored as one, so a group that is too large has to be stopped before they are made.
-async fn reserve(rows: i64, output: &Output<'_>) -> i64 {
-    output.meter.hold(rows.saturating_mul(ROW_BYTES));
+async fn reserve(rows: i64, like: &Located, output: &Output<'_>) -> i64 {
+    let bytes = rows.saturating_mul((ROW_BYTES + 2 * like.row_bytes()) as i64);
+    output.meter.hold(bytes);
     tokio::task::yield_now().await;
-    rows.saturating_mul(ROW_BYTES)
+    bytes
 }
 
 /// Puts each change in its place among the `old` rows.

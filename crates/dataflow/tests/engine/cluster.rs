@@ -283,7 +283,7 @@ impl Cluster {
         let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
-        let barrier = Barrier { epoch: self.epoch, at, commit, intake: true, definitions, allowance };
+        let barrier = Barrier { epoch: self.epoch, at, commit, intake: true, congested: false, definitions, allowance };
         let mut writes = vec![Vec::new(); self.workers.len()];
         self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
         let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));

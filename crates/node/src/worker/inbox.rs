@@ -44,7 +44,7 @@ pub(super) struct Inbox {
     capacity: usize,
     /// Whether a write has had to wait since the last epoch.
     pushed_back: AtomicBool,
-    /// Whether the dataflow holds too much that the store doesn't have yet.
+    /// See [`Barrier::congested`].
     congested: watch::Sender<bool>,
     /// None once it is closed.
     state: Mutex<Option<State>>,
@@ -170,7 +170,7 @@ impl Inbox {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
         }
         report.pushed_back = self.pushed_back.swap(false, Ordering::Relaxed);
-        self.congested.send_replace(report.memory_used > 1.0);
+        self.congested.send_replace(barrier.congested || report.is_congested());
         Ok(())
     }
 

@@ -149,8 +149,8 @@ impl Seat {
             };
             last = barrier.epoch;
             let sealed = dataflow.run_epoch(&barrier, self.inbox.take(&barrier)).await;
-            if let Some(damage) = sealed.as_ref().err().filter(|error| error.is_damage()) {
-                self.leader.report(Progress::Damage(dataflow.failed_view(), damage.message.clone()));
+            if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {
+                self.leader.report(Progress::Impasse(dataflow.failed_view(), error.clone()));
             }
             let mut sealed = sealed?;
             if let Some(observer) = &probes.observer {
