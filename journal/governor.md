@@ -10,8 +10,8 @@ Figures are from 2 workers of 2 threads, on a machine that was busy with other w
 
 ## Decisions
 
-**A budget inside the shared barrier.** The other design, a lane of its own that trails and joins later, was not built,
-so there is no comparison. It is what the load steps below call for.
+**First a budget inside the shared barrier, then a lane of its own.** [lane.md](lane.md) compares them. What is said here
+of budgets and cutting views off is of the first.
 
 **Cost is processor time, bytes and pairs, never the wall clock.** A pause or a busy machine then can't get a view
 refused. A join counts its pairs before it forms them, so a hot key is found at once instead of after hours.
@@ -38,9 +38,6 @@ that commit's catalog, and manifests need no mark. For the same reason a view is
 
 ## What it can't do
 
-At 70% load, the peaks came late in the build, with the scans held back and most of the view's upkeep running. When
-the load jumps to 90% of what the cluster sustains *without* the new views, their upkeep takes more than the rest.
-The governor all but stops the scans, and staleness still reached 18 s. They aren't refused, as the load is to blame, and
-they aren't sent back to the queue, as any bulk load would then cost every backfill its progress.
+A view that fits beside today's load is admitted, and can't be throttled afterwards if the load grows.
 
-One call of a slow expression can't be interrupted, so the budget is checked only when it returns.
+One call of a slow expression can't be interrupted, so its cost shows only when it returns.
