@@ -14,7 +14,7 @@ still rose with the share of the view that was covered: to 6.6 s at 70% of the l
 | too much of it | all workers cut the view off in one round, and it loses its progress | the view trails, and catches up later |
 | extra state | none | the changes that it has yet to see, in each commit |
 | eight views, 100M rows, `--workers 2`: seconds in all | 9.83, 9.32, 8.78 | 10.23, 8.50, 9.35 |
-| two heavy views at 1.15M changes a second, near capacity: most staleness, s | @@HIB@@ | @@HIL@@ |
+| two heavy views at 1.15M changes a second, near capacity: most staleness, s | 3.9; 30.1; 20.5 and refused | 3.5, 4.9, 4.8; each refused |
 | `lane_market` at 70% of a ten-second burst: most staleness, s | 6.61, and rising once it was ready | 3.9; refused |
 
 Each pair ran alternately on one machine, but for the last row. The lane costs nothing at an ordinary load, and is the only

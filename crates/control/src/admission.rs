@@ -20,8 +20,9 @@ const CALM: Duration = Duration::from_secs(10);
 const AT_EASE: f64 = 0.5;
 /// Shorter epochs don't count as busy. They come back to back only because somebody has asked for them.
 const LONG_EPOCH: Duration = Duration::from_millis(50);
-/// A view that takes less of a thread than this is let in however busy the cluster is; and than this, without a second look.
-const NEGLIGIBLE: f64 = 0.03;
+/// A view that takes less of a thread than this is let in however busy the cluster is.
+const NEGLIGIBLE: f64 = 0.01;
+/// With less than this, it needs no second look.
 const SLIGHT: f64 = 0.15;
 /// One that takes this much, and is costly, strains the cluster.
 const HEAVY: f64 = 0.75;

@@ -33,7 +33,8 @@ pub(super) enum Lane {
     Small,
     /// One large one at a time.
     Large,
-    /// The same, of tiers that have outgrown their fan-in by half. An unfinished view's are never overdue.
+    /// The same, of tiers that have outgrown their fan-in by half. An unfinished view's are never overdue, and nor are
+    /// the largest runs, which come seldom and whose merge would slow the epochs for too long.
     Overdue,
 }
 
@@ -101,7 +102,7 @@ fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Vec<Arc<Run>>)> 
         let free: Vec<_> = runs.stored.iter().filter(|run| !contains(&runs.merging, run)).cloned().collect();
         let merges = match lane {
             Lane::Overdue if unfinished.contains(&id.relation) => return None,
-            Lane::Overdue => full_tiers(&free, 1.5),
+            Lane::Overdue => full_tiers(free.iter().filter(|run| run.size.rows < LARGE_ROWS), 1.5),
             Lane::Small | Lane::Large => due(&free, runs.merging.is_empty(), &live_bytes),
         };
         let inputs = merges.into_iter().find(in_lane)?;
@@ -123,7 +124,7 @@ fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -
         due.push(runs.to_vec());
     }
 
-    due.extend(full_tiers(runs, 1.0));
+    due.extend(full_tiers(runs.iter(), 1.0));
 
     // A small run can be all that keeps a large shared object alive.
     let strands = |run: &Arc<Run>| {
@@ -136,7 +137,7 @@ fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -
 }
 
 /// The tiers that have `times` their fan-in, the smallest first.
-fn full_tiers(runs: &[Arc<Run>], times: f64) -> Vec<Vec<Arc<Run>>> {
+fn full_tiers<'a>(runs: impl Iterator<Item = &'a Arc<Run>>, times: f64) -> Vec<Vec<Arc<Run>>> {
     let mut tiers = BTreeMap::<_, Vec<_>>::new();
     for run in runs {
         let fan_in = if run.size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
