@@ -175,6 +175,17 @@ def test_each_role_may_do_its_own_and_no_more(locked):
             rita.execute("SELECT * FROM t")
 
 
+def test_a_reader_may_subscribe_and_verify_until_it_is_dropped(locked):
+    locked.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    with connect(locked, "rita", "reads: ü") as rita:
+        assert rita.execute("VERIFY MATERIALIZED VIEW v").fetchall() == []
+        next(rows := rita.cursor().stream("SUBSCRIBE v"))
+        locked.sql("DROP USER rita", "INSERT INTO t VALUES (1)")
+        with refused("28P01"):
+            for _, weight, _ in rows:
+                assert weight == 0
+
+
 def test_a_transaction_doesnt_outlast_its_users_role(locked):
     locked.sql("ALTER USER will ROLE admin")
     with connect(locked, "will", "writes") as will:

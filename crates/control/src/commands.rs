@@ -81,6 +81,10 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let id = find(catalog, &name, Noun::Index).or_else(|_| find(catalog, &name, Noun::MaterializedView))?;
             Ok((vec![Definition::SetRateLimit(id, limit)], Outcome::default()))
         }
+        Command::Retain(id, asked) => {
+            let retention = catalog.retentions().get(&id).map_or(asked, |held| held.renewed(asked));
+            Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::Retain(id, retention))), Outcome::default()))
+        }
         Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
         Command::User(name, change) => change_user(catalog, name, change),
     }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::index::{Index, Supply, Want};
 use crate::plan::Plan;
 use crate::source::{Slot, Source, SourceState};
+use crate::subscription::Retention;
 use crate::user::User;
 
 /// A table's or view's identity. Ids only rise, so a view's is above those of all that it reads.
@@ -311,6 +312,8 @@ pub enum Definition {
     SetSlot(String, Option<Slot>),
     /// Adds, replaces or removes the user with this name.
     SetUser(String, Option<User>),
+    /// Has a relation's changes kept for subscribers.
+    Retain(RelationId, Retention),
 }
 
 /// The users' tables and views at one epoch. The built-in tables are not listed.
@@ -320,6 +323,7 @@ pub struct Catalog {
     slots: Arc<BTreeMap<String, Slot>>,
     next_id: RelationId,
     users: Arc<BTreeMap<String, User>>,
+    retentions: Arc<BTreeMap<RelationId, Retention>>,
 }
 
 /// What it takes to make one catalog from an earlier one.
@@ -344,6 +348,7 @@ impl Default for Catalog {
             slots: Arc::default(),
             next_id: RelationId::FIRST_OF_USERS,
             users: Arc::default(),
+            retentions: Arc::default(),
         }
     }
 }
@@ -398,6 +403,11 @@ impl Catalog {
         &self.users
     }
 
+    /// The leases of the relations that have had subscribers. Some may have lapsed.
+    pub fn retentions(&self) -> &BTreeMap<RelationId, Retention> {
+        &self.retentions
+    }
+
     /// Makes the change.
     pub fn apply(&mut self, definition: &Definition) {
         match definition {
@@ -406,7 +416,11 @@ impl Catalog {
                 self.relations.insert(*id, Arc::new(relation.clone()));
                 self.next_id = RelationId(id.0 + 1);
             }
-            Definition::Drop(id) => drop(self.relations.remove(id)),
+            Definition::Drop(id) => {
+                self.relations.remove(id);
+                Arc::make_mut(&mut self.retentions).remove(id);
+            }
+            Definition::Retain(id, retention) => _ = Arc::make_mut(&mut self.retentions).insert(*id, *retention),
             Definition::SetState(id, state) => {
                 let view = self.view_mut(*id);
                 view.state = state.clone();

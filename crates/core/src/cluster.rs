@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Noun, Relation, ViewState};
 use crate::expr::Selection;
 use crate::source::{Slot, SourceState};
+use crate::subscription::{News, Retention};
 use crate::user::{Role, UserChange};
 use crate::write::{Put, Write};
 use crate::{Addresses, Catalog, Epoch, Generation, Partition, RelationId, Result};
@@ -66,6 +67,11 @@ pub trait Snapshot: Send + Sync {
     ///
     /// Fails with `NOT_READY` for an unfinished view, and with its query's error for a view that has one.
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
+
+    /// A relation's changes from the epoch `since` to this one; or without, all its rows. It ends with progress to this one.
+    ///
+    /// Fails as [`Self::read`] does, and with `SNAPSHOT_TOO_OLD` if the changes are not retained.
+    async fn news(&self, relation: RelationId, since: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>>;
 
     /// How something is or would be run, in lines for people to read.
     fn explain(&self, subject: Subject) -> Vec<String>;
@@ -171,6 +177,8 @@ pub enum Command {
     Cancel(RelationId),
     /// Sets or lifts the rate limit of the view with this name.
     SetRateLimit(String, Option<u64>),
+    /// Begins or renews the keeping of a relation's changes. One that is gone is skipped.
+    Retain(RelationId, Retention),
     /// Commits an epoch that ends after this call.
     Flush,
     /// Stops or resumes commits while barriers go on, as a stalled store would. For drills; a recovery resumes them.
@@ -185,7 +193,7 @@ impl Command {
     /// The least role with which `user` may ask for it. A view can be built again, which a table can't.
     pub fn role(&self, user: &str) -> Role {
         match self {
-            Self::Flush => Role::Reader,
+            Self::Flush | Self::Retain(..) => Role::Reader,
             Self::User(name, UserChange::Alter(None, _)) if name == user => Role::Reader,
             Self::Create { relation, .. } if relation.noun() != Noun::Table => Role::Writer,
             Self::Drop { noun: Noun::Table, .. } | Self::Rename { noun: Noun::Table, .. } => Role::Admin,

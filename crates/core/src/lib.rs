@@ -13,6 +13,7 @@ pub mod index;
 pub mod ipc;
 pub mod plan;
 pub mod source;
+pub mod subscription;
 pub mod terms;
 pub mod user;
 pub mod write;

@@ -18,11 +18,12 @@ use seamline_core::{
     Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
     Scanner, SqlState, Upload, WorkerIndex, ipc,
 };
-use seamline_store::{ArrangementId, Block, Catalogs, Sorted, State, persevere};
+use seamline_store::{ArrangementId, Block, Catalogs, Milestone, Sorted, State, persevere};
 
 use crate::backfill::{Backfill, Pace, Progress};
 use crate::exchange::Exchange;
 use crate::graph::{Graphs, errors_of, rows_of};
+use crate::read::with_all_upstream;
 use crate::round::{Cargo, Delta, Rounds};
 use crate::scheduler::Scheduler;
 use crate::view::{Build, UpstreamScan, View};
@@ -150,6 +151,9 @@ impl Dataflow {
         for (id, block) in rounds.run(delta, cargo, &mut self.failed).await? {
             self.state.append(id, barrier.epoch, block);
         }
+        if barrier.commit {
+            self.keep_histories(barrier);
+        }
 
         self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
         self.keep_backlogs(barrier.epoch);
@@ -259,7 +263,9 @@ impl Dataflow {
         self.catalog.apply(definition);
         match *definition {
             Definition::Create(_, Relation { kind: Kind::PlainView(_), .. }) => {}
-            Definition::Rename(..) | Definition::RenameColumn(..) | Definition::Measure(..) => {}
+            // A subscriber resumes by name, and must not be given the changes of what was another relation then.
+            Definition::Rename(id, _) => self.state.end_history(rows_of(id)),
+            Definition::RenameColumn(..) | Definition::Measure(..) | Definition::Retain(..) => {}
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
             Definition::Drop(id) => self.remove(id),
             Definition::Supply(view, want, _) => self.resupply(view, want, None),
@@ -314,6 +320,23 @@ impl Dataflow {
         view.graph = self.graphs.get(&self.catalog, id);
     }
 
+    /// Has the state keep what subscribers may ask for, at the end of an epoch that is to be committed.
+    fn keep_histories(&mut self, barrier: &Barrier) {
+        let mut kept = BTreeMap::new();
+        for (&id, retention) in self.catalog.retentions() {
+            if barrier.at < retention.until && self.catalog.get(id).is_some_and(|relation| relation.is_ready()) {
+                let is_doubtful = with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
+                kept.insert(rows_of(id), (Milestone { at: barrier.at, is_doubtful }, retention.span));
+            }
+        }
+        self.state.keep_histories(barrier.epoch, &kept);
+    }
+
+    /// Whether it is a view for which this worker holds rows that may be errors.
+    fn may_fail(&self, id: RelationId) -> bool {
+        self.views.contains_key(&id) && !self.state.trace(errors_of(id)).is_blank()
+    }
+
     /// Has the state keep what the backfills have yet to see, at the end of `epoch`.
     fn keep_backlogs(&mut self, epoch: Epoch) {
         let mut after = BTreeMap::new();
@@ -361,8 +384,7 @@ impl Dataflow {
             let backfills = view.build.iter().flat_map(|build| &build.backfills);
             positions.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
         }
-        let failing =
-            self.views.keys().copied().filter(|&view| !self.state.trace(errors_of(view)).is_blank()).collect();
+        let failing = self.views.keys().copied().filter(|&view| self.may_fail(view)).collect();
         self.state.checkpoint(postcard::to_stdvec(&positions).expect("writing to memory").into(), failing)
     }
 

@@ -12,18 +12,16 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::{Read, Stored};
-use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, RelationId, Result, SqlState};
-use seamline_store::{ArrangementId, Key};
 
 use crate::access::Access;
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::pages::Lease;
 use crate::request::{Ask, Reply};
-use crate::selection::{PageRead, Selected, Selector};
-use crate::{Caller, Host, Request};
+use crate::selection::{PageRead, Selector};
+use crate::{Caller, Host, Request, serve};
 
 /// The most rows in a batch that a read returns.
 const BATCH_ROWS: usize = 8192;
@@ -36,26 +34,13 @@ pub async fn read(
     catalog: &Catalog,
     read: Read,
 ) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
-    let reader = Reader { host: host.clone(), caller: caller.clone() };
+    let reader = Reader::new(host, caller);
     let (mut graphs, partition_count) = (Graphs::default(), commit.ownership.partition_count());
-    if read.relation != RelationId::OFFSETS {
-        check_ready(catalog, read.relation)?;
-    }
-    for view in with_all_upstream(catalog, read.relation) {
-        catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
-        for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
-            let everything = Selector::new(&Selection::default(), &graphs.get(catalog, view).layouts[1], 1);
-            let mut errors = reader.pages(member, errors_of(view), everything, vec![0, 1]).boxed();
-            if let Some((errors, _)) = errors.try_next().await? {
-                let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
-                return Err(SqlState::new(state).error(message));
-            }
-        }
-    }
-
+    reader.check(commit, catalog, read.relation).await?;
     let Access { relation, selector, columns } = Access::best(catalog, &mut graphs, &read, partition_count);
     let stream_of = |owner: usize| {
-        let pages = reader.pages(&commit.members[owner], rows_of(relation), selector.clone(), columns.clone());
+        let member = &commit.members[owner];
+        let pages = reader.pages(member, PageRead::first(member, rows_of(relation), selector.clone(), columns.clone()));
         pages
             .map_ok(|(rows, lease)| stream::iter(copies(rows).inspect(move |_| _ = &lease).map(Ok)))
             .try_flatten()
@@ -73,15 +58,15 @@ pub async fn try_put(
     put: &Put,
 ) -> Result<()> {
     let Some(table) = catalog.get(put.table) else { return Ok(()) };
-    let (graph, reader) =
-        (Graphs::default().get(catalog, put.table), Reader { host: host.clone(), caller: caller.clone() });
+    let (graph, reader) = (Graphs::default().get(catalog, put.table), Reader::new(host, caller));
     if graph.layout().types().len() > table.columns.len() {
         return Ok(());
     }
     let keys = Changes::of(&put.rows, 1).project(&graph.layout().key_columns());
     let selector = Selector::default().among(Some(keys), graph.layout(), commit.ownership.partition_count());
     let read = |owner: usize| {
-        let pages = reader.pages(&commit.members[owner], rows_of(put.table), selector.clone(), Vec::new());
+        let member = &commit.members[owner];
+        let pages = reader.pages(member, PageRead::first(member, rows_of(put.table), selector.clone(), Vec::new()));
         pages.try_for_each(async |_| Ok(()))
     };
     try_join_all(owners(&selector, commit).into_iter().map(read)).await.map(drop)
@@ -125,7 +110,7 @@ fn check_source(table: &Relation) -> Result<()> {
 }
 
 /// A view fails if any that it is built on does. Those come first, as they are the cause.
-fn with_all_upstream(catalog: &Catalog, id: RelationId) -> BTreeSet<RelationId> {
+pub(crate) fn with_all_upstream(catalog: &Catalog, id: RelationId) -> BTreeSet<RelationId> {
     let (mut found, mut open) = (BTreeSet::new(), vec![id]);
     while let Some(id) = open.pop() {
         if found.insert(id) {
@@ -147,22 +132,36 @@ fn copies(rows: Changes) -> impl Iterator<Item = RecordBatch> {
 }
 
 #[derive(Clone)]
-struct Reader {
+pub(crate) struct Reader {
     host: Host,
     caller: Arc<dyn Caller>,
 }
 
 impl Reader {
+    pub fn new(host: &Host, caller: &Arc<dyn Caller>) -> Self {
+        Self { host: host.clone(), caller: caller.clone() }
+    }
+
+    /// Fails if the relation is not ready at `commit`, or if its query fails then.
+    pub async fn check(&self, commit: &Commit, catalog: &Catalog, relation: RelationId) -> Result<()> {
+        if relation != RelationId::OFFSETS {
+            check_ready(catalog, relation)?;
+        }
+        for view in with_all_upstream(catalog, relation) {
+            catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
+            for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
+                let everything = PageRead::first(member, errors_of(view), Selector::default(), vec![0, 1]);
+                if let Some((errors, _)) = self.pages(member, everything).boxed().try_next().await? {
+                    let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
+                    return Err(SqlState::new(state).error(message));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// A member's selected rows, in batches that aren't empty. A page is asked for only once the last has been taken.
-    fn pages(
-        &self,
-        member: &Member,
-        arrangement: ArrangementId,
-        selector: Selector,
-        columns: Vec<usize>,
-    ) -> impl Stream<Item = Result<(Changes, Lease)>> + use<> {
-        let first =
-            PageRead { manifest: member.manifest, arrangement, selector, columns, from: Key::default(), bytes: 0 };
+    pub fn pages(&self, member: &Member, first: PageRead) -> impl Stream<Item = Result<(Changes, Lease)>> + use<> {
         let reader = self.clone();
         let pages = stream::try_unfold(Some((Some(member.address.clone()), first)), move |next| {
             let reader = reader.clone();
@@ -170,7 +169,9 @@ impl Reader {
                 let Some((mut owner, mut read)) = next else { return Ok::<_, Error>(None) };
                 let lease = reader.host.pages.lease(reader.host.memory_bytes);
                 read.bytes = lease.bytes;
-                let page = reader.page(&mut owner, &read).await?;
+                let Reply::Read(page) = reader.ask(&mut owner, || Ask::Read(read.clone())).await? else {
+                    return Err(SqlState::INTERNAL.error("the wrong reply to a read"));
+                };
                 Ok(Some((
                     page.rows.map(|rows| (rows, lease)),
                     page.next.map(|from| (owner, PageRead { from, ..read })),
@@ -181,15 +182,13 @@ impl Reader {
     }
 
     /// Asks `owner`, and forgets it if it doesn't answer.
-    async fn page(&self, owner: &mut Option<String>, read: &PageRead) -> Result<Selected> {
+    pub async fn ask(&self, owner: &mut Option<String>, question: impl Fn() -> Ask) -> Result<Reply> {
         if let Some(address) = owner {
-            match self.caller.call(address, Request(Ask::Read(read.clone()))).await.map(|response| response.0) {
-                Ok(Reply::Read(page)) => return Ok(page),
-                Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a read")),
+            match self.caller.call(address, Request(question())).await {
                 Err(error) if error.state == SqlState::UNAVAILABLE => *owner = None,
-                Err(error) => return Err(error),
+                answer => return Ok(answer?.0),
             }
         }
-        read.clone().run(&self.host).await
+        Ok(serve(&self.host, Request(question())).await?.0)
     }
 }

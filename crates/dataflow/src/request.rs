@@ -6,15 +6,15 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use seamline_core::{Result, Scanner, SqlState};
-use seamline_store::persevere;
+use seamline_store::{History, persevere};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::run_on;
-use crate::selection::{PageRead, Selected};
+use crate::selection::{HistoryRead, PageRead, Selected};
 
-/// A page of a read, or a backfill's step.
+/// A part of a read, or a backfill's step.
 #[derive(Serialize, Deserialize)]
 pub struct Request(pub(crate) Ask);
 
@@ -26,12 +26,14 @@ pub struct Response(pub(crate) Reply);
 pub(crate) enum Ask {
     Step(Step),
     Read(PageRead),
+    History(HistoryRead),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Stepped(Stepped),
     Read(Selected),
+    History(Option<History>),
 }
 
 /// Reaches other workers.
@@ -45,6 +47,7 @@ pub trait Caller: Send + Sync {
 pub async fn serve(host: &Host, request: Request) -> Result<Response> {
     let reply = match request.0 {
         Ask::Read(read) => Reply::Read(read.run(host).await?),
+        Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {
             let lent = host.clone();
             Reply::Stepped(run_on(&host.background, async move { step.run(&lent).await }).await?)

@@ -6,8 +6,8 @@ use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::plan::SortKey;
-use seamline_core::{Changes, Extent, Partition, Result};
-use seamline_store::{ArrangementId, Block, Cut, Key, Layout, Rows, Sorted, Trace};
+use seamline_core::{Changes, Epoch, Extent, Member, Partition, Result};
+use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -154,6 +154,8 @@ impl Span {
 pub(crate) struct PageRead {
     pub manifest: Extent,
     pub arrangement: ArrangementId,
+    /// If it is of the changes from one commit to another, and not of the rows.
+    pub between: Option<(Epoch, Epoch)>,
     pub selector: Selector,
     pub columns: Vec<usize>,
     pub from: Key,
@@ -161,8 +163,25 @@ pub(crate) struct PageRead {
 }
 
 impl PageRead {
+    pub fn first(member: &Member, arrangement: ArrangementId, selector: Selector, columns: Vec<usize>) -> Self {
+        Self {
+            manifest: member.manifest,
+            arrangement,
+            between: None,
+            selector,
+            columns,
+            from: Key::default(),
+            bytes: 0,
+        }
+    }
+
     pub async fn run(self, host: &Host) -> Result<Selected> {
-        let Some(trace) = host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).cloned() else {
+        let manifest = host.store.manifest(self.manifest).await?;
+        let trace = match self.between {
+            Some((after, through)) => manifest.changes(self.arrangement, after, through),
+            None => manifest.traces.get(&self.arrangement).cloned(),
+        };
+        let Some(trace) = trace else {
             return Ok(Selected { rows: None, next: None });
         };
         let pool = match &self.selector.keys {
@@ -176,6 +195,23 @@ impl PageRead {
             Some(pool) => run_on(pool, page).await,
             None => page.await,
         }
+    }
+}
+
+/// A read of an arrangement's history, without the commits through `since`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HistoryRead {
+    pub manifest: Extent,
+    pub arrangement: ArrangementId,
+    pub since: Epoch,
+}
+
+impl HistoryRead {
+    pub async fn run(self, host: &Host) -> Result<Option<History>> {
+        Ok(host.store.manifest(self.manifest).await?.histories.get(&self.arrangement).map(|history| {
+            let later = history.commits.range(self.since.next()..).map(|(&epoch, &milestone)| (epoch, milestone));
+            History { floor: history.floor, commits: later.collect() }
+        }))
     }
 }
 

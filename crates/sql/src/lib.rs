@@ -20,6 +20,7 @@ mod scalar;
 mod statement;
 mod system;
 mod value;
+mod verify;
 mod write;
 mod written;
 
@@ -28,6 +29,7 @@ pub use explain::Explain;
 pub use parse::parse;
 pub use read::{Query, limit_reads};
 pub use scalar::SqlCompiler;
-pub use statement::{Context, Control, Description, Field, Parsed, Statement, TransactionMode};
+pub use statement::{Context, Control, Description, Field, Parsed, Statement, Subscription, TransactionMode};
 pub use value::{Element, Interval, Lists, Object, Type};
+pub use verify::Verification;
 pub use write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};

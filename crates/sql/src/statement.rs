@@ -10,13 +10,14 @@ use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::user::Role;
-use seamline_core::{Catalog, Epoch, Result};
+use seamline_core::{Catalog, Epoch, RelationId, Result};
 
 use crate::bind::{Binder, Parameter};
 use crate::explain::Explain;
 use crate::parse::Syntax;
 use crate::read::Query;
 use crate::value::Type;
+use crate::verify::Verification;
 use crate::write::{CopyIn, CopyStyle, Mutation};
 
 /// One statement, as syntax.
@@ -99,6 +100,27 @@ pub enum Control {
     Deallocate(Option<String>),
     /// `DISCARD ALL`.
     DiscardAll,
+    /// `FETCH`.
+    Fetch {
+        /// The cursor's name.
+        cursor: String,
+        /// How many rows, unless all.
+        count: Option<usize>,
+        /// How long to wait for them, as it is written.
+        timeout: Option<String>,
+    },
+    /// `CLOSE` of a cursor, or of all.
+    Close(Option<String>),
+}
+
+/// `SUBSCRIBE`.
+pub struct Subscription {
+    /// A table or a materialized view.
+    pub relation: RelationId,
+    /// The epoch at which the client has it, if at any.
+    pub since: Option<Epoch>,
+    /// An epoch and a weight, then the relation's columns.
+    pub fields: Vec<Field>,
 }
 
 /// What a session is to do.
@@ -109,8 +131,21 @@ pub enum Statement {
     Mutation(Mutation),
     /// Take rows from the client.
     CopyIn(CopyIn),
-    /// Send the client these rows, as the data of a `COPY`.
-    CopyOut(Query, CopyStyle),
+    /// Send the client the rows of this query or subscription, as the data of a `COPY`.
+    CopyOut(Box<Statement>, CopyStyle),
+    /// Follow a relation's changes.
+    Subscribe(Subscription),
+    /// Open a cursor.
+    Declare {
+        /// Its name.
+        name: String,
+        /// Whether it outlasts its transaction.
+        hold: bool,
+        /// A query or a subscription.
+        rows: Box<Statement>,
+    },
+    /// Compare a view with its query.
+    Verify(Verification),
     /// Pass this to the coordinator.
     Command(Command),
     /// Create a table that a connector feeds.
@@ -129,10 +164,20 @@ pub enum Statement {
 }
 
 impl Statement {
+    /// Whether it may run in a read-only transaction.
+    pub fn only_reads(&self) -> bool {
+        match self {
+            Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => true,
+            Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => true,
+            statement => matches!(statement, Self::Command(Command::Flush)),
+        }
+    }
+
     /// The least role with which `user` may run it. There is no default, so that no new statement goes unguarded.
     pub fn role(&self, user: &str) -> Role {
         match self {
             Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => Role::Reader,
+            Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => Role::Reader,
             Self::Mutation(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
             Self::CreateSource { .. } => Role::Admin,
             Self::Command(command) => command.role(user),
@@ -171,10 +216,14 @@ impl Parsed {
     /// Whether it has a query with a `FROM` that names anything.
     pub fn reads_relations(&self) -> bool {
         let any = |_: &_| ControlFlow::Break(());
-        match &*self.syntax {
-            Syntax::Query(query) | Syntax::CopyOut(query, _) => visit_relations(query, any).is_break(),
+        let syntax = match &*self.syntax {
+            Syntax::CopyOut(rows, _) | Syntax::Declare { rows, .. } => rows,
+            syntax => syntax,
+        };
+        match syntax {
+            Syntax::Query(query) => visit_relations(query, any).is_break(),
             Syntax::Insert(insert) => visit_relations(&insert.source, any).is_break(),
-            syntax => matches!(syntax, Syntax::ShowCreate(_)),
+            syntax => matches!(syntax, Syntax::ShowCreate(_) | Syntax::Subscribe(..) | Syntax::Verify(_)),
         }
     }
 
@@ -190,6 +239,8 @@ impl Parsed {
         let fields = match binder.statement(&self.syntax)? {
             Statement::Query(query) => Some(query.fields),
             Statement::Explain(_) => Some(Explain::fields()),
+            Statement::Subscribe(subscription) => Some(subscription.fields),
+            Statement::Verify(verification) => Some(verification.fields().to_vec()),
             _ => None,
         };
         let types = binder.parameter_types();

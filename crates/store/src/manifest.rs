@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Epoch, Extent, ObjectName, RelationId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use crate::history::History;
 use crate::run::{FETCHES_AT_ONCE, Hold, Listed, Run};
 use crate::{Bucket, Trace, persevere};
 
@@ -37,8 +38,10 @@ pub struct ArrangementId {
 pub struct Manifest {
     /// The arrangements that have any runs.
     pub traces: BTreeMap<ArrangementId, Trace>,
-    /// For those that unfinished views read, the changes of each epoch that some of them have yet to see.
+    /// The changes of each epoch that unfinished views have yet to see, or that are retained for subscribers.
     pub backlogs: BTreeMap<ArrangementId, Vec<(Epoch, Trace)>>,
+    /// For those that have subscribers, the commits that their backlogs fall into.
+    pub histories: BTreeMap<ArrangementId, History>,
     /// The worker's scan positions. They are stored here so that they can't commit apart from what they describe.
     pub scans: Bytes,
     /// The whole one that it was read on top of, if it was.
@@ -95,7 +98,7 @@ impl Scribe {
             }
         }
         let abridged = Abridged {
-            short: Manifest { traces, backlogs: manifest.backlogs.clone(), scans: manifest.scans.clone(), base: None },
+            short: Manifest { traces, backlogs: manifest.backlogs.clone(), histories: manifest.histories.clone(), scans: manifest.scans.clone(), base: None },
             long: long.iter().map(|(id, run)| (*id, run.listed.get().expect("just listed").0)).collect(),
             base: base.map(|(extent, _)| (*extent, changed)),
         };
@@ -110,6 +113,14 @@ impl Scribe {
 }
 
 impl Manifest {
+    /// What the commits later than `after` and through `through` did to an arrangement with a history, if anything.
+    pub fn changes(&self, id: ArrangementId, after: Epoch, through: Epoch) -> Option<Trace> {
+        let (after, backlog) = (self.histories.get(&id)?.last_through(after), self.backlogs.get(&id)?);
+        let [first, end] = [after, through].map(|bound| backlog.partition_point(|(epoch, _)| *epoch <= bound));
+        let runs = backlog.get(first..end)?.iter().flat_map(|(_, trace)| trace.runs.clone());
+        Some(Trace { runs: runs.collect(), ..backlog.first()?.1.blank() })
+    }
+
     pub(crate) async fn read(bucket: &Bucket, extent: Extent) -> Result<Self> {
         let Abridged { short: mut manifest, mut long, base } = bucket.get_document(extent).await?;
         if let Some((base, changed)) = base {

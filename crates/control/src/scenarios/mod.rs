@@ -270,6 +270,7 @@ impl Story {
                 Definition::Supply(id, _, Supply::Shared(index)) => format!(" {}:shares{}", name(id), index.0),
                 Definition::Supply(id, _, Supply::Private) => format!(" {}:private", name(id)),
                 Definition::Supply(id, ..) => format!(" {}:own", name(id)),
+                Definition::Retain(id, _) => format!(" retain:{}", id.0),
                 Definition::SetUser(name, _) => format!(" user:{name}"),
                 Definition::Drop(id) => format!(" -{}", name(id)),
                 Definition::SetState(id, state) => format!(" {}:{}", name(id), describe(state)),

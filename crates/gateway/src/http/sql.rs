@@ -86,6 +86,9 @@ impl Answer {
             let interrupt = Interrupt::new(Default::default(), session.settings().statement_timeout());
             let outcome = match session.execute(&statement, Vec::new(), &interrupt).await? {
                 Response::Done(tag) => Outcome { tag, ..Outcome::default() },
+                Response::Rows(rows) if rows.is_endless => {
+                    return Err(SqlState::NOT_SUPPORTED.error("SUBSCRIBE needs a PostgreSQL client, such as psql"));
+                }
                 Response::Rows(rows) => {
                     interrupt.guard(self.fetch(rows, statement.tag(), limit.unwrap_or(usize::MAX))).await?
                 }

@@ -144,10 +144,16 @@ impl Connection<'_> {
                 self.wire.send(ParameterDescription::new(statement.parameters.iter().map(|&(oid, _)| oid).collect()));
                 statement.fields.as_ref().map(|fields| results::describe(fields, &vec![Format::Text; fields.len()]))
             }
-            TARGET_TYPE_BYTE_PORTAL => {
-                let portal = self.prepared.portals.get(&name).ok_or_else(|| no_portal(&name))?;
-                portal.statement.fields.as_ref().map(|fields| results::describe(fields, &portal.formats))
-            }
+            TARGET_TYPE_BYTE_PORTAL => match self.prepared.portals.get(&name) {
+                Some(portal) => {
+                    portal.statement.fields.as_ref().map(|fields| results::describe(fields, &portal.formats))
+                }
+                // To drivers, a cursor is a portal.
+                None => {
+                    let fields = self.session.cursors().fields(&name).map_err(|_| no_portal(&name))?;
+                    Some(results::describe(fields, &vec![Format::Text; fields.len()]))
+                }
+            },
             _ => return Err(violation("invalid target of Describe")),
         };
         match rows {

@@ -80,6 +80,9 @@ async fn stream(
             }
         }
         sent += batch.num_rows();
+        if rows.is_endless {
+            wire.flush().await?;
+        }
     }
     Ok(sent)
 }

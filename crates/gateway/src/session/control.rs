@@ -22,7 +22,15 @@ impl Session {
         match *control {
             Control::Show(ref name) => return self.show(name),
             Control::Set { ref name, ref value, local } => self.settings_mut().set(name, value.as_deref(), local)?,
-            Control::ResetAll | Control::DiscardAll => self.settings_mut().reset_all(),
+            Control::ResetAll => self.settings_mut().reset_all(),
+            Control::DiscardAll => {
+                self.settings_mut().reset_all();
+                self.cursors.close(None)?;
+            }
+            Control::Fetch { ref cursor, count, ref timeout } => {
+                return self.cursors.fetch(cursor, count, timeout.as_deref()).map(Response::Rows);
+            }
+            Control::Close(ref cursor) => self.cursors.close(cursor.as_deref())?,
             Control::Save(_) | Control::Release(_) | Control::RollbackTo(_) if self.block() == Block::Outside => {
                 return Err(NO_ACTIVE_TRANSACTION.error("savepoints can only be used in transaction blocks"));
             }

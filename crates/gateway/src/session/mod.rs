@@ -6,10 +6,12 @@
 mod control;
 mod create_source;
 mod create_view;
+mod cursors;
 mod held;
 mod interrupt;
 mod rows;
 mod settings;
+mod subscribe;
 mod transaction;
 
 use std::sync::Arc;
@@ -19,11 +21,12 @@ use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result, SqlState};
-use seamline_sql::{Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Parsed, Query, Statement, Type};
+use seamline_sql::{Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Parsed, Statement, Type};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::cursors::Cursors;
 use self::held::{Change, refusal};
 pub use self::interrupt::Interrupt;
 pub use self::rows::Rows;
@@ -66,6 +69,7 @@ pub struct Session {
     settings: Arc<Settings>,
     /// Begun by the first statement that needs one.
     transaction: Option<Transaction>,
+    cursors: Cursors,
     /// A snapshot that is newer than all that the client has sent, and so serves until it sends more.
     recent: Option<Arc<dyn Snapshot>>,
 }
@@ -73,11 +77,24 @@ pub struct Session {
 impl Session {
     pub fn new(gateway: &Gateway, login: Login, settings: Settings, notices: mpsc::UnboundedSender<Notice>) -> Self {
         let (cluster, queries) = (gateway.cluster.clone(), gateway.queries.clone());
-        Self { cluster, queries, login, notices, settings: Arc::new(settings), transaction: None, recent: None }
+        Self {
+            cluster,
+            queries,
+            login,
+            notices,
+            settings: Arc::new(settings),
+            transaction: None,
+            cursors: Cursors::default(),
+            recent: None,
+        }
     }
 
     pub fn settings(&self) -> &Settings {
         &self.settings
+    }
+
+    pub fn cursors(&self) -> &Cursors {
+        &self.cursors
     }
 
     pub fn block(&self) -> Block {
@@ -93,7 +110,11 @@ impl Session {
     pub async fn describe(&mut self, parsed: &Parsed, given: Vec<Option<Type>>) -> Result<Description> {
         self.admit(parsed)?;
         if let Some(control) = parsed.control() {
-            let fields = if let Control::Show(name) = control { Some(control::fields_of_show(name)) } else { None };
+            let fields = match control {
+                Control::Show(name) => Some(control::fields_of_show(name)),
+                Control::Fetch { cursor, .. } => Some(self.cursors.fields(cursor)?.to_vec()),
+                _ => None,
+            };
             return Ok(Description { parameters: given.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields });
         }
         let (snapshot, parsed) = (self.snapshot().await?, parsed.clone());
@@ -114,16 +135,16 @@ impl Session {
         let (statement, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
         self.recent = None;
         match statement {
-            Statement::Query(query) => return Ok(Response::Rows(self.read(query, snapshot, interrupt).await?)),
-            Statement::Explain(mut explain) => {
-                if let Explain::View(view) = &mut explain {
-                    self.apply_settings(view);
-                }
-                let query = explain.into_query(&*snapshot)?;
-                return Ok(Response::Rows(self.read(query, snapshot, interrupt).await?));
+            Statement::Query(_) | Statement::Explain(_) | Statement::Subscribe(_) | Statement::Verify(_) => {
+                return Ok(Response::Rows(self.read(statement, snapshot, interrupt).await?));
             }
-            Statement::CopyOut(query, style) => {
-                return Ok(Response::CopyOut(self.read(query, snapshot, interrupt).await?, style));
+            Statement::CopyOut(rows, style) => {
+                return Ok(Response::CopyOut(self.read(*rows, snapshot, interrupt).await?, style));
+            }
+            Statement::Declare { name, hold, rows } => {
+                self.cursors.admit(&name, hold || self.block() == Block::Open)?;
+                let rows = self.read(*rows, snapshot, interrupt).await?;
+                self.cursors.declare(name, hold, rows);
             }
             Statement::Mutation(mutation) => {
                 let (write, claim) =
@@ -159,7 +180,26 @@ impl Session {
         Ok(Response::Done(tag.into()))
     }
 
-    async fn read(&mut self, query: Query, snapshot: Arc<dyn Snapshot>, interrupt: &Interrupt) -> Result<Rows> {
+    /// Starts a statement that returns rows.
+    async fn read(&mut self, statement: Statement, snapshot: Arc<dyn Snapshot>, interrupt: &Interrupt) -> Result<Rows> {
+        let query = match statement {
+            Statement::Query(query) => query,
+            Statement::Explain(mut explain) => {
+                if let Explain::View(view) = &mut explain {
+                    self.apply_settings(view);
+                }
+                explain.into_query(&*snapshot)?
+            }
+            Statement::Subscribe(subscription) => return interrupt.guard(self.subscribe(subscription, snapshot)).await,
+            Statement::Verify(verification) => {
+                let fields = verification.fields().to_vec();
+                let (verdict, batches) =
+                    interrupt.guard(self.evaluate(verification.run(self.cluster.clone(), snapshot))).await?;
+                self.notice(verdict);
+                return Ok(Rows::new(fields, batches, None));
+            }
+            _ => unreachable!("nothing else returns rows"),
+        };
         let fields = query.fields().to_vec();
         let batches = interrupt.guard(self.evaluate(query.run(self.cluster.clone(), snapshot))).await?;
         let expires = self.transaction().pin.as_ref().map(|pin| pin.expires);
@@ -190,6 +230,7 @@ impl Session {
 
     /// Ends a request that had no error.
     pub fn end_request(&mut self) {
+        self.cursors.end_request();
         if self.block() == Block::Outside {
             self.commit();
         }
@@ -198,6 +239,7 @@ impl Session {
     /// Takes note of an error. Returns a warning if the client may wrongly think that it undid earlier statements.
     pub fn fail(&mut self, error: &Error) -> Option<String> {
         COUNTERS.errors.get_or_create(&[("sqlstate", error.state.as_str().into())]).inc();
+        self.cursors.fail();
         if self.block() == Block::Outside {
             return self.roll_back();
         }
@@ -217,11 +259,13 @@ impl Session {
 
     fn commit(&mut self) {
         self.transaction = None;
+        self.cursors.commit();
         self.settings_mut().end_transaction();
     }
 
     /// Ends the transaction, and says what of it can't be undone.
     fn roll_back(&mut self) -> Option<String> {
+        self.cursors.roll_back();
         let transaction = self.transaction.take()?;
         self.settings = transaction.settings_before.clone();
         transaction.not_undone()
@@ -268,10 +312,7 @@ impl Session {
         self.login.require(snapshot.catalog(), role)?;
         let held = &mut self.transaction().held;
         held.role = held.role.max(Some(role));
-        if !matches!(
-            statement,
-            Statement::Query(_) | Statement::Explain(_) | Statement::CopyOut(..) | Statement::Command(Command::Flush)
-        ) {
+        if !statement.only_reads() {
             self.transaction().allow_write(tag)?;
         }
         Ok((statement, snapshot))
@@ -352,7 +393,7 @@ impl Session {
 pub fn counted(tag: &str, rows: u64) -> String {
     match tag {
         "INSERT" => format!("INSERT 0 {rows}"),
-        "SELECT" | "UPDATE" | "DELETE" | "COPY" => format!("{tag} {rows}"),
+        "SELECT" | "UPDATE" | "DELETE" | "COPY" | "FETCH" => format!("{tag} {rows}"),
         _ => tag.into(),
     }
 }

@@ -16,6 +16,8 @@ use crate::guard::joined;
 /// Rows on their way to a client. Dropping them stops the query.
 pub struct Rows {
     pub fields: Vec<Field>,
+    /// Whether they never end, and so must be sent as they come.
+    pub is_endless: bool,
     /// What is left of the batch being handed over.
     rest: Option<RecordBatch>,
     batches: mpsc::Receiver<RecordBatch>,
@@ -45,18 +47,20 @@ impl Rows {
                 () = until(expires) => Err(too_old()),
             }
         });
-        Self { fields, rest: None, batches, query: Some(AbortOnDropHandle::new(query)) }
+        Self { fields, is_endless: false, rest: None, batches, query: Some(AbortOnDropHandle::new(query)) }
     }
 
-    /// The next rows, at most `limit`; none once all have been given.
+    /// The next rows, at most `limit`; none once all have been given. It is safe to cancel.
     pub async fn next(&mut self, limit: usize) -> Result<Option<RecordBatch>> {
         let batch = match self.rest.take() {
             Some(rest) => Some(rest),
             None => self.batches.recv().await,
         };
         let Some(batch) = batch else {
-            if let Some(query) = self.query.take() {
-                joined(query.await)?;
+            if let Some(query) = &mut self.query {
+                let outcome = query.await;
+                self.query = None;
+                joined(outcome)?;
             }
             return Ok(None);
         };

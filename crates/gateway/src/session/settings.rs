@@ -40,6 +40,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("default_transaction_read_only", "off", Domain::Boolean),
     ("share_indexes", "on", Domain::Boolean),
     ("statement_timeout", "0", Domain::Duration),
+    ("subscribe_retention", "10min", Domain::Duration),
     ("transaction_timeout", "10min", Domain::Duration),
     // What drivers and tools send or ask for.
     ("application_name", "", Domain::Any),
@@ -187,6 +188,10 @@ impl Settings {
         duration(self.value("statement_timeout")).filter(|timeout| !timeout.is_zero())
     }
 
+    pub fn subscribe_retention(&self) -> Duration {
+        duration(self.value("subscribe_retention")).expect("checked as it was set")
+    }
+
     pub fn transaction_timeout(&self) -> Option<Duration> {
         duration(self.value("transaction_timeout")).filter(|timeout| !timeout.is_zero())
     }
@@ -231,7 +236,7 @@ const MILLISECONDS_IN: [(&str, u32); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
 /// A number with a unit, which is milliseconds if left out.
-fn duration(text: &str) -> Option<Duration> {
+pub fn duration(text: &str) -> Option<Duration> {
     let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic()).unwrap_or(text.len()));
     let scale = if unit.is_empty() { 1 } else { MILLISECONDS_IN.iter().find(|(name, _)| *name == unit)?.1 };
     let milliseconds = (number.trim().parse::<f64>().ok()? * f64::from(scale)).round();

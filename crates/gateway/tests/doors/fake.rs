@@ -17,6 +17,7 @@ use seamline_core::cluster::{
     Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, Subject,
     ViewStatus,
 };
+use seamline_core::subscription::News;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
 use seamline_gateway::{Gateway, Port};
@@ -45,6 +46,8 @@ pub struct State {
     /// What writes fail with.
     pub write_failure: Option<SqlState>,
     pub panic_on_snapshot: bool,
+    /// The view whose reads fail, and how.
+    pub failing: Option<(RelationId, SqlState)>,
     /// For each producer, how many streams it has opened and its last offset.
     producers: HashMap<String, (u32, u64)>,
 }
@@ -168,6 +171,10 @@ struct FakeSnapshot {
 
 #[async_trait]
 impl Snapshot for FakeSnapshot {
+    async fn news(&self, _: RelationId, _: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>> {
+        Err(SqlState::NOT_SUPPORTED.error("it keeps no history"))
+    }
+
     fn explain(&self, _: Subject) -> Vec<String> {
         Vec::new()
     }
@@ -190,6 +197,9 @@ impl Snapshot for FakeSnapshot {
 
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<arrow::array::RecordBatch>>>> {
         assert!(read.selection.filter.is_none(), "the fake can't filter");
+        if let Some((_, state)) = self.fake.state().failing.filter(|(view, _)| *view == read.relation) {
+            return Err(state.error("a planted error"));
+        }
         let puts = self.puts.iter().filter(|put| put.table == read.relation);
         let batches: Vec<_> = puts.map(|put| Ok(put.rows.project(&read.columns)?)).collect();
         Ok(vec![stream::iter(batches).boxed()])

@@ -1,7 +1,7 @@
 use seamline_core::SqlState;
 use seamline_core::catalog::{Definition, Placement, ViewState};
 
-use crate::fake::{Fake, eventually};
+use crate::fake::{Client, Fake, eventually};
 
 const TABLE: &str = "CREATE TABLE t (k int)";
 const CREATE: &str = "CREATE MATERIALIZED VIEW v AS SELECT k FROM t";
@@ -80,4 +80,39 @@ async fn a_view_takes_the_settings_of_its_session() {
     client.rows("SET backfill_rate_limit = DEFAULT; CREATE MATERIALIZED VIEW w AS SELECT k FROM t").await;
     let view = |name| fake.state().catalog.find(name).unwrap().1.view().unwrap().clone();
     assert_eq!((view("v").rate_limit, view("v").placement, view("w").rate_limit), (Some(0), Placement::Other, None));
+}
+
+/// A ready view of `query` over `t`, which has the rows `stored` whatever `t` has.
+async fn planted(upstream: &str, query: &str, stored: &str) -> (Fake, Client) {
+    let (fake, client) = Fake::start(&format!(
+        "{TABLE}; INSERT INTO t VALUES {upstream}; CREATE TABLE rows (k int); INSERT INTO rows VALUES {stored};
+         SET background_ddl = true; CREATE MATERIALIZED VIEW v AS {query}"
+    ))
+    .await;
+    let view = fake.id_of("v").unwrap();
+    fake.state().puts.last_mut().unwrap().table = view;
+    fake.define(Definition::SetState(view, READY));
+    (fake, client)
+}
+
+#[tokio::test]
+async fn verify_counts_each_row_that_differs() {
+    let (_, client) = planted("(1), (2), (2), (3), (NULL)", "SELECT k + 1 AS k FROM t", "(2), (3), (9), (NULL)").await;
+    let mut rows = client.rows("VERIFY MATERIALIZED VIEW v").await;
+    rows.sort();
+    assert_eq!(rows, ["0|1|NULL|4", "1|0|NULL|9", "1|2|NULL|3"]);
+    client.notice("DIFFERS").await;
+}
+
+#[tokio::test]
+async fn verify_reports_an_error_that_only_the_view_or_only_its_query_has() {
+    let (_, client) = planted("(1), (0)", "SELECT 1 / k AS k FROM t", "(1)").await;
+    assert_eq!(client.rows("VERIFY MATERIALIZED VIEW v").await, ["0|1|22012: division by zero|NULL"]);
+
+    let (fake, client) = planted("(1)", "SELECT 1 / k AS k FROM t", "(1)").await;
+    let view = fake.id_of("v").unwrap();
+    fake.state().failing = Some((view, SqlState::OUT_OF_RANGE));
+    assert_eq!(client.rows("VERIFY MATERIALIZED VIEW v").await, ["1|0|22003: a planted error|NULL"]);
+    fake.state().failing = Some((view, SqlState::UNAVAILABLE));
+    assert_eq!(client.error("VERIFY MATERIALIZED VIEW v").await, "57P03");
 }

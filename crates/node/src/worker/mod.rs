@@ -219,7 +219,8 @@ impl Shared {
         {
             seamline_dataflow::list_wants(&self.snapshots.latest().await?.catalog, view);
         }
-        let can_be_repeated = matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_));
+        let can_be_repeated =
+            matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_) | Command::Retain(..));
         match self.leader()?.ask(|ticket| ToLeader::Command(ticket, command)).await? {
             Some(FromLeader::Outcome(_, outcome)) => outcome,
             _ if can_be_repeated => Err(recovering()),

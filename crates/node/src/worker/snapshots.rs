@@ -17,6 +17,7 @@ use seamline_control::{Horizon, Reads};
 use seamline_core::catalog::Kind;
 use seamline_core::cluster::{Read, Snapshot, Stored, Subject};
 use seamline_core::index::Want;
+use seamline_core::subscription::News;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState};
 use seamline_dataflow::{Caller, Host, explain, list_wants};
@@ -161,6 +162,18 @@ pub(super) struct Pinned {
     pin: Arc<Pin>,
 }
 
+impl Pinned {
+    /// The same stream, which keeps the commit pinned.
+    fn pinning<T: Send + 'static>(&self, stream: BoxStream<'static, Result<T>>) -> BoxStream<'static, Result<T>> {
+        let (pin, epoch) = (self.pin.clone(), self.commit.epoch);
+        let judge = move |error| {
+            let pin = pin.clone();
+            async move { pin.snapshots.judge(epoch, error).await }
+        };
+        stream.or_else(judge).boxed()
+    }
+}
+
 #[async_trait]
 impl Snapshot for Pinned {
     fn epoch(&self) -> Epoch {
@@ -179,15 +192,13 @@ impl Snapshot for Pinned {
         let (snapshots, epoch) = (&self.pin.snapshots, self.commit.epoch);
         let reading = seamline_dataflow::read(&snapshots.host, &snapshots.caller, &self.commit, &self.catalog, read);
         let streams = reading.or_else(|error| snapshots.judge(epoch, error)).await?;
-        let pinned = |stream: BoxStream<'static, _>| {
-            let pin = self.pin.clone();
-            let judge = move |error| {
-                let pin = pin.clone();
-                async move { pin.snapshots.judge(epoch, error).await }
-            };
-            stream.or_else(judge).boxed()
-        };
-        Ok(streams.into_iter().map(pinned).collect())
+        Ok(streams.into_iter().map(|stream| self.pinning(stream)).collect())
+    }
+
+    async fn news(&self, relation: RelationId, since: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>> {
+        let Snapshots { host, caller, .. } = &*self.pin.snapshots;
+        let reading = seamline_dataflow::news(host, caller, &self.commit, &self.catalog, relation, since);
+        Ok(self.pinning(reading.or_else(|error| self.pin.snapshots.judge(self.commit.epoch, error)).await?))
     }
 
     fn explain(&self, subject: Subject) -> Vec<String> {

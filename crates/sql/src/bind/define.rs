@@ -175,7 +175,7 @@ impl Binder<'_> {
         Ok(Statement::CreateView(Command::Create { relation, if_not_exists: new.if_not_exists }))
     }
 
-    fn existing(&self, name: &ObjectName) -> Result<(RelationId, &Arc<Relation>)> {
+    pub(super) fn existing(&self, name: &ObjectName) -> Result<(RelationId, &Arc<Relation>)> {
         let name = self.own_name(name)?;
         let missing = || SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"));
         self.context.catalog.find(&name).ok_or_else(missing)

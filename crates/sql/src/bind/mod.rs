@@ -23,6 +23,7 @@ mod select;
 mod sets;
 mod signature;
 mod subquery;
+mod watch;
 mod window;
 
 use std::time::SystemTime;
@@ -159,10 +160,14 @@ impl<'a> Binder<'a> {
                 self.add_defaults(&mut target)?;
                 Statement::CopyIn(CopyIn { target, style })
             }
-            Syntax::CopyOut(query, options) => {
-                let table = self.query(query).and_then(|table| self.with_names(table))?;
-                Statement::CopyOut(self.finish(table), copy::style(options)?)
+            Syntax::CopyOut(rows, options) => {
+                Statement::CopyOut(Box::new(self.statement(rows)?), copy::style(options)?)
             }
+            Syntax::Subscribe(name, since) => Statement::Subscribe(self.subscribe(name, since.as_deref())?),
+            Syntax::Declare { name, hold, rows } => {
+                Statement::Declare { name: name.clone(), hold: *hold, rows: Box::new(self.statement(rows)?) }
+            }
+            Syntax::Verify(name) => Statement::Verify(self.verify(name)?),
             Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {
                 let relation = if columns.is_empty() && constraints.is_empty() && !source.is_empty() {
                     let kind = Kind::Table { key: Vec::new() };

@@ -2,6 +2,7 @@
 //! a clause that we don't honour can't slip by in a field that we didn't look at.
 
 mod control;
+mod cursor;
 mod define;
 mod tokens;
 mod user;
@@ -26,8 +27,8 @@ const MAX_RECURSION: usize = 200;
 const MAX_NAME_BYTES: usize = 63;
 
 /// The first words of PostgreSQL's statements. One of these that we can't read is unsupported, not misspelt.
-const VERBS: &str = "alter analyze call checkpoint close cluster comment create declare discard do drop execute explain \
-    fetch grant import listen load lock merge move notify prepare reassign refresh reindex revoke \
+const VERBS: &str = "alter analyze call checkpoint cluster comment create discard do drop execute explain \
+    grant import listen load lock merge move notify prepare reassign refresh reindex revoke \
     security table truncate unlisten vacuum";
 
 /// Words that `sqlparser` lets pass as names, where PostgreSQL's parser would have stopped.
@@ -53,7 +54,16 @@ pub enum Syntax {
         constraints: Vec<TableConstraint>,
         source: Vec<(String, Secret)>,
     },
-    CopyOut(Box<ast::Query>, Vec<(String, Option<String>)>),
+    /// Of a query or a subscription.
+    CopyOut(Box<Syntax>, Vec<(String, Option<String>)>),
+    Subscribe(ObjectName, Option<Box<ast::Expr>>),
+    Declare {
+        name: String,
+        hold: bool,
+        /// A query or a subscription.
+        rows: Box<Syntax>,
+    },
+    Verify(ObjectName),
     CreateView(NewView),
     CreateIndex(NewIndex),
     /// Of a query, or of the creation of a view or an index.
@@ -164,6 +174,12 @@ impl<'a> Reader<'a> {
                 }
             }
             _ if self.eat("copy") => ("COPY", self.copy()?),
+            "subscribe" => ("SUBSCRIBE", self.rows()?),
+            _ if self.eat("declare") => ("DECLARE CURSOR", self.declare()?),
+            _ if self.eat("fetch") => ("FETCH", Syntax::Control(self.fetch()?)),
+            _ if self.eat("close all") => ("CLOSE CURSOR ALL", Syntax::Control(Control::Close(None))),
+            _ if self.eat("close") => ("CLOSE CURSOR", Syntax::Control(Control::Close(Some(self.identifier()?)))),
+            _ if self.eat("verify materialized view") => ("VERIFY", Syntax::Verify(self.name()?)),
             _ if self.eat("flush") => ("FLUSH", Syntax::Command(Command::Flush)),
             _ if self.eat("create table") => ("CREATE TABLE", self.create_table()?),
             _ if let Some(replace) = self.eat_create("materialized view") => {
@@ -240,9 +256,9 @@ impl<'a> Reader<'a> {
 
     fn copy(&mut self) -> Result<Syntax> {
         let query = if self.parser.consume_token(&Token::LParen) {
-            self.with(|parser| {
-                parser.parse_query().and_then(|query| parser.expect_token(&Token::RParen).and(Ok(query)))
-            })?
+            let rows = self.rows()?;
+            self.with(|parser| parser.expect_token(&Token::RParen))?;
+            rows
         } else {
             let (table, columns) = (self.name()?, self.column_list()?);
             if self.eat("from stdin") {
@@ -253,10 +269,10 @@ impl<'a> Reader<'a> {
             } else {
                 Vec::from_iter(columns.iter().map(Ident::to_string)).join(", ")
             };
-            reparse(&format!("SELECT {list} FROM {table}"), |parser| parser.parse_query())?
+            Syntax::Query(reparse(&format!("SELECT {list} FROM {table}"), |parser| parser.parse_query())?)
         };
         match self.word(0).as_deref() {
-            _ if self.eat("to stdout") => Ok(Syntax::CopyOut(query, self.copy_options()?)),
+            _ if self.eat("to stdout") => Ok(Syntax::CopyOut(Box::new(query), self.copy_options()?)),
             Some("to" | "from") => Err(unsupported("COPY with a file or a program (psql's \\copy takes a file)")),
             _ => Err(self.unexpected()),
         }

@@ -20,6 +20,7 @@ use seamline_core::cluster::{
 use seamline_core::expr::{Compiler, Expr, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::plan::{Aggregate, JoinKind, Plan, Ranking, SortKey};
+use seamline_core::subscription::News;
 use seamline_core::write::{Action, Edit, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState, terms};
 use seamline_sql::SqlCompiler;
@@ -297,6 +298,10 @@ fn aggregate(rows: &RecordBatch, groups: &[Vec<usize>], call: Aggregate) -> Arra
 
 #[async_trait]
 impl Snapshot for Memory {
+    async fn news(&self, _: RelationId, _: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>> {
+        Err(SqlState::NOT_SUPPORTED.error("it keeps no history"))
+    }
+
     fn explain(&self, _: Subject) -> Vec<String> {
         Vec::new()
     }

@@ -1,4 +1,4 @@
-//! An arrangement's latest changes, kept apart epoch by epoch for the flows that have yet to see them.
+//! An arrangement's latest changes, kept apart epoch by epoch for the flows and the subscribers that have yet to see them.
 //!
 //! They are the very blocks that were appended, so keeping them costs nothing until a flush. Those that are still wanted
 //! then go to the bucket with it, and are never merged.

@@ -17,7 +17,7 @@ use super::writer::Errand;
 use super::{Arrangement, Shared};
 use crate::manifest::Scribe;
 use crate::run::Run;
-use crate::{ArrangementId, Manifest};
+use crate::{ArrangementId, History, Manifest};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
@@ -29,6 +29,7 @@ pub(super) struct Checkpoint {
     /// Those that existed at its epoch.
     pub arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
     pub backlogs: BTreeMap<ArrangementId, Backlog>,
+    pub histories: BTreeMap<ArrangementId, History>,
     pub scans: Bytes,
     pub failing: Vec<RelationId>,
     pub done: oneshot::Sender<Upload>,
@@ -92,12 +93,12 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
 }
 
 async fn write_manifest(shared: &Shared, scribe: &mut Scribe, checkpoint: Checkpoint) -> Result<()> {
-    let Checkpoint { arrangements, backlogs, scans, failing, done } = checkpoint;
+    let Checkpoint { arrangements, backlogs, histories, scans, failing, done } = checkpoint;
     let traces =
         arrangements.iter().map(|(id, arrangement)| (*id, arrangement.trace(arrangement.runs.lock().stored.clone())));
     let traces = traces.filter(|(_, trace)| !trace.is_blank()).collect();
-    let manifest =
-        Manifest { traces, backlogs: backlogs.iter().map(|(id, it)| (*id, it.traces())).collect(), scans, base: None };
+    let backlogs = backlogs.iter().map(|(id, it)| (*id, it.traces())).collect();
+    let manifest = Manifest { traces, backlogs, histories, scans, base: None };
 
     let store = &shared.objects.store;
     let extent = scribe.write(&manifest, store.bucket(), || shared.objects.next_name()).await?;

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -28,7 +29,7 @@ use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 use self::writer::Objects;
 use crate::run::Run;
-use crate::{ArrangementId, Block, Layout, Manifest, Store, Trace, joined};
+use crate::{ArrangementId, Block, History, Layout, Manifest, Milestone, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +57,7 @@ const MAX_EPOCHS_IN_MEMORY: u32 = 16;
 pub struct State {
     shared: Arc<Shared>,
     backlogs: BTreeMap<ArrangementId, Backlog>,
+    histories: BTreeMap<ArrangementId, History>,
     /// Its length is bounded by the push-back on [`State::unflushed_bytes`].
     flushes: mpsc::UnboundedSender<Flush>,
     fresh_bytes: u64,
@@ -133,7 +135,15 @@ impl State {
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), prompt);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Overdue), prompt);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), background);
-        Self { shared, backlogs: BTreeMap::new(), flushes, fresh_bytes: 0, fresh_epochs: 0, tasks }
+        Self {
+            shared,
+            backlogs: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            flushes,
+            fresh_bytes: 0,
+            fresh_epochs: 0,
+            tasks,
+        }
     }
 
     /// Adds an empty arrangement.
@@ -155,6 +165,9 @@ impl State {
             assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
             arrangement.runs.lock().stored.extend(runs(trace));
         }
+        for (&id, history) in &manifest.histories {
+            self.histories.entry(id).or_default().join(history);
+        }
         for (&id, epochs) in &manifest.backlogs {
             for (epoch, trace) in epochs {
                 let backlog = self.backlogs.entry(id).or_insert_with(|| Backlog::new(trace.layout.clone()));
@@ -172,6 +185,7 @@ impl State {
     /// Puts an arrangement in the place of `heir`, which must be empty; or with none, removes it. Its backlog ends.
     pub fn hand_over(&mut self, id: ArrangementId, heir: Option<ArrangementId>) {
         self.backlogs.remove(&id);
+        self.end_history(id);
         let mut arrangements = self.shared.arrangements.lock();
         let Some(arrangement) = arrangements.remove(&id) else { return };
         if let Some(heir) = heir {
@@ -204,10 +218,34 @@ impl State {
         }
     }
 
-    /// From now on, keeps the changes of just these arrangements apart, each after its epoch.
+    /// Notes a commit in the histories of just these arrangements, each of which goes back for as long as is given. One
+    /// that is new starts here. [`Self::keep_backlogs`] must follow.
+    pub fn keep_histories(&mut self, commit: Epoch, kept: &BTreeMap<ArrangementId, (Milestone, Duration)>) {
+        self.histories.retain(|id, _| kept.contains_key(id));
+        for (&id, &(milestone, span)) in kept {
+            let history = self.histories.entry(id).or_insert(History { floor: commit, ..History::default() });
+            let last_change = self.backlogs.get(&id).and_then(|backlog| backlog.last_through(commit));
+            if commit > history.floor && (milestone.is_doubtful || last_change > Some(history.last_through(commit))) {
+                history.commits.insert(commit, milestone);
+            }
+            history.trim(milestone.at, span);
+        }
+    }
+
+    /// Forgets an arrangement's history, if it has one.
+    pub fn end_history(&mut self, id: ArrangementId) {
+        self.histories.remove(&id);
+    }
+
+    /// From now on, keeps the changes of these arrangements apart, each after its epoch; and else only the histories'.
     pub fn keep_backlogs(&mut self, after: &BTreeMap<ArrangementId, Epoch>) {
+        let mut after = after.clone();
+        for (&id, history) in &self.histories {
+            let lowest = after.entry(id).or_insert(history.floor);
+            *lowest = history.floor.min(*lowest);
+        }
         self.backlogs.retain(|id, _| after.contains_key(id));
-        for (&id, &epoch) in after {
+        for (id, epoch) in after {
             let layout = self.arrangement(id).layout.clone();
             self.backlogs.entry(id).or_insert_with(|| Backlog::new(layout)).forget(epoch);
         }
@@ -276,7 +314,8 @@ impl State {
         let (done, upload) = oneshot::channel();
         let arrangements = self.shared.arrangements.lock().clone();
         self.shared.objects.is_committing.send_replace(true);
-        self.flush(Some(Checkpoint { arrangements, backlogs: self.backlogs.clone(), scans, failing, done }));
+        let (backlogs, histories) = (self.backlogs.clone(), self.histories.clone());
+        self.flush(Some(Checkpoint { arrangements, backlogs, histories, scans, failing, done }));
         upload.map(|upload| upload.map_err(|_| SqlState::UNAVAILABLE.error("the upload was abandoned"))).boxed()
     }
 

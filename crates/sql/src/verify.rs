@@ -1,0 +1,76 @@
+//! `VERIFY`: a view's stored rows against its query's, at one committed epoch.
+//!
+//! The query runs as a one-off read, which shares no operator with the flows that keep the view. An error is a result
+//! too: a view must fail just when its query does. Which of several errors either meets first is chance.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, StringArray, new_null_array};
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::cluster::{Cluster, Read, Snapshot};
+use seamline_core::expr::Selection;
+use seamline_core::{Error, RelationId, Result, ipc};
+
+use crate::read::{Batches, Query};
+use crate::statement::Field;
+
+/// A comparison that is ready to run.
+pub struct Verification {
+    pub(crate) view: RelationId,
+    /// The view's own.
+    pub(crate) query: Query,
+    /// Each row that the view and its query have a different number of.
+    pub(crate) differences: Query,
+}
+
+/// Tells an error that the rows cause from one that says only that they couldn't be read.
+fn outcome<T>(result: Result<T>) -> Result<Result<T>> {
+    match result {
+        Err(error) if !error.state.as_str().starts_with('2') => Err(error),
+        outcome => Ok(outcome),
+    }
+}
+
+impl Verification {
+    /// How many of a row the view has, how many its query gives, an error if that is what differs, and the row.
+    pub fn fields(&self) -> &[Field] {
+        self.differences.fields()
+    }
+
+    /// What differs, and a sentence that says whether anything does.
+    pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<(String, Batches)> {
+        let (name, epoch) = (&snapshot.catalog().get(self.view).expect("it was bound here").name, snapshot.epoch());
+        let verdict = |verb: &str| format!("materialized view \"{name}\" {verb} its query at epoch {epoch}");
+        let types = Vec::from_iter(self.fields().iter().map(|field| field.ty.data_type()));
+        let only_one_fails = |is_view: bool, error: Error| {
+            let counts =
+                [is_view, !is_view].map(|fails| Arc::new(Int64Array::from(vec![i64::from(fails)])) as ArrayRef);
+            let error = Arc::new(StringArray::from(vec![format!("{}: {}", error.state.as_str(), error.message)]));
+            let nulls = types[3..].iter().map(|ty| new_null_array(ty, 1));
+            let row = ipc::batch_of(counts.into_iter().chain([error as ArrayRef]).chain(nulls).collect(), 1);
+            (verdict("DIFFERS from"), stream::iter([Ok(row)]).boxed())
+        };
+
+        let nothing = Read { relation: self.view, selection: Selection::default(), columns: Vec::new() };
+        if let Err(error) = outcome(snapshot.read(nothing).await)? {
+            let all = async { self.query.run(cluster, snapshot.clone()).await?.try_for_each(async |_| Ok(())).await };
+            return Ok(match outcome(all.await)? {
+                Ok(()) => only_one_fails(true, error),
+                Err(_) => {
+                    (format!("{}: both fail, with {}", verdict("matches"), error.message), stream::empty().boxed())
+                }
+            });
+        }
+        // All rows are counted before any is given, so the query fails before the first if at all.
+        let first = async {
+            let batches = self.differences.run(cluster, snapshot.clone()).await?;
+            let mut batches = batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0));
+            Ok((batches.try_next().await?, batches))
+        };
+        Ok(match outcome(first.await)? {
+            Ok((None, _)) => (verdict("matches"), stream::empty().boxed()),
+            Ok((Some(first), rest)) => (verdict("DIFFERS from"), stream::iter([Ok(first)]).chain(rest).boxed()),
+            Err(error) => only_one_fails(false, error),
+        })
+    }
+}

@@ -1,0 +1,328 @@
+"""SUBSCRIBE, through COPY and through cursors, and VERIFY."""
+
+import bisect
+import contextlib
+import itertools
+import random
+import signal
+import subprocess
+import threading
+from collections import Counter
+
+import psycopg
+import pytest
+
+from harness import LAGGING_COMMITS, PATIENCE_S, in_background, patiently, refused, until
+from harness.postgres import program
+
+TABLE = "CREATE TABLE t (id int PRIMARY KEY, g int, n bigint)"
+TOTALS = "CREATE MATERIALIZED VIEW totals AS SELECT g, sum(n)::bigint AS total FROM t GROUP BY g"
+
+
+class Subscriber:
+    """Keeps a copy of a relation, and only ever moves it from one progress row to another."""
+
+    def __init__(self, name):
+        self.name, self.epoch, self.copy = name, None, Counter()
+        #: The copy at each epoch that it was told of.
+        self.states = {}
+
+    def follow(self, connection):
+        """Subscribes or resumes, and yields each epoch that it reaches."""
+        since = "" if self.epoch is None else f"SINCE {self.epoch}"
+        pending, epochs = Counter(), set()
+        for epoch, weight, *row in connection.cursor().stream(f"SUBSCRIBE {self.name} {since}"):
+            epochs.add(epoch)
+            if weight:
+                pending[tuple(row)] += weight
+                continue
+            assert epochs == {epoch} and epoch >= (self.epoch or 0) and row == [None] * len(row)
+            self.copy.update(pending)
+            assert min(self.copy.values(), default=0) >= 0
+            self.epoch, self.copy, pending, epochs = epoch, +self.copy, Counter(), set()
+            self.states[epoch] = self.copy.copy()
+            yield epoch
+
+    def catch_up(self, cluster, worker=0):
+        latest = cluster.value("SELECT current_epoch()", worker=worker)
+        with cluster.connect(worker) as connection, contextlib.closing(self.follow(connection)) as epochs:
+            next(epoch for epoch in epochs if epoch >= latest)
+        return self.copy
+
+    def at(self, epoch):
+        told = sorted(self.states)
+        return self.states[told[bisect.bisect_right(told, epoch) - 1]]
+
+    def course(self):
+        """Each state that it has been in, once."""
+        return [sorted(state.elements()) for state, _ in itertools.groupby(self.states.values())]
+
+
+@pytest.fixture
+def cluster(launch):
+    cluster = launch()
+    cluster.sql(TABLE, "INSERT INTO t VALUES (1, 1, 10), (2, 1, 20), (3, 2, 5)", TOTALS)
+    return cluster
+
+
+def test_psql_gets_a_snapshot_then_changes_until_it_cancels(cluster):
+    copy = "COPY (SUBSCRIBE totals) TO STDOUT (FORMAT csv, HEADER)"
+    argv = ["stdbuf", "-oL", program("psql"), "--no-psqlrc", cluster.workers[1].sql, "-c", copy]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as psql:
+
+        def next_changes():
+            rows = (line.strip().split(",", 1)[1] for line in psql.stdout)
+            return sorted(itertools.takewhile("0,,".__ne__, itertools.dropwhile("0,,".__eq__, rows)))
+
+        try:
+            assert psql.stdout.readline() == "_epoch,_weight,g,total\n"
+            assert next_changes() == ["1,1,30", "1,2,5"]
+            cluster.sql("UPDATE t SET n = 11 WHERE id = 1")
+            assert next_changes() == ["-1,1,30", "1,1,31"]
+        finally:
+            psql.send_signal(signal.SIGINT)
+        assert "canceling statement" in psql.communicate(timeout=PATIENCE_S)[1]
+
+
+def test_a_cursor_fetches_by_count_or_by_time(cluster):
+    with cluster.connect() as connection, connection.transaction():
+        cursor = connection.cursor("c", binary=True).execute("SUBSCRIBE t")
+        assert [column.name for column in cursor.description] == ["_epoch", "_weight", "id", "g", "n"]
+        *rows, progress = cursor.fetchmany(1) + cursor.fetchmany(3)
+        assert sorted(row[1:] for row in rows) == [(1, 1, 1, 10), (1, 2, 1, 20), (1, 3, 2, 5)]
+        assert progress[1:] == (0, None, None, None)
+
+        resumed = connection.cursor("d").execute("SUBSCRIBE t SINCE %s", [progress[0]])
+        cluster.sql("DELETE FROM t WHERE id = 2")
+        assert next(row[1:] for row in iter(resumed.fetchone, None) if row[1]) == (-1, 2, 1, 20)
+        resumed.close()
+
+        def changes():
+            return [row[1:] for row in connection.execute("FETCH ALL c WITH (timeout = '20ms')") if row[1]]
+
+        assert until(changes, "the deletion has come") == [(-1, 2, 1, 20)]
+        assert changes() == []
+        with refused("22023", "never return"), connection.transaction():
+            connection.execute("FETCH ALL c")
+        cursor.close()
+
+
+def test_cursors_over_queries_live_as_in_postgresql(cluster):
+    with cluster.connect() as connection:
+        with refused("25P01"):
+            connection.execute("DECLARE c CURSOR FOR SELECT 1")
+        with connection.transaction():
+            connection.execute("DECLARE brief CURSOR FOR SELECT 1")
+            connection.execute("DECLARE held NO SCROLL CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY id")
+            assert connection.execute("FETCH NEXT FROM held").fetchall() == [(1,)]
+        with connection.transaction(force_rollback=True):
+            connection.execute("DECLARE undone CURSOR WITH HOLD FOR SELECT 1")
+        for statement, sqlstate in {
+            "FETCH brief": "34000",
+            "FETCH undone": "34000",
+            "FETCH BACKWARD 1 FROM held": "0A000",
+            "DECLARE held CURSOR WITH HOLD FOR SELECT 1": "42P03",
+        }.items():
+            with refused(sqlstate):
+                connection.execute(statement)
+        cluster.sql("DELETE FROM t")
+        rest = connection.execute("FETCH 5 held")
+        assert (rest.fetchall(), rest.statusmessage) == ([(2,), (3,)], "FETCH 2")
+
+        # Rows may have gone astray with a FETCH that failed, so there must be no going on after it.
+        connection.execute("DECLARE live CURSOR WITH HOLD FOR SUBSCRIBE t")
+        connection.execute("SET statement_timeout = '200ms'")
+        with refused("57014"):
+            connection.execute("FETCH 1000000 live")
+        with refused("34000"):
+            connection.execute("FETCH 1 live")
+
+
+def test_resuming_gives_each_missed_commit_by_itself_also_after_all_have_crashed(cluster):
+    cluster.sql("CREATE TABLE bag (n int)", "INSERT INTO bag VALUES (7), (7)")
+    totals, bag = Subscriber("totals"), Subscriber("bag")
+    totals.catch_up(cluster), bag.catch_up(cluster)
+    cluster.sql("DELETE FROM t WHERE id = 3", "UPDATE t SET n = 0", "INSERT INTO bag VALUES (7), (8)")
+    cluster.kill()
+    cluster.wipe_node_folders()
+    cluster.start()
+    cluster.sql("INSERT INTO t VALUES (4, 4, 4)", "DELETE FROM bag WHERE n = 7")
+    totals.catch_up(cluster, worker=1), bag.catch_up(cluster, worker=2)
+    assert totals.course() == [[(1, 30), (2, 5)], [(1, 30)], [(1, 0)], [(1, 0), (4, 4)]]
+    assert bag.course() == [[(7,), (7,)], [(7,), (7,), (7,), (8,)], [(8,)]]
+
+
+def test_what_cannot_be_subscribed_to(cluster):
+    cluster.sql("CREATE VIEW plain AS SELECT * FROM t")
+    cluster.create_view("paused", "SELECT * FROM t", rate=0)
+    for what, sqlstate in {
+        "paused": "55000",
+        "plain": "42809",
+        "missing": "42P01",
+        "t SINCE 1": "72000",
+        "t SINCE 999999999": "22023",
+        "t SINCE NULL": "22023",
+    }.items():
+        with refused(sqlstate):
+            cluster.sql(f"SUBSCRIBE {what}")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        ["CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT g, n FROM t"],
+        ["DROP MATERIALIZED VIEW totals", "CREATE MATERIALIZED VIEW totals AS SELECT g, n FROM t"],
+        ["ALTER MATERIALIZED VIEW totals RENAME TO old", "ALTER MATERIALIZED VIEW other RENAME TO totals"],
+    ],
+    ids=["replaced", "dropped", "renamed"],
+)
+def test_a_subscription_never_passes_to_another_relation_of_the_same_name(cluster, change):
+    cluster.sql("CREATE MATERIALIZED VIEW other AS SELECT g, n FROM t")
+    Subscriber("other").catch_up(cluster)
+    subscriber = Subscriber("totals")
+    with cluster.connect() as connection:
+        next(epochs := subscriber.follow(connection))
+        cluster.sql(*change)
+        with refused("42P01", "ends its subscriptions"):
+            list(epochs)
+    with refused("72000"):
+        subscriber.catch_up(cluster)
+
+
+def test_a_views_error_ends_the_stream_and_its_epochs_are_never_shown(cluster):
+    cluster.sql("CREATE MATERIALIZED VIEW ratios AS SELECT id, 100 / n AS r FROM t")
+    cluster.sql("CREATE MATERIALIZED VIEW counted AS SELECT count(*), sum(r)::int FROM ratios")
+    subscriber = Subscriber("counted")
+    with cluster.connect() as connection:
+        next(epochs := subscriber.follow(connection))
+        cluster.sql("UPDATE t SET n = 0 WHERE id = 1")
+        with refused("22012"):
+            list(epochs)
+    cluster.sql("UPDATE t SET n = 1 WHERE id = 2", "UPDATE t SET n = 2 WHERE id = 1")
+    subscriber.catch_up(cluster)
+    assert subscriber.course() == [[(3, 35)], [(3, 170)]]
+
+
+def test_a_stalled_subscriber_holds_nobody_up_and_is_told_when_it_is_too_late(cluster):
+    cluster.sql("INSERT INTO t SELECT i, 0, 0 FROM generate_series(10, 50009) i")
+    with cluster.connect() as connection:
+        connection.execute("SET subscribe_retention = '1s'; DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE t")
+        [(epoch, *_)] = connection.execute("FETCH 1 c")
+        cluster.sql("UPDATE t SET n = n + 1")
+
+        def has_expired():
+            try:
+                cluster.sql("SET subscribe_retention = '1s'", f"DECLARE d CURSOR WITH HOLD FOR SUBSCRIBE t SINCE {epoch}")
+            except psycopg.Error as error:
+                return error.sqlstate == "72000"
+
+        until(has_expired, "the update is no longer retained")
+        assert sum(row[1] for row in connection.execute("FETCH 50003 c")) == 50002
+        with refused("72000", "retained only since"):
+            connection.execute("FETCH 1 c")
+
+
+def test_nothing_is_kept_once_the_last_subscriber_has_been_gone_for_the_retention(cluster):
+    def manifest_bytes():
+        return cluster.value("SELECT manifest_bytes FROM seamline.commits ORDER BY epoch DESC LIMIT 1")
+
+    cluster.sql("SET subscribe_retention = '15s'", "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE t")
+    for _ in range(60):
+        cluster.sql("UPDATE t SET n = n + 1")
+    kept = manifest_bytes()
+    until(lambda: cluster.sql("UPDATE t SET n = n + 1") or manifest_bytes() < kept / 2, "the history has gone")
+
+
+def test_copies_equal_reads_at_the_same_epoch_through_crashes_and_rebalancing(launch):
+    cluster = launch(coordinators=2, **LAGGING_COMMITS)
+    cluster.sql(TABLE, "INSERT INTO t SELECT i, i % 17, i FROM generate_series(0, 499) i", TOTALS)
+    subscribers, reads, done = [Subscriber("t"), Subscriber("totals")], [], threading.Event()
+
+    def keep(work):
+        while not done.is_set():
+            try:
+                with cluster.connect(random.randrange(12)) as connection:
+                    work(connection)
+            except psycopg.Error as error:
+                if error.sqlstate not in (None, "57P01", "57P03", "40003"):
+                    raise
+                done.wait(0.05)
+
+    def write(connection):
+        key = random.randrange(600)
+        insert = f"INSERT INTO t SELECT i, i % 13, {key} FROM generate_series({key}, {key + 40}) i"
+        update = f"UPDATE t SET n = n + 1, g = {key % 19} WHERE id % 23 = {key % 23}"
+        connection.execute(random.choice([insert, update, f"DELETE FROM t WHERE id % 31 = {key % 31}"]))
+
+    def read(connection):
+        connection.execute("BEGIN READ ONLY")
+        [(epoch,)] = connection.execute("SELECT current_epoch()")
+        reads.append((epoch, [Counter(connection.execute(f"SELECT * FROM {it.name}")) for it in subscribers]))
+        done.wait(0.1)
+
+    def follow(subscriber):
+        def for_a_while(connection):
+            with contextlib.closing(subscriber.follow(connection)) as epochs:
+                list(itertools.islice(epochs, random.randrange(2, 8)))
+            done.wait(random.uniform(0, 1.5))
+
+        return for_a_while
+
+    def pass_epochs():
+        goal = len({epoch for epoch, _ in reads}) + 4
+        until(lambda: len({epoch for epoch, _ in reads}) >= goal, "reads have seen more epochs")
+
+    for subscriber in subscribers:
+        subscriber.catch_up(cluster)
+    clients = [in_background(keep, work) for work in (write, write, read, *map(follow, subscribers))]
+    try:
+        pass_epochs()
+        for victim in (lambda: cluster.node("worker-1"), cluster.leader):
+            cluster.stop(node := patiently(victim), signal.SIGKILL)
+            pass_epochs()
+            cluster.revive(node)
+            pass_epochs()
+        cluster.join("worker-3")
+        # It shares the table's backlog, and is done with it sooner.
+        cluster.create_view("late", "SELECT g, count(*) FROM t GROUP BY g", rate=200)
+        pass_epochs()
+        cluster.stop(cluster.node("worker-2"), signal.SIGTERM)
+        pass_epochs()
+    finally:
+        done.set()
+    for client in clients:
+        client.result(PATIENCE_S)
+
+    for place, subscriber in enumerate(subscribers):
+        subscriber.catch_up(cluster)
+        assert len(subscriber.course()) > 15
+        for epoch, rows in reads:
+            assert subscriber.at(epoch) == rows[place], f"{subscriber.name} at {epoch}"
+    cluster.await_ready("late")
+    assert cluster.sql("VERIFY MATERIALIZED VIEW late") == []
+
+
+def test_verify_agrees_with_right_views_while_they_change_tick_and_fail(cluster):
+    views = {
+        "ranked": "SELECT a.id, rank() OVER (ORDER BY a.n), total FROM t a LEFT JOIN totals USING (g)",
+        "timed": "SELECT at FROM moments WHERE at < now()",
+        "typed": "SELECT NULL AS nothing, to_json(g) AS j, to_jsonb(n) AS b, ARRAY[g] AS a, n / 3.0 AS x FROM t",
+        "ratios": "SELECT 100 / (n % 3) AS r FROM t",
+    }
+    moments = "SELECT now() + i * interval '1 millisecond' FROM generate_series(0, 30000) i"
+    cluster.sql("CREATE TABLE moments (at timestamp)", f"INSERT INTO moments {moments}")
+    cluster.sql(*(f"CREATE MATERIALIZED VIEW {name} AS {query}" for name, query in views.items()))
+    cluster.sql("ALTER TABLE t RENAME TO u", "DELETE FROM u WHERE id = 1")
+    cluster.create_view("paused", "SELECT * FROM u", rate=0)
+    with cluster.connect(worker=1) as connection:
+        notices = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        for _ in range(3):
+            cluster.sql("UPDATE u SET n = n + 1")
+            for name in views:
+                assert connection.execute(f"VERIFY MATERIALIZED VIEW {name}").fetchall() == []
+        assert sum("matches its query at epoch" in notice for notice in notices) == 3 * len(views)
+        assert sum("both fail, with division by zero" in notice for notice in notices) == 1
+        for name, sqlstate in {"paused": "55000", "u": "42809"}.items():
+            with refused(sqlstate):
+                connection.execute(f"VERIFY MATERIALIZED VIEW {name}")
