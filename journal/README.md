@@ -17,6 +17,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [security](security.md), [fuzzing-decoders](fuzzing-decoders.md) | who gets in, and what hostile input does |
 | [console](console.md) | the console, and what a view costs |
+| [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |
 | [benchmark](benchmark.md) | how answers are checked and staleness is measured |
 | [testing-the-seam](testing-the-seam.md), [simulation](simulation.md), [chaos](chaos.md), [real-machines](real-machines.md) | how it is tested |
 | [bugs](bugs.md) | every bug that those found |

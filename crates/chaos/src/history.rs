@@ -254,6 +254,12 @@ pub enum Event {
         call: Call,
     },
     Read(Read),
+    /// What a relation's one subscriber was told on one connection, through its last progress row.
+    Subscribed {
+        relation: Relation,
+        rows: Rows,
+        call: Call,
+    },
     /// A lane's next step, about to be sent to Kafka or PostgreSQL. A row of only a key is a deletion.
     Step {
         system: System,

@@ -98,7 +98,13 @@ impl Scribe {
             }
         }
         let abridged = Abridged {
-            short: Manifest { traces, backlogs: manifest.backlogs.clone(), histories: manifest.histories.clone(), scans: manifest.scans.clone(), base: None },
+            short: Manifest {
+                traces,
+                backlogs: manifest.backlogs.clone(),
+                histories: manifest.histories.clone(),
+                scans: manifest.scans.clone(),
+                base: None,
+            },
             long: long.iter().map(|(id, run)| (*id, run.listed.get().expect("just listed").0)).collect(),
             base: base.map(|(extent, _)| (*extent, changed)),
         };

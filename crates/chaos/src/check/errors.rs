@@ -32,6 +32,7 @@ pub fn check(index: &Index, report: &mut Report) {
                 ("reads", &read.call.outcome, allowed)
             }
             Event::Listing { call, .. } => ("reads", &call.outcome, &["57P03"]),
+            Event::Subscribed { call, .. } => ("subscriptions", &call.outcome, &["57P03"]),
             Event::Stray { stream, why: Stray::Gap, .. } => {
                 gaps.push(stream);
                 continue;
@@ -64,6 +65,7 @@ fn describe(event: &Event) -> String {
         Event::Read(read) => format!("reading {:?} {}", read.failed_on, read.call),
         Event::Wrote { statement, call } => format!("{statement:?} {call}"),
         Event::Listing { call, .. } => format!("reading seamline.views {call}"),
+        Event::Subscribed { relation, call, .. } => format!("subscribing to {relation:?} {call}"),
         Event::Closed { stream, outcome, at } => format!("stream {stream} at {at}: {outcome:?}"),
         other => format!("{other:?}"),
     }

@@ -10,6 +10,7 @@ mod report;
 mod sources;
 mod statements;
 mod streams;
+mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -33,6 +34,7 @@ pub fn judge(history: &[Event]) -> Report {
     errors::check(&index, &mut report);
     timing::check(&index, &mut report);
     sources::check(&index, &mut report);
+    subscriptions::check(&index, &mut report);
     report
 }
 

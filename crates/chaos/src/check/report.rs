@@ -41,6 +41,7 @@ promises! {
     PostgresExact: "PostgreSQL's tables hold the same whole transactions",
     SourceViewsExact: "views over those equal their recomputation",
     UpstreamHearsAfterCommit: "a group or a slot hears only of what is committed",
+    SubscribersExact: "a subscriber's copy equals a read of the same epoch",
 }
 
 #[derive(Default)]

@@ -113,7 +113,12 @@ fn sound() -> Vec<Event> {
         Event::Read(read(20, 10)),
         Event::Read(read(21, 10)),
         Event::Read(read(22, 20)),
+        subscribed(rows(&[[5, 1, 1, 3, 10], [10, -1, 1, 3, 10], [10, 1, 2, 6, 70], [10, 0, 0, 0, 0]]), Outcome::Ok),
     ]
+}
+
+fn subscribed(rows: Rows, outcome: Outcome) -> Event {
+    Event::Subscribed { relation: Relation::View(VIEW), rows, call: call(23, outcome) }
 }
 
 /// Adds events to the sound history. They must break these promises, and no others.
@@ -291,6 +296,15 @@ fn commits_that_resume_late() {
     let kill = || Event::Fault { what: "kill".into(), harm: Harm::LoneKill, at: second(50) };
     assert_breaks([kill(), wrote(59, Statement::Flush, Outcome::Ok)], &[]);
     assert_breaks([kill(), wrote(60, Statement::Flush, Outcome::Ok)], &[ResumesPromptly]);
+}
+
+#[test]
+fn a_subscriber_that_is_told_too_much_too_little_or_out_of_turn() {
+    assert_breaks([subscribed(rows(&[[20, 0, 0, 0, 0]]), error("57P03"))], &[]);
+    for told in [[20, 1, 2, 6, 70], [20, -1, 2, 6, 70], [20, -1, 1, 3, 10], [9, 0, 0, 0, 0]] {
+        assert_breaks([subscribed(rows(&[told]), Outcome::Ok)], &[SubscribersExact]);
+    }
+    assert_breaks([subscribed(Rows::default(), error("72000"))], &[DocumentedErrors]);
 }
 
 #[test]

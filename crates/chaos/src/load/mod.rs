@@ -1,4 +1,4 @@
-//! The clients: producers, writers, readers and builders of views. They record what happens, and judge none of it.
+//! The clients: producers, writers, readers, subscribers and builders of views. They record, and judge nothing.
 //!
 //! Each worker has its own writer and readers, so a worker that is paused or cut off is being asked something at the
 //! moment it comes back, while the others carry on. No call is abandoned unrecorded: each ends, if only by a timeout.
@@ -8,6 +8,7 @@ mod producer;
 mod reader;
 mod session;
 mod sources;
+mod subscriber;
 mod upstreams;
 mod writer;
 
@@ -29,7 +30,7 @@ use tokio_util::task::TaskTracker;
 use self::session::Session;
 pub use self::sources::Sources;
 use crate::history::{Event, Goal, Outcome, Recorder, Statement, Time};
-use crate::model::{PRODUCERS, SHEETS, SLOTS, Shape, TABLES, ViewId};
+use crate::model::{PRODUCERS, Relation, SHEETS, SLOTS, Shape, TABLES, ViewId};
 
 /// The standing view whose staleness is measured.
 const PULSE: ViewId = ViewId(0);
@@ -97,6 +98,11 @@ impl Load {
         }
         for index in 0..BUILDERS {
             load.tasks.spawn(builder::run(load.clone(), index == 0, load.rng()));
+        }
+        let tables = [(Relation::Events, "events".into()), (Relation::Notes, "notes".into())];
+        let views = [PULSE, ViewId(1), ViewId(4)].map(|view| (Relation::View(view), view.to_string()));
+        for (number, (relation, name)) in (1..).zip(tables.into_iter().chain(views)) {
+            load.tasks.spawn(subscriber::run(load.clone(), relation, name, StdRng::seed_from_u64(seed ^ number)));
         }
         Ok(load)
     }

@@ -86,7 +86,7 @@ impl Answer {
             let interrupt = Interrupt::new(Default::default(), session.settings().statement_timeout());
             let outcome = match session.execute(&statement, Vec::new(), &interrupt).await? {
                 Response::Done(tag) => Outcome { tag, ..Outcome::default() },
-                Response::Rows(rows) if rows.is_endless => {
+                Response::Rows(rows) if rows.is_live => {
                     return Err(SqlState::NOT_SUPPORTED.error("SUBSCRIBE needs a PostgreSQL client, such as psql"));
                 }
                 Response::Rows(rows) => {

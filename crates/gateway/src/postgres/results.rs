@@ -80,7 +80,7 @@ async fn stream(
             }
         }
         sent += batch.num_rows();
-        if rows.is_endless {
+        if rows.is_live {
             wire.flush().await?;
         }
     }

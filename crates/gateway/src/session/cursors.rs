@@ -29,7 +29,7 @@ pub struct Cursors(HashMap<String, Cursor>);
 
 struct Cursor {
     fields: Vec<Field>,
-    is_endless: bool,
+    is_live: bool,
     rows: Arc<Mutex<Rows>>,
     hold: bool,
     /// Whether its transaction has committed.
@@ -57,8 +57,8 @@ impl Cursors {
     }
 
     pub(super) fn declare(&mut self, name: String, hold: bool, rows: Rows) {
-        let (fields, is_endless, rows) = (rows.fields.clone(), rows.is_endless, Arc::new(Mutex::new(rows)));
-        self.0.insert(name, Cursor { fields, is_endless, rows, hold, is_held: false, is_fetched: false });
+        let (fields, is_live, rows) = (rows.fields.clone(), rows.is_live, Arc::new(Mutex::new(rows)));
+        self.0.insert(name, Cursor { fields, is_live, rows, hold, is_held: false, is_fetched: false });
     }
 
     pub fn fields(&self, name: &str) -> Result<&[Field]> {
@@ -71,7 +71,7 @@ impl Cursors {
         let invalid =
             |text| SqlState::INVALID_ARGUMENT.error(format!("invalid timeout \"{text}\"; give one such as '1s'"));
         let timeout = timeout.map(|text| duration(text).ok_or_else(|| invalid(text))).transpose()?;
-        if cursor.is_endless && count.is_none() && timeout.is_none() {
+        if cursor.is_live && count.is_none() && timeout.is_none() {
             let message = "FETCH ALL of a subscription would never return; give a count, or add WITH (timeout = '1s')";
             return Err(SqlState::INVALID_ARGUMENT.error(message));
         }
@@ -91,7 +91,7 @@ impl Cursors {
             let left = if deadline.is_some_and(|deadline| Instant::now() >= deadline) { 0 } else { left };
             Ok(batch.map(|batch| (left.saturating_sub(batch.num_rows()), batch)).map(|(left, it)| (it, (rows, left))))
         });
-        Ok(Rows::new(cursor.fields.clone(), batches.boxed(), None))
+        Ok(Rows::new(cursor.fields.clone(), batches.boxed(), None).live(cursor.is_live))
     }
 
     /// Closes one, or all.

@@ -16,8 +16,8 @@ use crate::guard::joined;
 /// Rows on their way to a client. Dropping them stops the query.
 pub struct Rows {
     pub fields: Vec<Field>,
-    /// Whether they never end, and so must be sent as they come.
-    pub is_endless: bool,
+    /// Whether they are a subscription's. Those are sent as they come, which also shows if the client has gone.
+    pub is_live: bool,
     /// What is left of the batch being handed over.
     rest: Option<RecordBatch>,
     batches: mpsc::Receiver<RecordBatch>,
@@ -47,7 +47,11 @@ impl Rows {
                 () = until(expires) => Err(too_old()),
             }
         });
-        Self { fields, is_endless: false, rest: None, batches, query: Some(AbortOnDropHandle::new(query)) }
+        Self { fields, is_live: false, rest: None, batches, query: Some(AbortOnDropHandle::new(query)) }
+    }
+
+    pub fn live(self, is_live: bool) -> Self {
+        Self { is_live, ..self }
     }
 
     /// The next rows, at most `limit`; none once all have been given. It is safe to cancel.

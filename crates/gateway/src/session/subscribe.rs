@@ -51,9 +51,7 @@ impl Session {
         });
         let columns = fields[2..].to_vec();
         let batches = first.chain(later.try_flatten()).map_ok(move |news| batch_of(news, &columns));
-        let mut rows = Rows::new(fields, batches.boxed(), None);
-        rows.is_endless = true;
-        Ok(rows)
+        Ok(Rows::new(fields, batches.boxed(), None).live(true))
     }
 }
 
@@ -61,10 +59,12 @@ impl Subscriber {
     /// The news from `since` to the latest commit, and that one's epoch. By then, it can be resumed from.
     async fn catch_up(&self, since: Option<Epoch>) -> Result<(BoxStream<'static, Result<News>>, Epoch)> {
         let mut snapshot = self.cluster.snapshot().await?;
-        if let Some(renewal) = self.check(&*snapshot)? {
+        let mut due = self.check(&*snapshot)?;
+        while let Some(renewal) = due {
             self.cluster.command(Command::Retain(self.relation, renewal)).await?;
             snapshot = self.cluster.snapshot().await?;
-            self.check(&*snapshot)?;
+            // One that went by the last commit before an outage may have lapsed already.
+            due = self.check(&*snapshot)?.filter(|_| renewal.until <= snapshot.time());
         }
         Ok((snapshot.news(self.relation, since).await?, snapshot.epoch()))
     }
