@@ -26,6 +26,7 @@ mod lookup;
 mod loose;
 mod manifest;
 mod matches;
+mod neighbours;
 mod order;
 mod page;
 mod pigeonholes;
