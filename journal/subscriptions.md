@@ -34,5 +34,8 @@ at which it held any that might not cancel. Those are merged into the next, so r
 Hence the bound of 4,096 commits for each worker's part. Replaying those 4,000 took 0.6 s. Writing old parts of a history once, as long
 runs are, would lift the bound; it isn't done. Streams commit 240 times in the default ten minutes. Their cost was not measured.
 
+A snapshot of 10M rows (790 MB as text) went to psql in 10 s, and took the serving worker from 200 to 205 MiB.
+
 **VERIFY** binds the view's text again, rather than run its stored plan, and counts both sides in one `GROUP BY`, which can spill.
-It is shown to fail on a fake cluster with planted rows and errors (`gateway/tests/doors/views.rs`).
+It is shown to fail on a fake cluster with planted rows and errors (`gateway/tests/doors/views.rs`), and raised no false alarm on the
+random views of six seeds of `tests/test_fuzz.py`, which now runs it on each.

@@ -42,7 +42,7 @@ def draw_views(random, schema, postgres, prefix):
 
 
 def differences(oracle, views, worker):
-    """Each view is compared, and so is its query as a read."""
+    """Each view is compared, and so is its query as a read. VERIFY must then find nothing."""
     with oracle.cluster.connect(worker) as connection:
         for name, query in views.items():
             for how, read in {"a view": f"SELECT * FROM {name}", "a read": query}.items():
@@ -55,6 +55,8 @@ def differences(oracle, views, worker):
                     assert_same(ours, outcome(oracle.postgres, f"SELECT * FROM {name}"), f"{name}, as {how}: {query}")
                 except AssertionError as difference:
                     yield str(difference)
+            if (verified := outcome(connection, f"VERIFY MATERIALIZED VIEW {name}")).sqlstate or verified.rows:
+                yield f"VERIFY of {name} gives {verified}: {query}"
 
 
 def check_schema(oracle, random, prefix):

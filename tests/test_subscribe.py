@@ -211,8 +211,9 @@ def test_a_stalled_subscriber_holds_nobody_up_and_is_told_when_it_is_too_late(cl
         cluster.sql("UPDATE t SET n = n + 1")
 
         def has_expired():
+            resume = f"DECLARE d CURSOR WITH HOLD FOR SUBSCRIBE t SINCE {epoch}"
             try:
-                cluster.sql("SET subscribe_retention = '1s'", f"DECLARE d CURSOR WITH HOLD FOR SUBSCRIBE t SINCE {epoch}")
+                cluster.sql("SET subscribe_retention = '1s'", resume)
             except psycopg.Error as error:
                 return error.sqlstate == "72000"
 
