@@ -167,3 +167,10 @@
 - **Found by** loading 800M rows into two real machines; see [beyond memory](beyond-memory.md).
 - **Cause.** A worker with too much unflushed pushed back only on the producers whose home it was. Half of what the others' sent came to it too.
 - **Fix.** Each barrier says whether any worker is congested. Test: `test_a_producer_is_pushed_back_whichever_worker_its_rows_go_to`.
+
+## A cluster with a plain view never recovers
+
+- **Symptom.** After `CREATE VIEW`, any restart, failover or join made every worker panic, again and again.
+- **Found by** a review of the code. No fault test had a plain view in its catalog.
+- **Cause.** A worker skipped plain views as they were defined, but not as it resumed from a commit, and they have no graph.
+- **Fix.** Both ways now share the one place that skips them. Test: `test_a_cluster_with_a_plain_view_recovers`.

@@ -73,6 +73,17 @@ def test_views_follow_what_they_read_through_renames(oracle):
         oracle.same(statement)
 
 
+def test_a_cluster_with_a_plain_view_recovers(cluster, oracle):
+    oracle.run("CREATE TABLE t (k int PRIMARY KEY)", "CREATE VIEW odd AS SELECT k FROM t WHERE k % 2 = 1")
+    oracle.create_views({"total": "SELECT sum(k) FROM odd"})
+    oracle.run("INSERT INTO t VALUES (1), (2), (3)")
+    cluster.kill()
+    cluster.start()
+    assert patiently(cluster.sql, "SELECT k FROM odd ORDER BY k") == [(1,), (3,)]
+    cluster.sql("INSERT INTO t VALUES (5)")
+    assert cluster.value("SELECT * FROM total") == 9
+
+
 def test_show_create_gives_statements_that_make_the_same_again(cluster):
     names = {"TABLE": '"Order"', "VIEW": "cheap", "MATERIALIZED VIEW": "counted"}
     cluster.sql(

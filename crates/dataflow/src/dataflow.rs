@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use arrow::array::TimestampMicrosecondArray;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
-use seamline_core::catalog::{Definition, Kind, Placement, Relation, ViewState};
+use seamline_core::catalog::{Definition, Kind, Placement, ViewState};
 use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
@@ -262,7 +262,6 @@ impl Dataflow {
     fn define(&mut self, definition: &Definition) {
         self.catalog.apply(definition);
         match *definition {
-            Definition::Create(_, Relation { kind: Kind::PlainView(_), .. }) => {}
             // A subscriber resumes by name, and must not be given the changes of what was another relation then.
             Definition::Rename(id, _) => self.state.end_history(rows_of(id)),
             Definition::RenameColumn(..) | Definition::Measure(..) | Definition::Retain(..) => {}
@@ -295,7 +294,11 @@ impl Dataflow {
     /// Brings a relation to the state that the catalog gives it.
     fn follow_catalog(&mut self, id: RelationId) {
         let relation = self.catalog.get(id).expect("just defined").clone();
-        let Some(definition) = relation.view() else { return self.create_arrangements(id) };
+        let definition = match &relation.kind {
+            Kind::Table { .. } => return self.create_arrangements(id),
+            Kind::PlainView(_) => return,
+            Kind::View(view) => view,
+        };
         let stage = match definition.state {
             ViewState::Queued | ViewState::Failed(_) => return self.remove(id),
             ViewState::Backfilling { stage } => Some(stage),
