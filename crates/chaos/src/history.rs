@@ -148,6 +148,62 @@ pub enum Statement {
         view: ViewId,
     },
     Flush,
+    /// A transaction. If it ends in `COMMIT`, its call is that one alone: nothing may show before it.
+    Block {
+        change: Change,
+        ending: Ending,
+    },
+    /// Sets the rate limit of a view to 0.
+    Pause {
+        view: ViewId,
+    },
+    /// Gives a paused view its first rate limit again.
+    Resume {
+        view: ViewId,
+        rate_limit: i64,
+    },
+    /// Gives the replaced view another query. Versions are sent in order, each once.
+    Replace {
+        version: i64,
+        shape: Shape,
+        rate_limit: Option<i64>,
+        background: bool,
+    },
+    /// DDL that is safe to repeat, and that no answer may depend on: for an index, or a source.
+    Define {
+        sql: String,
+    },
+}
+
+impl Statement {
+    /// Whether its success proves that the cluster can commit.
+    pub fn proves_commit(&self) -> bool {
+        match self {
+            Self::Block { ending, .. } => *ending == Ending::Commit,
+            Self::Pause { .. } | Self::Resume { .. } | Self::Define { .. } => false,
+            _ => true,
+        }
+    }
+}
+
+/// What a transaction does.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Inserts a note row by row, and takes a surplus row back to a savepoint.
+    Note(i64),
+    /// Makes an increment, by `UPDATE` or by `INSERT ... ON CONFLICT`.
+    Increment { number: i64, upsert: bool },
+}
+
+/// How a transaction ends.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    Commit,
+    Rollback,
+    /// It writes to a second table, which is refused, and then says `COMMIT`.
+    Overreach,
+    /// The client hangs up, on a whim or after an error.
+    HangUp,
 }
 
 /// Relations read together: in one statement, or in one `READ ONLY` transaction.

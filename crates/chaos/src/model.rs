@@ -37,6 +37,10 @@ pub const TABLES: [(&str, &str); 4] = [
     ("notes", "note bigint, slot bigint, account bigint"),
 ];
 
+/// The indexes that `events` has on and off.
+pub const INDEXES: [&str; 3] = ["(account)", "(account) INCLUDE (id, amount)", "(kind, amount) INCLUDE (id, account)"];
+const SECOND: &str = "floor(extract(epoch FROM now()))::bigint";
+
 pub fn note_rows(note: i64) -> Vec<Row> {
     (0..SLOTS).map(|slot| vec![Some(note), Some(slot), Some((note * 7 + slot) % ACCOUNTS)]).collect()
 }
@@ -56,11 +60,43 @@ impl fmt::Display for ViewId {
 pub enum Relation {
     Epoch,
     Offsets,
+    /// `now()`, in seconds.
+    Clock,
     Events,
     Accounts,
     Ledger,
     Notes,
     View(ViewId),
+    Lookup(Lookup),
+    /// The view that keeps being replaced. Each row says which version it is of.
+    Replaced,
+}
+
+/// A read of some events, which their key or one of the [`INDEXES`] can serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lookup {
+    Ids([i64; 4]),
+    Account(i64),
+    Amounts { kind: i64, from: i64, to: i64 },
+}
+
+impl Lookup {
+    fn sql(self) -> String {
+        match self {
+            Self::Ids(ids) => format!("id IN ({})", ids.map(|id| id.to_string()).join(", ")),
+            Self::Account(account) => format!("account = {account}"),
+            Self::Amounts { kind, from, to } => format!("kind = {kind} AND amount >= {from} AND amount < {to}"),
+        }
+    }
+
+    pub fn recompute(self, tables: &Tables) -> Vec<Row> {
+        let matches = |e: &&Row| match self {
+            Self::Ids(ids) => ids.map(Some).contains(&e[ID]),
+            Self::Account(account) => e[ACCOUNT] == Some(account),
+            Self::Amounts { kind, from, to } => e[KIND] == Some(kind) && (Some(from)..Some(to)).contains(&e[AMOUNT]),
+        };
+        tables.events.values().filter(matches).map(brief).collect()
+    }
 }
 
 impl Relation {
@@ -71,11 +107,14 @@ impl Relation {
             Self::Offsets => {
                 (&["producer", "last_offset"], "FROM seamline.source_offsets WHERE table_name NOT LIKE 'fed%'".into())
             }
+            Self::Clock => (&[SECOND], String::new()),
             Self::Events => (&EVENT_COLUMNS, "FROM events".into()),
             Self::Accounts => (&ACCOUNT_COLUMNS, "FROM accounts".into()),
             Self::Ledger => (&["sheet", "slot", "n"], "FROM ledger WHERE n <> 0".into()),
             Self::Notes => (&["note", "slot", "account"], "FROM notes".into()),
             Self::View(view) => (&["a", "b", "c"], format!("FROM {view}")),
+            Self::Lookup(lookup) => (&["id", "account", "amount"], format!("FROM events WHERE {}", lookup.sql())),
+            Self::Replaced => (&["a", "b", "c", "version"], "FROM replaced".into()),
         }
     }
 }
@@ -105,6 +144,31 @@ pub enum Shape {
     Ledger,
     /// Divides by zero about half the time.
     Fragile,
+    /// Joins the events on a column that is not their key, and so by an index.
+    NotedEvents {
+        kind: i64,
+    },
+    FullJoin {
+        kind: i64,
+    },
+    Exists,
+    NotIn {
+        kind: i64,
+    },
+    Correlated,
+    /// Compares with a subquery whose value keeps moving.
+    AboveTiers {
+        kind: i64,
+    },
+    /// Compares with the time, which sweeps over the amounts every 20 s.
+    Tide {
+        kind: i64,
+    },
+    Running {
+        kind: i64,
+    },
+    Subtotals,
+    ExceptAll,
     Rollup {
         of: ViewId,
     },
@@ -120,6 +184,7 @@ pub struct Tables {
     pub accounts: BTreeMap<i64, Row>,
     pub ledger: Vec<Row>,
     pub notes: Vec<Row>,
+    pub second: i64,
 }
 
 /// A query failed on a row, as `22012`.
@@ -144,6 +209,7 @@ impl Shape {
     }
 
     pub fn sql(self) -> String {
+        let briefly = |kind, test: &str| ("id", "account", "amount", format!("events WHERE kind = {kind} AND {test}"));
         let (a, b, c, rest) = match self {
             Self::Pulse => ("producer", "max(batch)", "count(*)", "events GROUP BY producer".into()),
             Self::Filter { kind } => ("id", "account", "amount * 2 + 1", format!("events WHERE kind = {kind}")),
@@ -177,6 +243,33 @@ impl Shape {
             }
             Self::Ledger => ("slot", "count(*)", "sum(n % 1000003)", "ledger WHERE n <> 0 GROUP BY slot".into()),
             Self::Fragile => ("id", "region", "100 / tier", "accounts WHERE id < 4".into()),
+            Self::NotedEvents { kind } => {
+                ("n.note", "e.id", "e.amount", format!("notes n JOIN events e USING (account) WHERE e.kind = {kind}"))
+            }
+            Self::FullJoin { kind } => {
+                let some = format!("SELECT * FROM events WHERE kind = {kind} AND amount > 800");
+                ("x.id", "e.id", "e.amount", format!("({some}) e FULL JOIN accounts x ON e.account = x.id"))
+            }
+            Self::Exists => {
+                let large = "SELECT 1 FROM events e WHERE e.account = x.id AND e.amount > 900 + 20 * x.tier";
+                ("id", "region", "tier", format!("accounts x WHERE EXISTS ({large})"))
+            }
+            Self::NotIn { kind } => briefly(kind, "account NOT IN (SELECT id FROM accounts WHERE tier > 0)"),
+            Self::Correlated => {
+                let events = "(SELECT count(*) FROM events e WHERE e.account = x.id)";
+                ("id", events, "(SELECT max(note) FROM notes n WHERE n.account = x.id)", "accounts x".into())
+            }
+            Self::AboveTiers { kind } => briefly(kind, "amount > (SELECT sum(tier) FROM accounts)"),
+            Self::Tide { kind } => briefly(kind, &format!("amount > {SECOND} % 20 * 100 - 1000")),
+            Self::Running { kind } => {
+                let rest = format!("events WHERE kind = {kind} WINDOW w AS (PARTITION BY account ORDER BY id)");
+                ("id", "lag(id) OVER w", "sum(amount) OVER w", rest)
+            }
+            Self::Subtotals => ("kind", "producer", "sum(amount)", "events GROUP BY ROLLUP (kind, producer)".into()),
+            Self::ExceptAll => {
+                let small = "SELECT account, kind, producer FROM events WHERE amount < -700";
+                ("account", "kind", "producer", format!("events WHERE amount > 700 EXCEPT ALL {small}"))
+            }
             Self::Rollup { of } => ("p.a % 7", "count(*)", "sum(p.c)", format!("{of} p GROUP BY p.a % 7")),
             Self::Rejoin { of } => ("p.a", "x.tier", "p.c", format!("{of} p JOIN accounts x ON p.a = x.id")),
         };
@@ -189,6 +282,8 @@ impl Shape {
         let of_kind = |kind| events().filter(move |e| e[KIND] == Some(kind));
         let account = |id: Value| tables.accounts.get(&id?);
         let amounts_by = |column: usize| group(events().map(|e| (e[column], e[AMOUNT])));
+        let above =
+            |kind, bound: Value| of_kind(kind).filter(|e| bound.is_some() && e[AMOUNT] > bound).map(brief).collect();
         Ok(match self {
             Self::Pulse => group(events().map(|e| (e[PRODUCER], e[BATCH])))
                 .map(|(key, all)| vec![key, max(&all), count(&all)])
@@ -239,6 +334,58 @@ impl Shape {
                 let row = |(_, x): (_, &Row)| Ok(vec![x[ID], x[REGION], x[TIER].map(share).transpose()?]);
                 tables.accounts.range(..4).map(row).collect::<Result<_, _>>()?
             }
+            Self::NotedEvents { kind } => {
+                let notes = |account: Value| tables.notes.iter().filter(move |n| n[2] == account);
+                of_kind(kind).flat_map(|e| notes(e[ACCOUNT]).map(|n| vec![n[0], e[ID], e[AMOUNT]])).collect()
+            }
+            Self::FullJoin { kind } => {
+                let some = of_kind(kind).filter(|e| e[AMOUNT] > Some(800));
+                let left: Vec<_> = some.map(|e| vec![account(e[ACCOUNT]).and(e[ACCOUNT]), e[ID], e[AMOUNT]]).collect();
+                let alone = tables.accounts.values().filter(|x| left.iter().all(|row| row[0] != x[ID]));
+                alone.map(|x| vec![x[ID], None, None]).chain(left.iter().cloned()).collect()
+            }
+            Self::Exists => amounts_by(ACCOUNT)
+                .filter_map(|(key, all)| account(key).filter(|x| max(&all) > x[TIER].map(|tier| 900 + 20 * tier)))
+                .map(|x| vec![x[ID], x[REGION], x[TIER]])
+                .collect(),
+            Self::NotIn { kind } => {
+                let ids: BTreeSet<_> = tables.accounts.values().filter(|x| x[TIER] > Some(0)).map(|x| x[ID]).collect();
+                let is_out = |e: &&Row| ids.is_empty() || (e[ACCOUNT].is_some() && !ids.contains(&e[ACCOUNT]));
+                of_kind(kind).filter(is_out).map(brief).collect()
+            }
+            Self::Correlated => {
+                let counts: BTreeMap<_, _> = amounts_by(ACCOUNT).map(|(key, all)| (key, all.len() as i64)).collect();
+                let note = |id| tables.notes.iter().filter(|n| n[2] == id).filter_map(|n| n[0]).max();
+                let row = |id| vec![id, Some(counts.get(&id).copied().unwrap_or(0)), note(id)];
+                tables.accounts.values().map(|x| row(x[ID])).collect()
+            }
+            Self::AboveTiers { kind } => above(kind, sum(&Vec::from_iter(tables.accounts.values().map(|x| x[TIER])))),
+            Self::Tide { kind } => above(kind, Some(tables.second % 20 * 100 - 1000)),
+            Self::Running { kind } => group(of_kind(kind).map(|e| (e[ACCOUNT], e)))
+                .flat_map(|(_, in_order)| {
+                    in_order.into_iter().scan(vec![None; 3], |last, e| {
+                        *last = vec![e[ID], last[0], sum(&[last[2], e[AMOUNT]])];
+                        Some(last.clone())
+                    })
+                })
+                .collect(),
+            Self::Subtotals => {
+                let mut sums = BTreeMap::from([([None, None], None)]);
+                for e in events() {
+                    for key in [[e[KIND], e[PRODUCER]], [e[KIND], None], [None, None]] {
+                        let total = sums.entry(key).or_default();
+                        *total = sum(&[*total, e[AMOUNT]]);
+                    }
+                }
+                sums.into_iter().map(|([kind, producer], total)| vec![kind, producer, total]).collect()
+            }
+            Self::ExceptAll => {
+                let mut copies = BTreeMap::<_, i64>::new();
+                for (e, amount) in events().filter_map(|e| Some((e, e[AMOUNT].filter(|amount| amount.abs() > 700)?))) {
+                    *copies.entry(vec![e[ACCOUNT], e[KIND], e[PRODUCER]]).or_default() += amount.signum();
+                }
+                copies.into_iter().flat_map(|(row, copies)| (0..copies).map(move |_| row.clone())).collect()
+            }
             Self::Rollup { of } => {
                 totals(shape_of(of).recompute(tables, shape_of)?.iter().map(|p| (p[0].map(|a| a % 7), p[2])))
             }
@@ -248,6 +395,10 @@ impl Shape {
             }
         })
     }
+}
+
+fn brief(event: &Row) -> Row {
+    vec![event[ID], event[ACCOUNT], event[AMOUNT]]
 }
 
 fn group<T>(pairs: impl Iterator<Item = (Value, T)>) -> std::collections::btree_map::IntoIter<Value, Vec<T>> {

@@ -3,12 +3,14 @@
 
 use std::collections::BTreeMap;
 
+use super::replacements::Replacements;
 use super::{Index, Promise, Report, Snapshot, difference};
 use crate::history::{Event, Rows};
 use crate::model::{ACCOUNTS_PRODUCER, DivisionByZero, PRODUCERS, Relation, STRAY_PRODUCER, Shape, Tables, ViewId};
 
 pub fn check(index: &Index, report: &mut Report) {
     let mut replay = Replay::new(index.events);
+    let mut replacements = Replacements::new(index, report);
     for snapshot in &index.snapshots {
         replay.seek(snapshot);
         let tables = &mut replay.tables;
@@ -23,13 +25,21 @@ pub fn check(index: &Index, report: &mut Report) {
         }
         tables.ledger = snapshot.rows(Relation::Ledger).unwrap_or_default();
         tables.notes = snapshot.rows(Relation::Notes).unwrap_or_default();
+        tables.second = snapshot.rows(Relation::Clock).and_then(|rows| *rows.first()?.first()?).unwrap_or(0);
 
         let read = snapshot.read;
         let answers = read.parts.iter().map(|(relation, rows)| (*relation, Ok(rows)));
         let failure = read.failed_on.filter(|_| read.call.outcome.code() == Some("22012"));
         for (relation, answer) in answers.chain(failure.map(|relation| (relation, Err(DivisionByZero)))) {
-            if let Relation::View(view) = relation {
-                check_view(index, snapshot, tables, view, answer, report);
+            match (relation, answer) {
+                (Relation::View(view), answer) => check_view(index, snapshot, tables, view, answer, report),
+                (Relation::Lookup(lookup), Ok(rows)) => {
+                    let differs = difference(rows.parse(), lookup.recompute(tables));
+                    let evidence = || format!("{lookup:?} in {snapshot}: {differs:?}");
+                    report.observe(Promise::LookupsExact, differs.is_none(), evidence);
+                }
+                (Relation::Replaced, Ok(rows)) => replacements.judge(snapshot, tables, rows.parse(), report),
+                _ => {}
             }
         }
     }

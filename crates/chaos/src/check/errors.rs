@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Index, Promise, Report};
-use crate::history::{Event, Outcome, Statement, Stray};
+use crate::history::{Ending, Event, Outcome, Statement, Stray};
 use crate::model::{Relation, Shape};
 
 pub fn check(index: &Index, report: &mut Report) {
@@ -15,7 +15,11 @@ pub fn check(index: &Index, report: &mut Report) {
             Event::Wrote { statement, call } => {
                 let allowed: &[_] = match statement {
                     Statement::Increment { doomed: true, .. } => &["57P03", "40003", "22012"],
-                    Statement::Create { .. } => &["57P03", "40003", "53000"],
+                    Statement::Create { .. } | Statement::Define { .. } => &["57P03", "40003", "53000"],
+                    // One whose connection was lost may arrive late, and overtake it.
+                    Statement::Replace { .. } => &["57P03", "40003", "53000", "57014"],
+                    Statement::Block { ending: Ending::Overreach, .. } => &["57P03", "0A000"],
+                    Statement::Block { ending: Ending::Rollback | Ending::HangUp, .. } => &["57P03"],
                     _ => &["57P03", "40003"],
                 };
                 ("statements", &call.outcome, allowed)

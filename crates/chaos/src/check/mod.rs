@@ -6,6 +6,7 @@
 mod contents;
 mod epochs;
 mod errors;
+mod replacements;
 mod report;
 mod sources;
 mod statements;

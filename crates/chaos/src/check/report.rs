@@ -42,6 +42,10 @@ promises! {
     SourceViewsExact: "views over those equal their recomputation",
     UpstreamHearsAfterCommit: "a group or a slot hears only of what is committed",
     SubscribersExact: "a subscriber's copy equals a read of the same epoch",
+    LookupsExact: "a lookup by key or index finds what a scan would",
+    ReplacedWithoutGap: "a replaced view is always one whole version",
+    BlocksAtomic: "a transaction takes effect at COMMIT, or never",
+    StaysPaused: "a paused backfill scans nothing",
 }
 
 #[derive(Default)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Index, Promise, Report, difference};
+use super::{HighWater, Index, Promise, Report, difference};
 use crate::feeds::{LANES, Lane, Part, System};
 use crate::history::{Event, FedRead, Outcome, Rows};
 
@@ -20,6 +20,8 @@ pub fn check(index: &Index, report: &mut Report) {
         use Promise::*;
         return report.excused.extend([KafkaExact, PostgresExact, SourceViewsExact, UpstreamHearsAfterCommit]);
     }
+
+    check_progress(&reads, report);
 
     // Each lane is replayed once, past the reads in the order of their positions in it.
     let mut expected = vec![Vec::new(); reads.len()];
@@ -55,6 +57,26 @@ pub fn check(index: &Index, report: &mut Report) {
             report.observe(Promise::UpstreamHearsAfterCommit, told <= committed, || {
                 format!("upstream had heard of {told} from {table} ({producer}), but {call} found only {committed}")
             });
+        }
+    }
+}
+
+/// Upstream would send a lost commit again, so only a position that goes back shows the loss.
+fn check_progress(reads: &[&FedRead], report: &mut Report) {
+    let mut by_table = BTreeMap::<_, Vec<&FedRead>>::new();
+    reads.iter().for_each(|read| by_table.entry(read.table.to_string()).or_default().push(read));
+    for (reads, lane) in by_table.values().flat_map(|reads| (0..LANES).map(move |lane| (reads, lane))) {
+        let position = |read: &FedRead| pairs(&read.steps).get(&lane).copied().unwrap_or(0);
+        let seen: HighWater = reads.iter().map(|read| (read.call.ended, position(read))).collect();
+        for read in reads {
+            if let Some((at, steps)) = seen.before(read.call.began) {
+                report.observe(Promise::DataSurvives, position(read) >= steps, || {
+                    format!(
+                        "{} had {steps} steps of lane {lane} at {at}, and {:?} in {}",
+                        read.table, read.steps, read.call
+                    )
+                });
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Index, Promise, Report, Snapshot};
-use crate::history::{Call, Outcome, Statement};
+use crate::history::{Call, Change, Ending, Outcome, Statement};
 use crate::model::{DIGITS, Relation, Row, SLOTS, note_rows};
 
 /// A statement, and the first read that showed its effect.
@@ -27,7 +27,10 @@ pub fn check(index: &Index, report: &mut Report) {
                 }
                 increments.insert(number, tracked)
             }
-            Statement::Insert { note, .. } => inserts.insert(note, tracked),
+            Statement::Block { change: Change::Increment { number, .. }, .. } => increments.insert(number, tracked),
+            Statement::Insert { note, .. } | Statement::Block { change: Change::Note(note), .. } => {
+                inserts.insert(note, tracked)
+            }
             Statement::Delete { note } => deletes.insert(note, tracked),
             _ => None,
         };
@@ -78,9 +81,15 @@ impl<'a> Tracked<'a> {
         if applied {
             observe(Promise::Atomic, call.began < snapshot.read.pinned);
         }
+        if let Statement::Block { ending, .. } = statement {
+            observe(
+                Promise::BlocksAtomic,
+                !applied || (*ending == Ending::Commit && call.began < snapshot.read.pinned),
+            );
+        }
         if call.outcome.is_refusal() || matches!(statement, Statement::Increment { doomed: true, .. }) {
             observe(Promise::RefusedIsUndone, !applied);
-        } else if after && call.outcome == Outcome::Ok {
+        } else if after && call.outcome == Outcome::Ok && statement.proves_commit() {
             observe(Promise::ReadsSeeWrites, applied);
             if matches!(statement, Statement::Increment { .. }) {
                 observe(Promise::IncrementsCount, applied);

@@ -3,11 +3,14 @@
 use super::Promise::{self, *};
 use super::judge;
 use crate::feeds::{Fed, Part, System};
-use crate::history::{Call, Event, FedRead, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, Time};
-use crate::model::{Relation, Shape, ViewId, note_rows};
+use crate::history::{
+    Call, Change, Ending, Event, FedRead, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, Time,
+};
+use crate::model::{Lookup, Relation, Shape, ViewId, note_rows};
 
 const VIEW: ViewId = ViewId(1);
 const REFUSED_VIEW: ViewId = ViewId(2);
+const LOOKUP: Relation = Relation::Lookup(Lookup::Amounts { kind: 1, from: 40, to: 50 });
 
 fn second(n: u64) -> Time {
     Time(n * 1_000_000)
@@ -39,6 +42,14 @@ fn create(at: u64, view: ViewId, outcome: Outcome) -> Event {
     wrote(at, Statement::Create { view, shape, rate_limit, background: true, elsewhere: false }, outcome)
 }
 
+fn replace(at: u64, version: i64, background: bool, outcome: Outcome) -> Event {
+    wrote(at, Statement::Replace { version, shape: Shape::GrandTotal, rate_limit: None, background }, outcome)
+}
+
+fn block(at: u64, ending: Ending, outcome: Outcome) -> Event {
+    wrote(at, Statement::Block { change: Change::Increment { number: 5, upsert: false }, ending }, outcome)
+}
+
 fn listing(at: u64, view: ViewId, state: &str, rows_scanned: i64) -> Event {
     let views = vec![Listed { view, state: state.into(), rows_scanned: Some(rows_scanned), error: None }];
     Event::Listing { views, call: call(at, Outcome::Ok) }
@@ -67,6 +78,8 @@ fn read(at: u64, epoch: i64) -> Read {
         (Relation::Notes, note_rows(0).into_iter().collect()),
         (Relation::View(VIEW), rows(&[[2, 6, 70]])),
         (Relation::Epoch, rows(&[[epoch]])),
+        (LOOKUP, rows(&[[6, 1, 40]])),
+        (Relation::Replaced, rows(&[[2, 6, 70, 0]])),
     ];
     let call = call(at, Outcome::Ok);
     Read { pinned: call.ended, call, parts, failed_on: None }
@@ -81,9 +94,15 @@ fn read_but(at: u64, epoch: i64, changes: &[(Relation, Rows)]) -> Event {
     Event::Read(read)
 }
 
-fn after_first_batch() -> [(Relation, Rows); 3] {
+fn after_first_batch() -> [(Relation, Rows); 5] {
     let events = rows(&[[3, 0, 1, 1, 1, 10]]);
-    [(Relation::Offsets, rows(&[[0, 1]])), (Relation::Events, events), (Relation::View(VIEW), rows(&[[1, 3, 10]]))]
+    [
+        (Relation::Offsets, rows(&[[0, 1]])),
+        (Relation::Events, events),
+        (Relation::View(VIEW), rows(&[[1, 3, 10]])),
+        (LOOKUP, Rows::default()),
+        (Relation::Replaced, rows(&[[1, 3, 10, 0]])),
+    ]
 }
 
 fn sound() -> Vec<Event> {
@@ -106,7 +125,11 @@ fn sound() -> Vec<Event> {
         Event::Closed { stream: 0, outcome: error("Aborted"), at: second(12) },
         Event::Awaited { goal: Goal::Service, what: "service".into(), from: second(12), to: second(13), reached: true },
         listing(14, VIEW, "backfilling", 130),
+        wrote(14, Statement::Pause { view: VIEW }, Outcome::Ok),
         listing(15, VIEW, "backfilling", 110),
+        wrote(16, Statement::Resume { view: VIEW, rate_limit: 10 }, Outcome::Ok),
+        replace(0, 0, false, Outcome::Ok),
+        wrote(16, Statement::Block { change: Change::Note(9), ending: Ending::Rollback }, Outcome::Ok),
         Event::Calm { from: second(16), to: second(40) },
         batch(18, 2, rows(&[[3, 0, 2, 1, 1, 30], [6, 0, 2, 1, 1, 40]])),
         acknowledged(19, 2, 10),
@@ -314,6 +337,72 @@ fn a_stale_view() {
     assert_breaks(late(50), &[]);
 }
 
+#[test]
+fn a_lookup_that_differs_from_a_scan() {
+    assert_breaks([read_but(30, 30, &[(LOOKUP, Rows::default())])], &[LookupsExact]);
+    assert_breaks([read_but(30, 30, &[(LOOKUP, rows(&[[6, 1, 40], [3, 1, 30]]))])], &[LookupsExact]);
+}
+
+#[test]
+fn a_view_that_is_at_another_time_than_its_epoch() {
+    let (view, shape) = (ViewId(3), Shape::Tide { kind: 1 });
+    let at_second = |second| {
+        let mut read = read(30, 30);
+        read.parts.extend([(Relation::Clock, rows(&[[second]])), (Relation::View(view), Rows::default())]);
+        let create = Statement::Create { view, shape, rate_limit: None, background: false, elsewhere: false };
+        [wrote(29, create, Outcome::Ok), Event::Read(read)]
+    };
+    assert_breaks(at_second(11), &[]);
+    assert_breaks(at_second(10), &[ViewsExact]);
+}
+
+#[test]
+fn a_replacement_with_a_gap_or_a_mixture() {
+    let mut gap = failed_read(30, "42P01");
+    if let Event::Read(read) = &mut gap {
+        read.failed_on = Some(Relation::Replaced);
+    }
+    assert_breaks([gap], &[DocumentedErrors, ReplacedWithoutGap]);
+    for found in [Rows::default(), rows(&[[2, 6, 71, 1]]), rows(&[[2, 6, 70, 0], [2, 6, 70, 1]])] {
+        let read = read_but(30, 30, &[(Relation::Replaced, found)]);
+        assert_breaks([replace(29, 1, true, Outcome::Ok), read], &[ReplacedWithoutGap]);
+    }
+}
+
+#[test]
+fn a_replacement_that_is_lost_undone_or_refused() {
+    let shows = |at, version| read_but(at, at as i64, &[(Relation::Replaced, rows(&[[2, 6, 70, version]]))]);
+    assert_breaks([replace(29, 1, true, Outcome::Ok), shows(30, 0), shows(31, 1)], &[]);
+    assert_breaks([replace(29, 1, true, Outcome::Ok), shows(30, 1), shows(31, 0)], &[ReplacedWithoutGap]);
+    assert_breaks([replace(29, 1, false, Outcome::Ok), shows(30, 0)], &[ReplacedWithoutGap]);
+    assert_breaks([replace(29, 1, false, error("57P03")), shows(30, 1)], &[ReplacedWithoutGap]);
+    let late = || [replace(28, 1, false, Outcome::TimedOut), replace(29, 2, false, Outcome::Ok)];
+    assert_breaks(late().into_iter().chain([shows(30, 2), shows(31, 1)]), &[]);
+    assert_breaks(late().into_iter().chain([shows(30, 1), shows(31, 2), shows(32, 1)]), &[ReplacedWithoutGap]);
+}
+
+#[test]
+fn a_transaction_that_shows_early_or_without_a_commit() {
+    let applied = || read_but(30, 30, &[(Relation::Ledger, sheet(1 + 4 + 1024))]);
+    assert_breaks([block(29, Ending::Commit, Outcome::Ok), applied()], &[]);
+    assert_breaks([block(29, Ending::Commit, Outcome::Ok), Event::Read(read(30, 30))], &[ReadsSeeWrites]);
+    assert_breaks([block(31, Ending::Commit, Outcome::Ok), applied()], &[Atomic, BlocksAtomic]);
+    assert_breaks([block(29, Ending::Rollback, Outcome::Ok), applied()], &[BlocksAtomic]);
+    assert_breaks([block(29, Ending::Overreach, error("0A000")), applied()], &[RefusedIsUndone, BlocksAtomic]);
+}
+
+#[test]
+fn a_rollback_is_no_sign_that_commits_have_resumed() {
+    let kill = Event::Fault { what: "kill".into(), harm: Harm::LoneKill, at: second(50) };
+    assert_breaks([kill, block(51, Ending::Rollback, Outcome::Ok)], &[ResumesPromptly]);
+}
+
+#[test]
+fn a_paused_backfill_that_goes_on() {
+    assert_breaks([listing(15, VIEW, "backfilling", 140)], &[]);
+    assert_breaks([listing(15, VIEW, "backfilling", 150)], &[StaysPaused]);
+}
+
 /// Two steps in each system, with a sound read of each kind; and then a read with one thing changed.
 fn fed(system: System, change: impl Fn(&mut FedRead)) -> Vec<Event> {
     let step = |system, row: [i64; 4]| Event::Step { system, lane: 0, rows: rows(&[row]) };
@@ -347,6 +436,10 @@ fn a_table_that_is_not_what_its_source_sent() {
         (read.table.is_keyed, read.part, read.rows) = (false, Part::View, rows(&[[0, 1, 3, 5, 50]]));
     };
     assert_breaks(fed(System::Postgres, repeated), &[SourceViewsExact]);
+    let back = |read: &mut FedRead| {
+        (read.call, read.steps, read.rows) = (call(31, Outcome::Ok), rows(&[[0, 1]]), rows(&[[4, 0, 1, 10]]));
+    };
+    assert_breaks(fed(System::Kafka, back), &[DataSurvives]);
     assert_breaks(fed(System::Kafka, |read| read.told = rows(&[[0, 3]])), &[UpstreamHearsAfterCommit]);
     assert_breaks(fed(System::Postgres, |read| read.call.outcome = error("55000")), &[DocumentedErrors]);
 }

@@ -38,7 +38,9 @@ fn check_resumption(index: &Index, report: &mut Report) {
             Event::Acknowledged { producer, offset, at, .. } => {
                 commits.extend(sent.get(&(producer, offset)).map(|sent| (*at, sent.0 as i64)));
             }
-            Event::Wrote { call, .. } if call.outcome == Outcome::Ok => commits.push((call.ended, call.began.0 as i64)),
+            Event::Wrote { statement, call } if call.outcome == Outcome::Ok && statement.proves_commit() => {
+                commits.push((call.ended, call.began.0 as i64));
+            }
             Event::Fault { what, harm, at } => faults.push((what, *harm, *at)),
             _ => {}
         }

@@ -55,6 +55,7 @@ pub fn check(index: &Index, report: &mut Report) {
         let sightings = sightings.remove(view).unwrap_or_default();
         check_existence(index, *view, creation, &sightings, report);
         check_readiness(*view, creation, &sightings, report);
+        check_pause(index, *view, creation, &sightings, report);
         worst_rescan = worst_rescan.max(check_progress(*view, creation, &sightings, report));
     }
     let views = index.views.len();
@@ -106,6 +107,31 @@ fn check_readiness(view: ViewId, creation: &Creation, sightings: &[Sighting], re
     let failed = sightings.iter().filter_map(|sighting| sighting.listed).find(|row| row.state == "failed");
     if failed.is_some() || ready != Time::NEVER {
         report.observe(Promise::BackfillsFinish, failed.is_none(), || format!("{:?}: {failed:?}", creation.shape));
+    }
+}
+
+/// A view is paused at most once. Until it is resumed, it has no more rows than its limit allowed before the pause.
+fn check_pause(index: &Index, view: ViewId, creation: &Creation, sightings: &[Sighting], report: &mut Report) {
+    let (mut paused, mut resumed) = (Time::NEVER, Time::NEVER);
+    for (statement, call) in &index.writes {
+        match statement {
+            Statement::Pause { view: it } if *it == view => paused = call.acknowledged(),
+            Statement::Resume { view: it, .. } if *it == view => resumed = resumed.min(call.began),
+            _ => {}
+        }
+    }
+    let Some(rate) = creation.rate_limit else { return };
+    let allowed = (paused.seconds_since(creation.call.began) + 1.0) * rate as f64;
+    for Sighting { call, listed, .. } in sightings.iter().filter(|it| paused < it.call.began && it.call.ended < resumed)
+    {
+        if let Some(rows) = listed.and_then(|listed| listed.rows_scanned) {
+            report.observe(Promise::StaysPaused, rows as f64 <= allowed, || {
+                format!(
+                    "{view}, created {} at {rate} rows a second and paused at {paused}: {rows} in {call}",
+                    creation.call
+                )
+            });
+        }
     }
 }
 

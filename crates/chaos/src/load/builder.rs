@@ -50,7 +50,7 @@ pub async fn run(load: Arc<Load>, patient: bool, mut rng: StdRng) {
 }
 
 /// Drops the first view, and with it the others.
-async fn drop_family(load: &Load, family: &[ViewId], rng: &mut StdRng) {
+pub async fn drop_family(load: &Load, family: &[ViewId], rng: &mut StdRng) {
     while rest(&load.stop, RETRY).await {
         let drop = Statement::Drop { view: family[0] };
         if Session::new(load, &load.any_worker(rng)).write(drop).await == Some(Outcome::Ok) {
@@ -61,7 +61,7 @@ async fn drop_family(load: &Load, family: &[ViewId], rng: &mut StdRng) {
 }
 
 /// A query, and about how many rows its backfill scans.
-fn choose_shape(rng: &mut StdRng, keys: i64, large: bool) -> (Shape, i64) {
+pub fn choose_shape(rng: &mut StdRng, keys: i64, large: bool) -> (Shape, i64) {
     let kind = rng.random_range(0..KINDS);
     let shapes = [
         (Shape::Filter { kind }, keys),
@@ -82,7 +82,7 @@ fn choose_shape(rng: &mut StdRng, keys: i64, large: bool) -> (Shape, i64) {
 }
 
 /// Whether the view is known to exist afterwards.
-async fn create(load: &Load, view: ViewId, shape: Shape, rate_limit: Option<i64>, rng: &mut StdRng) -> bool {
+pub async fn create(load: &Load, view: ViewId, shape: Shape, rate_limit: Option<i64>, rng: &mut StdRng) -> bool {
     let (background, elsewhere) = (rng.random_bool(0.6), rng.random_bool(0.4));
     let create = Statement::Create { view, shape, rate_limit, background, elsewhere };
     match Session::new(load, &load.any_worker(rng)).write(create).await {
@@ -92,7 +92,7 @@ async fn create(load: &Load, view: ViewId, shape: Shape, rate_limit: Option<i64>
     }
 }
 
-async fn await_ready(load: &Load, view: ViewId, rng: &mut StdRng) {
+pub async fn await_ready(load: &Load, view: ViewId, rng: &mut StdRng) {
     while state(load, view, rng).await.is_some_and(|state| state == "queued" || state == "backfilling") {}
 }
 

@@ -9,6 +9,7 @@ mod reader;
 mod session;
 mod sources;
 mod subscriber;
+mod tinkerer;
 mod upstreams;
 mod writer;
 
@@ -104,6 +105,17 @@ impl Load {
         for (number, (relation, name)) in (1..).zip(tables.into_iter().chain(views)) {
             load.tasks.spawn(subscriber::run(load.clone(), relation, name, StdRng::seed_from_u64(seed ^ number)));
         }
+        // These draw from seeds of their own, so that the others' data does not depend on them.
+        let mut seeds = StdRng::seed_from_u64(seed.wrapping_add(1));
+        let mut rng = || StdRng::from_rng(&mut seeds);
+        load.tasks.spawn(tinkerer::explore(load.clone(), rng()));
+        load.tasks.spawn(tinkerer::pause(load.clone(), rng()));
+        load.tasks.spawn(tinkerer::replace(load.clone(), rng()));
+        load.tasks.spawn(tinkerer::index(load.clone(), rng()));
+        for _ in 0..2 {
+            load.tasks.spawn(writer::in_blocks(load.clone(), rng()));
+            load.tasks.spawn(reader::look_up(load.clone(), rng()));
+        }
         Ok(load)
     }
 
@@ -133,7 +145,11 @@ impl Load {
                 other => bail!("creating the standing view {}: {other:?}", shape.sql()),
             }
         }
-        Ok(())
+        let first = Statement::Replace { version: 0, shape: Shape::GrandTotal, rate_limit: None, background: false };
+        match session.write(first).await {
+            Some(Outcome::Ok) => Ok(()),
+            other => bail!("creating the view to be replaced: {other:?}"),
+        }
     }
 
     /// Gives a worker its clients.
@@ -235,6 +251,29 @@ impl Load {
             sleep(RETRY).await;
         }
         true
+    }
+
+    /// Repeats a statement that is safe to repeat, until it is acknowledged or the run ends.
+    async fn define(&self, sql: &str, rng: &mut StdRng) -> Option<()> {
+        while rest(&self.stop, RETRY).await {
+            let statement = Statement::Define { sql: sql.into() };
+            if Session::new(self, &self.any_worker(rng)).write(statement).await == Some(Outcome::Ok) {
+                return Some(());
+            }
+        }
+        None
+    }
+
+    /// Statements bring commits forward. All writers rest together, so that uncommitted epochs pile up as well.
+    fn is_resting(&self) -> bool {
+        self.history.now().0 / 1_000_000 % 20 >= 12
+    }
+
+    /// Sleeps, and then for as long as writers rest. Says whether to carry on.
+    async fn await_turn(&self, span: Duration) -> bool {
+        rest(&self.stop, span).await;
+        while self.is_resting() && rest(&self.stop, RETRY).await {}
+        !self.stop.is_cancelled()
     }
 
     fn workers(&self) -> Vec<Worker> {

@@ -13,9 +13,9 @@ use tokio_util::sync::CancellationToken;
 use super::session::Session;
 use super::{Load, PULSE, RETRY, Worker, between, rest};
 use crate::history::{Event, Outcome, Read, Rows};
-use crate::model::{EVENT_COLUMNS, Relation};
+use crate::model::{ACCOUNTS, EVENT_COLUMNS, KINDS, Lookup, Relation};
 
-const BASICS: [Relation; 4] = [Relation::Epoch, Relation::Offsets, Relation::Ledger, Relation::Notes];
+const BASICS: [Relation; 5] = [Relation::Epoch, Relation::Offsets, Relation::Clock, Relation::Ledger, Relation::Notes];
 
 /// Reads the standing view often, to measure staleness and to catch an epoch going back.
 pub async fn probe(load: Arc<Load>, worker: Worker, stop: CancellationToken) {
@@ -50,11 +50,31 @@ pub async fn run(load: Arc<Load>, worker: Worker, stop: CancellationToken, mut r
     }
 }
 
+/// Looks events up, and reads the replaced view, on any worker. A slow transaction outlasts indexes and versions.
+pub async fn look_up(load: Arc<Load>, mut rng: StdRng) {
+    while rest(&load.stop, between(&mut rng, 50, 300)).await {
+        let mut session = Session::new(&load, &load.any_worker(&mut rng));
+        let (kind, from) = (rng.random_range(0..KINDS), rng.random_range(-1000..1000));
+        let lookups = [
+            Lookup::Ids(std::array::from_fn(|_| rng.random_range(0..load.size.keys))),
+            Lookup::Account(rng.random_range(0..ACCOUNTS)),
+            Lookup::Amounts { kind, from, to: from + 100 },
+        ];
+        let relations = [&BASICS[..], &lookups.map(Relation::Lookup), &[Relation::Replaced]].concat();
+        if rng.random() {
+            statement(&mut session, &relations).await;
+        } else {
+            let dawdle = if rng.random_bool(0.04) { between(&mut rng, 2000, 12_000) } else { Duration::ZERO };
+            transaction(&mut session, &relations, dawdle).await;
+        }
+    }
+}
+
 /// Reads each table and each view, trying again until the deadline.
 pub async fn everything(load: &Load, worker: &Worker, deadline: Instant) -> bool {
     let mut session = Session::new(load, worker);
     let views = load.views.lock().clone().into_iter().map(Relation::View);
-    for relation in [Relation::Events, Relation::Accounts].into_iter().chain(views) {
+    for relation in [Relation::Events, Relation::Accounts, Relation::Replaced].into_iter().chain(views) {
         let relations = [&BASICS[..], &[relation]].concat();
         let is_answer = |outcome: Outcome| outcome == Outcome::Ok || outcome.code().is_some_and(|code| code != "57P03");
         while !transaction(&mut session, &relations, Duration::ZERO).await.is_some_and(is_answer) {

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use futures::SinkExt;
 use seamline_client::Connection;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
 use tokio_util::bytes::Bytes;
 
 use super::{Load, Worker};
-use crate::history::{Call, Event, Listed, Outcome, Recorder, Statement, Time};
-use crate::model::{DIGITS, ViewId, note_rows};
+use crate::history::{Call, Change, Ending, Event, Listed, Outcome, Recorder, Statement, Time};
+use crate::model::{DIGITS, SLOTS, ViewId, note_rows};
 
 /// Longer than any pause, so that a waking worker's answer is heard.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -57,10 +57,59 @@ impl<'a> Session<'a> {
         if !self.connect().await {
             return None;
         }
+        Some(self.record(statement).await)
+    }
+
+    async fn record(&mut self, mut statement: Statement) -> Outcome {
         let began = self.history.now();
         let outcome = self.send(&statement).await.err().unwrap_or(Outcome::Ok);
+        if let Statement::Define { sql } = &mut statement {
+            // A source's options may hold a password.
+            sql.truncate(sql.find(" WITH (").unwrap_or(sql.len()));
+        }
         self.history.record(Event::Wrote { statement, call: self.call(began, outcome.clone()) });
-        Some(outcome)
+        outcome
+    }
+
+    /// Runs a transaction, which stays open for a while before it ends. Returns whether it is known to be committed.
+    pub async fn block(&mut self, change: Change, ending: Ending, dawdle: Duration) -> bool {
+        if !self.connect().await {
+            return false;
+        }
+        let began = self.history.now();
+        if let Err(outcome) = self.hold(change).await {
+            let statement = Statement::Block { change, ending: Ending::HangUp };
+            self.history.record(Event::Wrote { statement, call: self.call(began, outcome) });
+            self.disconnect();
+            return false;
+        }
+        sleep(dawdle).await;
+        let outcome = self.record(Statement::Block { change, ending }).await;
+        ending == Ending::Commit && outcome == Outcome::Ok
+    }
+
+    async fn hold(&mut self, change: Change) -> Result<(), Outcome> {
+        self.query("BEGIN").await?;
+        match change {
+            Change::Note(note) => {
+                let text = note_text(note, "\t", "\n");
+                let (first, others) = text.split_once('\n').expect("a note has several rows");
+                let insert = format!("INSERT INTO notes VALUES ({})", first.replace('\t', ", "));
+                for sql in [&insert, "SAVEPOINT s", &insert, "ROLLBACK TO s"] {
+                    self.query(sql).await?;
+                }
+                self.copy(format!("{others}\n")).await
+            }
+            Change::Increment { number, upsert: false } => {
+                self.send(&Statement::Increment { number, doomed: false }).await
+            }
+            Change::Increment { number, upsert: true } => {
+                let (sheet, amount) = digit(number);
+                let rows: Vec<_> = (0..SLOTS).map(|slot| format!("({sheet}, {slot}, {amount})")).collect();
+                let add = "ON CONFLICT (sheet, slot) DO UPDATE SET n = ledger.n + excluded.n";
+                self.query(&format!("INSERT INTO ledger VALUES {} {add}", rows.join(", "))).await.map(drop)
+            }
+        }
     }
 
     /// Reads `seamline.views`.
@@ -87,7 +136,7 @@ impl<'a> Session<'a> {
     async fn send(&mut self, statement: &Statement) -> Result<(), Outcome> {
         let sql = match *statement {
             Statement::Increment { number, doomed } => {
-                let (sheet, amount) = (number / DIGITS, 1_i64 << (2 * (number % DIGITS)));
+                let (sheet, amount) = digit(number);
                 let trap = if doomed { " * (slot - 2) / (slot - 2)" } else { "" };
                 format!("UPDATE ledger SET n = n + {amount}{trap} WHERE sheet = {sheet}")
             }
@@ -95,10 +144,7 @@ impl<'a> Session<'a> {
             Statement::Insert { note, .. } => format!("INSERT INTO notes VALUES ({})", note_text(note, ", ", "), (")),
             Statement::Delete { note } => format!("DELETE FROM notes WHERE note = {note}"),
             Statement::Create { view, shape, rate_limit, background, elsewhere } => {
-                self.query(&format!("SET background_ddl = {background}")).await?;
-                if let Some(limit) = rate_limit {
-                    self.query(&format!("SET backfill_rate_limit = {limit}")).await?;
-                }
+                self.set_pace(rate_limit, background).await?;
                 if elsewhere {
                     self.query("SET backfill_placement = 'other'").await?;
                 }
@@ -106,8 +152,37 @@ impl<'a> Session<'a> {
             }
             Statement::Drop { view } => format!("DROP MATERIALIZED VIEW IF EXISTS {view} CASCADE"),
             Statement::Flush => "FLUSH".into(),
+            Statement::Block { ending: Ending::Commit, .. } => "COMMIT".into(),
+            Statement::Block { ending: Ending::Rollback, .. } => "ROLLBACK".into(),
+            Statement::Block { ending: Ending::Overreach, .. } => {
+                let refusal = self.query("DELETE FROM accounts WHERE id = 0").await;
+                self.query("COMMIT").await?;
+                return refusal.map(drop);
+            }
+            Statement::Block { ending: Ending::HangUp, .. } => {
+                self.disconnect();
+                return Ok(());
+            }
+            Statement::Pause { view } => format!("ALTER MATERIALIZED VIEW {view} SET backfill_rate_limit = 0"),
+            Statement::Resume { view, rate_limit } => {
+                format!("ALTER MATERIALIZED VIEW {view} SET backfill_rate_limit = {rate_limit}")
+            }
+            Statement::Replace { version, shape, rate_limit, background } => {
+                self.set_pace(rate_limit, background).await?;
+                let query = format!("SELECT *, {version} AS version FROM ({}) q", shape.sql());
+                format!("CREATE OR REPLACE MATERIALIZED VIEW replaced AS {query}")
+            }
+            Statement::Define { ref sql } => format!("SET background_ddl = true; {sql}"),
         };
         self.query(&sql).await.map(drop)
+    }
+
+    async fn set_pace(&mut self, rate_limit: Option<i64>, background: bool) -> Result<(), Outcome> {
+        self.query(&format!("SET background_ddl = {background}")).await?;
+        if let Some(limit) = rate_limit {
+            self.query(&format!("SET backfill_rate_limit = {limit}")).await?;
+        }
+        Ok(())
     }
 
     async fn copy(&mut self, lines: String) -> Result<(), Outcome> {
@@ -137,6 +212,11 @@ impl<'a> Session<'a> {
         self.disconnect();
         Err(outcome)
     }
+}
+
+/// The sheet that an increment is made in, and what it adds.
+fn digit(number: i64) -> (i64, i64) {
+    (number / DIGITS, 1 << (2 * (number % DIGITS)))
 }
 
 fn note_text(note: i64, between_cells: &str, between_rows: &str) -> String {

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
@@ -28,6 +29,8 @@ pub struct Sources {
     upstreams: Upstreams,
     /// The steps sent to each system, over all its lanes.
     sent: [AtomicI64; 2],
+    /// The further copies that have a view, and that nobody has begun to drop.
+    copies: Mutex<Vec<Fed>>,
 }
 
 fn first_copies() -> impl Iterator<Item = Fed> {
@@ -37,7 +40,8 @@ fn first_copies() -> impl Iterator<Item = Fed> {
 impl Sources {
     /// Needs a healthy cluster.
     pub async fn start(load: Arc<Load>, postgres: &str) -> Result<Arc<Self>> {
-        let this = Arc::new(Self { upstreams: Upstreams::start(postgres).await?, load, sent: Default::default() });
+        let (sent, copies) = Default::default();
+        let this = Arc::new(Self { upstreams: Upstreams::start(postgres).await?, load, sent, copies });
         let (load, mut session) = (&this.load, Session::new(&this.load, &this.load.workers()[0]));
         session.connect().await;
         let tables = first_copies().flat_map(|table| [this.upstreams.create(table), create_view(table)]);
@@ -56,10 +60,11 @@ impl Sources {
         Ok(this.clone())
     }
 
-    /// Once the clients have stopped: waits until each first copy has all that was sent.
+    /// Once the clients have stopped: waits until the view of each copy has all that was sent.
     pub async fn catch_up(&self, patience: Duration) {
         let (load, deadline, mut rng) = (&self.load, Instant::now() + patience, self.load.rng());
-        for table in first_copies() {
+        let copies = self.copies.lock().clone();
+        for table in first_copies().chain(copies) {
             let (from, sent) = (load.history.now(), self.sent[table.system as usize].load(Relaxed));
             while self.read(table, Part::View, &mut rng).await != Some(sent) && Instant::now() < deadline {
                 sleep(RETRY * 5).await;
@@ -86,29 +91,20 @@ impl Sources {
 
     async fn churn(self: Arc<Self>, first: Fed, mut rng: StdRng) -> Option<()> {
         for table in (1..).map(|copy| Fed { copy, ..first }) {
-            self.define(&self.upstreams.create(table), &mut rng).await?;
+            self.load.define(&self.upstreams.create(table), &mut rng).await?;
             let rows = if table.is_keyed { 0 } else { self.sent[table.system as usize].load(Relaxed) };
             // A scan that is slower than the table changes would never end.
             let limit = rows / BACKFILL_SECONDS + if table.system == System::Kafka { 100 } else { 600 };
-            self.define(&format!("SET backfill_rate_limit = {limit}; {}", create_view(table)), &mut rng).await?;
+            self.load.define(&format!("SET backfill_rate_limit = {limit}; {}", create_view(table)), &mut rng).await?;
+            self.copies.lock().push(table);
             let mut views_read = 0;
             while views_read < 3 {
                 rest(&self.load.stop, between(&mut rng, 50, 300)).await.then_some(())?;
                 let part = any_part(table, &mut rng);
                 views_read += i32::from(self.read(table, part, &mut rng).await.is_some() && part == Part::View);
             }
-            self.define(&format!("DROP TABLE IF EXISTS {table} CASCADE"), &mut rng).await?;
-        }
-        None
-    }
-
-    /// Repeats a statement that is safe to repeat, until it is acknowledged or the run ends.
-    async fn define(&self, sql: &str, rng: &mut StdRng) -> Option<()> {
-        while rest(&self.load.stop, RETRY).await {
-            let mut session = Session::new(&self.load, &self.load.any_worker(rng));
-            if session.connect().await && session.query(&format!("SET background_ddl = true; {sql}")).await.is_ok() {
-                return Some(());
-            }
+            self.copies.lock().retain(|copy| *copy != table);
+            self.load.define(&format!("DROP TABLE IF EXISTS {table} CASCADE"), &mut rng).await?;
         }
         None
     }

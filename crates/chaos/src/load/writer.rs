@@ -8,22 +8,45 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rand::Rng;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use tokio_util::sync::CancellationToken;
 
 use super::session::Session;
 use super::{Load, Worker, between, rest};
-use crate::history::{Outcome, Statement};
+use crate::history::{Change, Ending, Outcome, Statement};
 use crate::model::{DIGITS, SHEETS};
 
 const NOTES_KEPT: usize = 10;
+
+/// The same changes in transactions, on any worker. Some are held open across commits and faults.
+pub async fn in_blocks(load: Arc<Load>, mut rng: StdRng) {
+    use Ending::*;
+    let mut kept = None;
+    while load.await_turn(between(&mut rng, 50, 400)).await {
+        let mut session = Session::new(&load, &load.any_worker(&mut rng));
+        let change = match rng.random() {
+            true => Change::Note(load.next_note.fetch_add(1, Relaxed)),
+            false => Change::Increment { number: load.next_increment.fetch_add(1, Relaxed), upsert: rng.random() },
+        };
+        if matches!(change, Change::Increment { number, .. } if number >= SHEETS * DIGITS) {
+            continue;
+        }
+        let ending = *[Commit, Commit, Commit, Commit, Rollback, Overreach, HangUp].choose(&mut rng).expect("some");
+        let longest = if rng.random_bool(0.1) { 3000 } else { 200 };
+        if session.block(change, ending, between(&mut rng, 0, longest)).await
+            && let Change::Note(note) = change
+            && let Some(note) = kept.replace(note)
+        {
+            session.write(Statement::Delete { note }).await;
+        }
+    }
+}
 
 pub async fn run(load: Arc<Load>, worker: Worker, stop: CancellationToken, mut rng: StdRng) {
     let mut session = Session::new(&load, &worker);
     let mut notes = VecDeque::new();
     while rest(&stop, between(&mut rng, 10, 200)).await {
-        // Statements bring commits forward. All writers rest together, so that uncommitted epochs pile up as well.
-        let resting = load.history.now().0 / 1_000_000 % 20 >= 12;
-        if resting || !session.connect().await {
+        if load.is_resting() || !session.connect().await {
             continue;
         }
         if rng.random_bool(0.6) {
