@@ -323,6 +323,12 @@ pub enum Event {
         rows: Rows,
     },
     FedRead(FedRead),
+    /// What `VERIFY` found wrong with a view that was ready, and that nobody was dropping.
+    Verified {
+        view: ViewId,
+        differences: Rows,
+        call: Call,
+    },
     Listing {
         views: Vec<Listed>,
         call: Call,

@@ -37,6 +37,8 @@ pub const TABLES: [(&str, &str); 4] = [
     ("notes", "note bigint, slot bigint, account bigint"),
 ];
 
+/// Some reads and views take the events through this.
+pub const PLAIN_VIEW: &str = "CREATE VIEW all_events AS SELECT * FROM events";
 /// The indexes that `events` has on and off.
 pub const INDEXES: [&str; 3] = ["(account)", "(account) INCLUDE (id, amount)", "(kind, amount) INCLUDE (id, account)"];
 const SECOND: &str = "floor(extract(epoch FROM now()))::bigint";
@@ -113,7 +115,7 @@ impl Relation {
             Self::Ledger => (&["sheet", "slot", "n"], "FROM ledger WHERE n <> 0".into()),
             Self::Notes => (&["note", "slot", "account"], "FROM notes".into()),
             Self::View(view) => (&["a", "b", "c"], format!("FROM {view}")),
-            Self::Lookup(lookup) => (&["id", "account", "amount"], format!("FROM events WHERE {}", lookup.sql())),
+            Self::Lookup(lookup) => (&["id", "account", "amount"], format!("FROM all_events WHERE {}", lookup.sql())),
             Self::Replaced => (&["a", "b", "c", "version"], "FROM replaced".into()),
         }
     }
@@ -265,7 +267,9 @@ impl Shape {
                 let rest = format!("events WHERE kind = {kind} WINDOW w AS (PARTITION BY account ORDER BY id)");
                 ("id", "lag(id) OVER w", "sum(amount) OVER w", rest)
             }
-            Self::Subtotals => ("kind", "producer", "sum(amount)", "events GROUP BY ROLLUP (kind, producer)".into()),
+            Self::Subtotals => {
+                ("kind", "producer", "sum(amount)", "all_events GROUP BY ROLLUP (kind, producer)".into())
+            }
             Self::ExceptAll => {
                 let small = "SELECT account, kind, producer FROM events WHERE amount < -700";
                 ("account", "kind", "producer", format!("events WHERE amount > 700 EXCEPT ALL {small}"))

@@ -9,6 +9,13 @@ use crate::history::{Event, Rows};
 use crate::model::{ACCOUNTS_PRODUCER, DivisionByZero, PRODUCERS, Relation, STRAY_PRODUCER, Shape, Tables, ViewId};
 
 pub fn check(index: &Index, report: &mut Report) {
+    for event in index.events {
+        if let Event::Verified { view, differences, call } = event
+            && !differences.parse().is_empty()
+        {
+            report.observe(Promise::ViewsExact, false, || format!("VERIFY of {view} {call} gave {differences:?}"));
+        }
+    }
     let mut replay = Replay::new(index.events);
     let mut replacements = Replacements::new(index, report);
     for snapshot in &index.snapshots {

@@ -35,7 +35,7 @@ pub fn check(index: &Index, report: &mut Report) {
                 };
                 ("reads", &read.call.outcome, allowed)
             }
-            Event::Listing { call, .. } => ("reads", &call.outcome, &["57P03"]),
+            Event::Listing { call, .. } | Event::Verified { call, .. } => ("reads", &call.outcome, &["57P03"]),
             Event::Subscribed { call, .. } => ("subscriptions", &call.outcome, &["57P03"]),
             Event::Stray { stream, why: Stray::Gap, .. } => {
                 gaps.push(stream);

@@ -172,6 +172,13 @@ fn a_wrong_view() {
 }
 
 #[test]
+fn a_view_that_the_cluster_itself_finds_wrong() {
+    let verified = |differences| Event::Verified { view: VIEW, differences, call: call(30, Outcome::Ok) };
+    assert_breaks([verified(Rows::default())], &[]);
+    assert_breaks([verified(rows(&[[1, 0]]))], &[ViewsExact]);
+}
+
+#[test]
 fn a_view_that_fails_though_its_query_does_not() {
     let mut read = read(30, 30);
     read.parts.truncate(5);

@@ -92,8 +92,14 @@ pub async fn create(load: &Load, view: ViewId, shape: Shape, rate_limit: Option<
     }
 }
 
-pub async fn await_ready(load: &Load, view: ViewId, rng: &mut StdRng) {
-    while state(load, view, rng).await.is_some_and(|state| state == "queued" || state == "backfilling") {}
+/// Whether the view became ready.
+pub async fn await_ready(load: &Load, view: ViewId, rng: &mut StdRng) -> bool {
+    loop {
+        match state(load, view, rng).await.as_deref() {
+            Some("queued" | "backfilling") => {}
+            state => return state == Some("ready"),
+        }
+    }
 }
 
 /// The view's state, once some worker answers; `None` if it is not listed, or the run is ending.

@@ -31,7 +31,7 @@ use tokio_util::task::TaskTracker;
 use self::session::Session;
 pub use self::sources::Sources;
 use crate::history::{Event, Goal, Outcome, Recorder, Statement, Time};
-use crate::model::{PRODUCERS, Relation, SHEETS, SLOTS, Shape, TABLES, ViewId};
+use crate::model::{PLAIN_VIEW, PRODUCERS, Relation, SHEETS, SLOTS, Shape, TABLES, ViewId};
 
 /// The standing view whose staleness is measured.
 const PULSE: ViewId = ViewId(0);
@@ -124,7 +124,7 @@ impl Load {
         let rows: Vec<_> = (0..SHEETS * SLOTS).map(|row| format!("({}, {}, 0)", row / SLOTS, row % SLOTS)).collect();
         let tables = TABLES.iter().map(|(name, columns)| format!("CREATE TABLE {name} ({columns})"));
         let deadline = Instant::now() + Duration::from_secs(60);
-        for sql in tables.chain([format!("INSERT INTO ledger VALUES {}", rows.join(", "))]) {
+        for sql in tables.chain([PLAIN_VIEW.into(), format!("INSERT INTO ledger VALUES {}", rows.join(", "))]) {
             loop {
                 let answer = if session.connect().await { Some(session.query(&sql).await) } else { None };
                 match answer {

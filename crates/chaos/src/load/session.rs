@@ -11,7 +11,7 @@ use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
 use tokio_util::bytes::Bytes;
 
 use super::{Load, Worker};
-use crate::history::{Call, Change, Ending, Event, Listed, Outcome, Recorder, Statement, Time};
+use crate::history::{Call, Change, Ending, Event, Listed, Outcome, Recorder, Rows, Statement, Time};
 use crate::model::{DIGITS, SLOTS, ViewId, note_rows};
 
 /// Longer than any pause, so that a waking worker's answer is heard.
@@ -110,6 +110,17 @@ impl<'a> Session<'a> {
                 self.query(&format!("INSERT INTO ledger VALUES {} {add}", rows.join(", "))).await.map(drop)
             }
         }
+    }
+
+    pub async fn verify(&mut self, view: ViewId) {
+        if !self.connect().await {
+            return;
+        }
+        let (began, mut differences) = (self.history.now(), Rows::default());
+        let answer = self.query(&format!("VERIFY MATERIALIZED VIEW {view}")).await;
+        answer.iter().flatten().for_each(|row| differences.push((0..row.len()).map(|at| row.get(at))));
+        let call = self.call(began, answer.err().unwrap_or(Outcome::Ok));
+        self.history.record(Event::Verified { view, differences, call });
     }
 
     /// Reads `seamline.views`.

@@ -1,40 +1,65 @@
 //! A subscriber to one relation. It goes from worker to worker, and always resumes from its last progress row.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
+use tokio::time::{Instant, sleep};
 
 use super::session::Session;
-use super::{Load, between, rest};
-use crate::history::{Event, Outcome, Rows};
+use super::{Load, RETRY, between, rest};
+use crate::history::{Event, Goal, Outcome, Rows};
 use crate::model::Relation;
+
+/// How long it may take, as the run ends, to reach the latest epoch.
+const CATCH_UP: Duration = Duration::from_secs(60);
 
 pub async fn run(load: Arc<Load>, relation: Relation, name: String, mut rng: StdRng) {
     let mut since = None::<i64>;
     while rest(&load.stop, between(&mut rng, 0, 3000)).await {
-        let mut session = Session::new(&load, &load.any_worker(&mut rng));
-        if !session.connect().await {
-            continue;
-        }
-        let clause = since.map(|epoch| format!("SINCE {epoch}")).unwrap_or_default();
-        let (began, mut rows, mut pending) = (load.history.now(), Rows::default(), Vec::new());
-        let follow = async {
-            session.query(&format!("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE {name} {clause}")).await?;
-            // The last of these often ends amid an epoch, whose rows are then thrown away.
-            for _ in 0..rng.random_range(1..20) {
-                for row in session.query("FETCH 5000 c WITH (timeout = '300ms')").await? {
-                    let progress = row.get(0).filter(|_| row.get(1) == Some("0")).and_then(|epoch| epoch.parse().ok());
-                    pending.push(row);
-                    if progress.is_some() {
-                        pending.drain(..).for_each(|row| rows.push((0..row.len()).map(|at| row.get(at))));
-                        since = progress;
-                    }
+        follow(&load, relation, &name, &mut since, &mut rng).await;
+    }
+    // A copy is judged only as far as it has come, so one that stood still would pass.
+    let (from, deadline, mut last) = (load.history.now(), Instant::now() + CATCH_UP, None);
+    while (last.is_none() || since < last) && Instant::now() < deadline {
+        last = last.or(current_epoch(&load, &mut rng).await);
+        follow(&load, relation, &name, &mut since, &mut rng).await;
+        sleep(RETRY).await;
+    }
+    let what = format!("the subscriber of {name} to reach epoch {last:?}; it is at {since:?}");
+    load.awaited(Goal::Service, what, from, last.is_some() && since >= last);
+}
+
+async fn current_epoch(load: &Load, rng: &mut StdRng) -> Option<i64> {
+    let mut session = Session::new(load, &load.any_worker(rng));
+    session.connect().await;
+    session.query("SELECT current_epoch()").await.ok()?.first()?.get(0)?.parse().ok()
+}
+
+/// Follows for a while on one worker.
+async fn follow(load: &Load, relation: Relation, name: &str, since: &mut Option<i64>, rng: &mut StdRng) {
+    let mut session = Session::new(load, &load.any_worker(rng));
+    if !session.connect().await {
+        return;
+    }
+    let clause = since.map(|epoch| format!("SINCE {epoch}")).unwrap_or_default();
+    let (began, mut rows, mut pending) = (load.history.now(), Rows::default(), Vec::new());
+    let follow = async {
+        session.query(&format!("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE {name} {clause}")).await?;
+        // The last of these often ends amid an epoch, whose rows are then thrown away.
+        for _ in 0..rng.random_range(1..20) {
+            for row in session.query("FETCH 5000 c WITH (timeout = '300ms')").await? {
+                let progress = row.get(0).filter(|_| row.get(1) == Some("0")).and_then(|epoch| epoch.parse().ok());
+                pending.push(row);
+                if progress.is_some() {
+                    pending.drain(..).for_each(|row| rows.push((0..row.len()).map(|at| row.get(at))));
+                    *since = progress;
                 }
             }
-            Ok(())
-        };
-        let outcome = follow.await.err().unwrap_or(Outcome::Ok);
-        load.history.record(Event::Subscribed { relation, rows, call: session.call(began, outcome) });
-    }
+        }
+        Ok(())
+    };
+    let outcome = follow.await.err().unwrap_or(Outcome::Ok);
+    load.history.record(Event::Subscribed { relation, rows, call: session.call(began, outcome) });
 }

@@ -16,7 +16,7 @@ use super::{Load, RETRY, between};
 use crate::history::{Outcome, Statement};
 use crate::model::{INDEXES, KINDS, Shape};
 
-/// Builds each of the rarer shapes in turn, two at a time.
+/// Builds each of the rarer shapes in turn, two at a time, and has the cluster verify them.
 pub async fn explore(load: Arc<Load>, mut rng: StdRng) {
     let mut turn = rng.random_range(0..100);
     while load.await_turn(between(&mut rng, 100, 500)).await {
@@ -26,7 +26,9 @@ pub async fn explore(load: Arc<Load>, mut rng: StdRng) {
             create(&load, view, rare_shape(turn, &mut rng), any_rate_limit(&load, &mut rng), &mut rng).await;
         }
         for view in views {
-            await_ready(&load, view, &mut rng).await;
+            if await_ready(&load, view, &mut rng).await {
+                Session::new(&load, &load.any_worker(&mut rng)).verify(view).await;
+            }
         }
         load.await_turn(between(&mut rng, 2000, 5000)).await;
         for view in views {
