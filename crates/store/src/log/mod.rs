@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use memory::Memory;
 
 /// Opens every entry, ahead of its checksum. The digits are the version of its format.
-const FORMAT: &[u8; 8] = b"SLOG0001";
+const FORMAT: &[u8; 8] = b"SLOG0002";
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
