@@ -6,7 +6,6 @@
 //! A commit waits for the slowest of many requests. So one that takes far longer than usual is made a second time, and
 //! the first answer counts; objects being immutable, that is always safe.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -183,10 +182,10 @@ impl Bucket {
     }
 
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes> {
-        let range = extent.offset..extent.offset.saturating_add(extent.len);
+        let (path, range) = (path(extent.object), extent.offset..extent.offset.saturating_add(extent.len));
         let mut wrong_checksums = Vec::new();
         let error = loop {
-            match self.get_unchecked(extent.object, range.clone()).await {
+            match self.hedged(extent.len, || self.objects.get_range(&path, range.clone())).await {
                 Ok(bytes) => match crc32fast::hash(&bytes) {
                     checksum if checksum == extent.checksum => return Ok(bytes),
                     checksum => wrong_checksums.push(checksum),
@@ -201,12 +200,6 @@ impl Bucket {
             }
         };
         Err(self.noted(error))
-    }
-
-    /// As much of `range` as the object has.
-    pub(crate) async fn get_unchecked(&self, object: ObjectName, range: Range<u64>) -> object_store::Result<Bytes> {
-        let path = path(object);
-        self.hedged(range.end - range.start, || self.objects.get_range(&path, range.clone())).await
     }
 
     async fn hedged<T, F>(&self, bytes: u64, request: impl Fn() -> F) -> object_store::Result<T>

@@ -26,7 +26,6 @@ mod lookup;
 mod loose;
 mod manifest;
 mod matches;
-mod neighbours;
 mod order;
 mod page;
 mod pigeonholes;

@@ -9,7 +9,6 @@ use seamline_core::{Extent, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::cache::Cache;
-use crate::neighbours::Neighbours;
 use crate::run::{Entry, FETCHES_AT_ONCE};
 use crate::{Block, Bucket, Manifest};
 
@@ -23,7 +22,6 @@ const FETCHED_MANIFESTS_KEPT: usize = 8;
 pub struct Store {
     bucket: Bucket,
     pub(crate) cache: Arc<Cache>,
-    neighbours: Arc<Neighbours>,
     manifests: Arc<Mutex<RecentManifests>>,
     fetch_bytes: u64,
 }
@@ -42,13 +40,7 @@ impl Store {
         let (folder, capacity_bytes) = cache.unzip();
         let cache = Cache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
             .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
-        Ok(Self {
-            bucket,
-            cache: Arc::new(cache),
-            neighbours: Arc::new(Neighbours::new()),
-            manifests: Arc::default(),
-            fetch_bytes: u64::MAX,
-        })
+        Ok(Self { bucket, cache: Arc::new(cache), manifests: Arc::default(), fetch_bytes: u64::MAX })
     }
 
     /// Keeps the blocks that one lookup or scan has on their way from the bucket to about `bytes`.
@@ -98,7 +90,7 @@ impl Store {
         match self.cache.get(extent) {
             Some(block) => Ok(block),
             None => {
-                let bytes = self.neighbours.get(&self.bucket, extent).await?;
+                let bytes = self.bucket.get(extent).await?;
                 Block::open(bytes.clone())?.check_strings()?;
                 self.cache.put_block(extent, bytes)
             }
