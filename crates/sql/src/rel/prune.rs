@@ -80,6 +80,9 @@ impl Rel {
             }
             Self::Aggregate { input, mut keys, mut aggregates } => {
                 aggregates.retain(|aggregate| is_needed(&aggregate.0));
+                if keys.iter().any(|(_, key)| key.as_literal().is_none()) {
+                    keys.retain(|(var, key)| is_needed(var) || key.as_literal().is_none());
+                }
                 if keys.is_empty() && aggregates.is_empty() {
                     let count = Aggregate::of(Fold::Count, Vec::new());
                     aggregates.push((ids.var(count.ty()), count));
