@@ -41,7 +41,7 @@ pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
 pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Vec<Definition> {
     let mut states = BTreeMap::new();
     let harmed = catalog.views().filter(|(id, _)| stuck.get(id).is_some_and(Error::is_damage));
-    let suspects: BTreeSet<_> = harmed.flat_map(|(id, view)| view.shared().chain([id])).collect();
+    let suspects: BTreeSet<_> = harmed.flat_map(|(_, view)| view.shared()).chain(stuck.keys().copied()).collect();
     for (id, view) in catalog.views().filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
         let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
             || view.shared().chain([id]).any(|index| suspects.contains(&index));

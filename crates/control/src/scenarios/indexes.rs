@@ -1,3 +1,4 @@
+use seamline_core::SqlState;
 use seamline_core::catalog::Column;
 use seamline_core::index::{Index, Want};
 
@@ -69,4 +70,17 @@ fn a_view_that_is_refused_on_a_shared_index_is_told_how_to_do_without() {
     story.symptoms(|_, report| report.builds.iter_mut().for_each(|build| build.hopeless = Some("too much".into())));
     let state = &story.want("v", 1, true).committed.find("v").unwrap().1.view().unwrap().state;
     assert!(matches!(state, ViewState::Failed(reason) if reason.contains("share_indexes")), "{state:?}");
+}
+
+#[test]
+fn an_index_that_is_built_anew_takes_its_readers_with_it_whatever_it_met() {
+    let (reader, index) = (RelationId(3), RelationId(4));
+    let mut story = with_table();
+    story.want("u", 1, false);
+    for state in [SqlState::CORRUPT, SqlState::REFUSED] {
+        let mended = crate::builds::mend(&story.committed, &[(index, state.error("stuck"))].into());
+        let is_queued =
+            |view| mended.iter().any(|it| matches!(it, &Definition::SetState(id, ViewState::Queued) if id == view));
+        assert!(is_queued(index) && is_queued(reader), "{state:?}: {mended:?}");
+    }
 }
