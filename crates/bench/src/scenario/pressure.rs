@@ -10,7 +10,7 @@ use crate::run::Run;
 
 /// Until the buffers on the way are full.
 const SETTLING: Duration = Duration::from_secs(4);
-/// A cluster starts out faster than it can go on, as its runs are few and its compactions not yet due.
+/// A cluster may start out faster than it can go on, as its runs are few and its compactions not yet due.
 const WINDOW: Duration = Duration::from_secs(10);
 const WINDOWS: usize = 6;
 const BEFORE_THE_JUMP: Duration = Duration::from_secs(10);
@@ -18,8 +18,9 @@ const AT_THE_TOP: Duration = Duration::from_secs(20);
 /// This many changes are kept waiting, so that the cluster is never idle.
 const BACKLOG: u64 = 1_000_000;
 
-/// The changes a second that the cluster keeps up throughout a minute, when it is given all that it will take. It has
-/// caught up afterwards.
+/// The changes a second that the cluster takes in a minute, when it is given all that it will. It has caught up afterwards.
+///
+/// It is the mean, as the worst stretch would give a cluster that stumbles an easier test.
 pub(super) async fn capacity(run: &Run) -> Result<f64> {
     run.load.set_rate(0);
     saturate(run, SETTLING).await;
@@ -29,8 +30,9 @@ pub(super) async fn capacity(run: &Run) -> Result<f64> {
         saturate(run, WINDOW).await;
         rates.push(((run.load.due() - before) as f64 / began.elapsed().as_secs_f64()) as u64);
     }
-    let (capacity, rates) = (*rates.iter().min().expect("a window"), Vec::from_iter(rates.into_iter().map(thousands)));
-    println!("the cluster sustains {} changes a second: the least of {}", thousands(capacity), rates.join("; "));
+    let capacity = rates.iter().sum::<u64>() / WINDOWS as u64;
+    let rates = Vec::from_iter(rates.into_iter().map(thousands));
+    println!("the cluster sustains {} changes a second: the mean of {}", thousands(capacity), rates.join("; "));
     run.catch_up().await?;
     Ok(capacity as f64)
 }
