@@ -174,3 +174,15 @@
 - **Found by** a review of the code. No fault test had a plain view in its catalog.
 - **Cause.** A worker skipped plain views as they were defined, but not as it resumed from a commit, and they have no graph.
 - **Fix.** Both ways now share the one place that skips them. Test: `test_a_cluster_with_a_plain_view_recovers`.
+
+## A cut that no epoch notices fails `backfill_partitions` for good
+
+- **Symptom.** With relays, two workers may have no link. Cut them apart, and commits went on, but a read of it always failed on one.
+- **Found by** the simulation, in seed 195, once its last fault's check had been [tightened](simulation.md).
+- **Fix.** A worker that can't reach such a member for its scans tells the leader, as one with a producer does. Test: that check.
+
+## A rebuilt index kept its ready readers
+
+- **Symptom.** None seen. Had an index yielded too much in one epoch, its readers would have gone on over a half-built one.
+- **Found by** a review of the code. Readers went back to the queue only if their index had met damage.
+- **Fix.** They do whatever it met. Test: `an_index_that_is_built_anew_takes_its_readers_with_it_whatever_it_met`.

@@ -9,7 +9,7 @@ and the commit log simulated. A seed is about a minute of a cluster's life, and 
 **One tokio runtime for each node,** with a stopped clock. One runtime for all would have been simpler, but stable tokio
 can't kill or pause a group of tasks, so a "crash" would have left them running. With its own runtime, a crash is a drop,
 and a pause is not getting a turn. A worker's background work has a second runtime, so that it can be starved: work takes
-no virtual time, and otherwise a read-ahead would hardly ever outlast an epoch. This is turmoil's scheme. We didn't try
+no virtual time, and otherwise a step would hardly ever outlast an epoch. This is turmoil's scheme. We didn't try
 turmoil itself, as nodes already take their network as a trait, and we wanted to give turns only to nodes that have news.
 
 **One process for each seed.** We expected a single thread and biased `select!`s to be enough for a seed to repeat. They
@@ -35,14 +35,15 @@ It takes about 3 minutes, nearly all of it compiling, and is not part of `./test
 
 | mistake | caught by |
 | --- | --- |
-| a read-ahead ignores the writes since its base | the invariant |
+| a step's rows are taken for a later epoch's, or an earlier one's (two mistakes) | the invariant |
 | a replica lacks the writes still in memory | the invariant |
-| changes kept for a read-ahead are trimmed at a commit | the invariant |
+| a backlog is trimmed at a commit, or lost in a recovery (two) | the invariant |
 | the position is off by one row | the invariant |
 | a scan's end ignores uncommitted rows | the invariant |
+| changes above a scan's end are left out | the invariant |
 | positions are saved apart from the view | the invariant |
-| live changes are filtered by the new position | the invariant |
-| a read-ahead is an epoch newer than its step assumes | the invariant |
+| a step catches up over the range that it has just scanned | the invariant |
+| a view joins the epochs without its last step | a commit with wrong rows |
 | a change to a join's right side is paired with left rows that the scan has yet to reach | the invariant |
 | a minimum is read from an index in another order | a commit with wrong rows |
 | a view leaves its filters behind on a shared index | a commit with wrong rows |
@@ -50,10 +51,9 @@ It takes about 3 minutes, nearly all of it compiling, and is not part of `./test
 | a leader that loses writes the next entry anyway | an entry that doesn't follow from the last |
 | garbage collection ignores readers | a pinned object is deleted |
 | a leader deletes without asking the log | a deletion by a deposed leader |
-| the leader heeds reports of an older generation | a commit with wrong rows |
+| the leader heeds reports of an older generation | the leader's own assertion, that epochs finish in order |
 
-Two of the first eight are the nearest that this design can come. A replica is sent whole with each read-ahead, so it
-can't be used too early, only sent incomplete; and as views never trail, no read-ahead can be newer than a whole step.
+A replica is sent whole with each step, so it can't be used too early, only sent incomplete.
 
 The last two, and a home that doesn't check that it is still the home, were at first **not** caught in 500 seeds. Cut-off
 nodes noticed as soon as their peers did, so there were hardly any zombies, and the check on deletions was too lenient.
@@ -108,6 +108,25 @@ It also set a time for the return, which an ailing bucket can put off at will (s
 is allowed while a worker is out, still within the two.
 And it began a worker's 3 s anew after any respite, though the 91 ms of seed 119472 can lie between two probes. Only one of a
 second, the probes' spacing, does so now.
+
+## Tests that changed with the lane, the grid and shared indexes
+
+These too were reviewed by someone who had written none of them.
+
+| the change | was the old test wrong? | verdict |
+| --- | --- | --- |
+| the witness took what is covered, and the inputs at V, from the backfill's own code | obsolete | **Weaker:** a mistake there was on both sides of the invariant. It now works both out itself, and such a mistake is planted. |
+| a view might fail after any three costly pieces of work in its seed | obsolete | **Weaker:** hardly a condition. Now its own upkeep must come to 6 s. |
+| after a lasting cut between workers, further commits did for a failover | yes, with relays | **Weaker.** Now only with relays, and only if every kind of session then gets through on every worker. Seed 195 failed that: a [bug](bugs.md). |
+| capacity became the least of six stretches of 10 s, and not the first | partly: 10 s can't show what lasts, but the fading was [a bug](lane.md#wrong-guesses) | **Weaker:** a stumble lowered the load. Now the mean of the minute. |
+| a rate limit's count left out the epoch that carries it | yes, those rows are the last limit's | **Weaker:** no count had them. Now the last limit's has. |
+| heavy epochs stopped before their view was built | partly: it is now rightly kept waiting | **Weaker.** They go on as before, and it must not be refused. |
+| tests of budgets and cut-offs became tests of steps; scans may no longer go back at all | obsolete | as strict, or stricter |
+| a view that is driven by constants may scan nothing | yes | as strict: any other count must be exact |
+| a write over damage must fail alone | yes, it asserted the fault | stricter |
+| layers, listings and bases among a commit's objects; new plans, tasks and clients; chaos over TLS | | nothing loosened |
+
+One planted mistake still applied, but no longer compiled, which `./test` can't tell.
 
 ## What it can't see
 

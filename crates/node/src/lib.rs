@@ -10,7 +10,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{Epoch, Generation};
+use seamline_core::{Epoch, EpochReport, Generation};
 use seamline_dataflow::Dataflow;
 use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
@@ -40,7 +40,7 @@ pub struct Environment {
 /// A simulation's ways into a node.
 #[derive(Clone, Default)]
 pub struct Probes {
-    /// Is shown the worker's dataflow at the end of each epoch.
+    /// Is shown the worker's dataflow and its report at the end of each epoch.
     pub observer: Option<Observer>,
     /// Gives each queue whose writers wait for room a single slot, which brings out deadlocks.
     pub one_slot_queues: bool,
@@ -49,7 +49,7 @@ pub struct Probes {
 }
 
 /// See [`Probes::observer`].
-pub type Observer = Arc<dyn Fn(Generation, Epoch, &Dataflow) + Send + Sync>;
+pub type Observer = Arc<dyn Fn(Generation, Epoch, &Dataflow, &EpochReport) + Send + Sync>;
 
 impl Probes {
     fn slots(&self, usual: usize) -> usize {

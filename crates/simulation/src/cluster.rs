@@ -114,6 +114,11 @@ impl Cluster {
         staying.map(|(name, _)| *name).filter(|&name| name != SCANNER).collect()
     }
 
+    /// Whether workers exchange their frames by way of others, as those of a large cluster do.
+    pub fn has_relays(&self) -> bool {
+        self.shape.settings.partitions.is_multiple_of(3)
+    }
+
     /// Whether all nodes are up and staying, and all workers serve.
     pub fn is_whole(&self) -> bool {
         let serves =
@@ -156,12 +161,13 @@ impl Cluster {
     fn start(&mut self, name: Name) {
         tracing::info!("{name} starts");
         let (world, shape, process) = (self.world, &self.shape, Process::start(self.world, name));
-        let observer: Observer =
-            Arc::new(|generation, epoch, dataflow| world.audit().step_taken(generation, epoch, dataflow));
+        let observer: Observer = Arc::new(|generation, epoch, dataflow, report| {
+            world.audit().step_taken(generation, epoch, dataflow, report)
+        });
         let environment = process.environment(Probes {
             observer: Some(observer),
             one_slot_queues: shape.one_slot_queues,
-            relays_among_few: shape.settings.partitions.is_multiple_of(3),
+            relays_among_few: self.has_relays(),
         });
         let (mut worker, mut main) = (None, None);
         if !COORDINATORS.contains(&name) {

@@ -210,7 +210,7 @@ pub fn strike_for_good(cluster: &mut Cluster) -> Option<Loss> {
         None => cluster.crash(name, EVER),
     }
     let is_between_workers = matches!(trouble, Some(Trouble::Cut(..))) && workers.contains(&name);
-    Some(if is_between_workers { Loss::LinkBetweenWorkers } else { Loss::Needed })
+    Some(if is_between_workers && cluster.has_relays() { Loss::LinkBetweenWorkers } else { Loss::Needed })
 }
 
 /// What was struck for good.

@@ -12,6 +12,7 @@ use crate::clients::Task;
 use crate::cluster::Cluster;
 use crate::marks::Mark;
 use crate::nemesis::{self, Loss, Nemesis};
+use crate::world::Name;
 use crate::{clock, dice};
 
 /// How long the cluster gets for each thing that it owes, once faults have stopped.
@@ -117,9 +118,7 @@ impl Scenario {
 
         let workers = self.cluster.workers();
         for task in [Task::CreateTables, Task::Produce(0), Task::Insert, Task::ReadAll] {
-            let session = self.cluster.begin(dice::pick(&workers), task);
-            self.run_until("a last session ends", PATIENCE, |_| session.is_finished());
-            assert!(at_once(session).is_ok_and(|got_through| got_through), "{task:?} fails on a healthy cluster");
+            assert!(self.gets_through(dice::pick(&workers), task), "{task:?} fails on a healthy cluster");
         }
     }
 
@@ -142,6 +141,23 @@ impl Scenario {
             let last = self.cluster.world.audit().latest().expect("a commit").at;
             assert!(clock::now() < last + FAILOVER, "commits have stopped again");
         }
+
+        // A loss that no recovery has dealt with may be in no client's way, on any worker.
+        let tasks =
+            [Task::ReadAll, Task::Insert, Task::Inspect].into_iter().chain((0..PRODUCERS.len()).map(Task::Produce));
+        for task in tasks {
+            for worker in self.cluster.workers() {
+                if generation(self) == last && !self.gets_through(worker, task) {
+                    self.run_until("what fails a session is dealt with", FAILOVER, |this| generation(this) > last);
+                }
+            }
+        }
+    }
+
+    fn gets_through(&mut self, worker: Name, task: Task) -> bool {
+        let session = self.cluster.begin(worker, task);
+        self.run_until("a last session ends", PATIENCE, |_| session.is_finished());
+        at_once(session).is_ok_and(|got_through| got_through)
     }
 
     /// Like [`Self::run_until`], but meanwhile lifts what clients have put in the way. That is done again and again, as

@@ -112,8 +112,10 @@ fn neither_a_slow_machine_nor_one_heavy_epoch_gets_a_view_refused() {
     let mut story = backfilling(true);
     story.symptoms(|_, report| upkeep(report, 100, 20)).slow_epochs(20, 2000);
     story.symptoms(|barrier, report| upkeep(report, 100, if barrier.epoch.0 % 8 == 0 { 1400 } else { 20 }));
-    story.slow_epochs(20, 1500).symptoms(|_, report| upkeep(report, 100, 20));
-    story.finish_stages("a", 2).finish_stages("b", 2).resume().wait(3000);
+    story.slow_epochs(20, 1500).finish_stages("a", 2).finish_stages("b", 2).resume().wait(3000);
+    // Now that epochs are quick, the heavy ones come to most of a thread, so the view is watched until they pass.
+    assert_eq!(committed_state(&story), "stage1");
+    story.symptoms(|_, report| upkeep(report, 100, 20)).wait(3000);
     assert_eq!(committed_state(&story), "ready");
 }
 

@@ -226,7 +226,7 @@ impl Step {
     }
 
     /// The inputs as some partitions had them at V, and the changes that they have had since.
-    pub async fn rewind(
+    async fn rewind(
         &self,
         store: &Store,
         backlogs: &[Trace],
@@ -273,7 +273,7 @@ fn whole(uncovered: &Uncovered) -> Range<Key> {
 }
 
 /// What lies around and between the ranges, in their partitions.
-pub(crate) fn covered(uncovered: &Uncovered) -> Vec<Range<Key>> {
+fn covered(uncovered: &Uncovered) -> Vec<Range<Key>> {
     let (mut covered, mut rest) = (Vec::new(), whole(uncovered));
     for (_, range) in uncovered.iter().filter(|(_, range)| !range.is_empty()) {
         covered.push(std::mem::replace(&mut rest.start, range.end.clone())..range.start.clone());

@@ -9,15 +9,17 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use seamline_control::message::Progress;
 use seamline_core::cluster::{Costs, PartitionScan};
 use seamline_core::write::Write;
-use seamline_core::{Extent, Member, Result, SqlState};
+use seamline_core::{Extent, Member, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Caller, Host, Request, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{Shared, recovering};
+use super::exchange::grid_of;
+use super::{Seat, Shared, recovering};
 use crate::Environment;
 use crate::network::{Link, Purpose};
 
@@ -138,10 +140,21 @@ impl Shared {
             return if is_whole { Ok(scans.concat()) } else { Err(recovering()) };
         }
         let seat = self.seat()?;
-        let others = seat.terms.workers.iter().filter(|(name, _)| *name != self.me.name);
-        let theirs: Vec<Vec<_>> = try_join_all(others.map(|(_, address)| self.calls.ask(address, Call::Scans))).await?;
+        let others = (0..seat.terms.workers.len()).filter(|&member| member != seat.me);
+        let theirs = try_join_all(others.map(|member| self.scans_of(&seat, member))).await?;
         let scans = self.own_scans()?.into_iter().chain(theirs.into_iter().flatten()).collect();
         // Across a change of owners, partitions could be missing, listed twice, or behind what is committed.
         if self.snapshots.latest().await?.generation == seat.terms.generation { Ok(scans) } else { Err(recovering()) }
+    }
+
+    /// No epoch notices a cut between two members that aren't neighbours, so the leader is told of that here.
+    async fn scans_of(&self, seat: &Seat, member: WorkerIndex) -> Result<Vec<PartitionScan>> {
+        let (name, address) = &seat.terms.workers[member];
+        let link = self.calls.link(address).await.inspect_err(|_| {
+            if !grid_of(seat, &self.environment).neighbours_of(seat.me).contains(&member) {
+                seat.leader.report(Progress::Unreachable(name.clone()));
+            }
+        })?;
+        self.calls.ask_on(link, address, Call::Scans).await?
     }
 }

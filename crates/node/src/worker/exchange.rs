@@ -23,6 +23,10 @@ use crate::network::{Link, Purpose};
 /// Up to so many workers send each other their frames directly.
 const ONE_ROW: usize = 16;
 
+pub(super) fn grid_of(seat: &Seat, environment: &Environment) -> Grid {
+    Grid::new(seat.terms.workers.len(), if environment.probes.relays_among_few { 1 } else { ONE_ROW })
+}
+
 /// Hands the links that other members have dialed to [`Mesh::connect`].
 pub(super) struct Arrivals(mpsc::UnboundedSender<(WorkerIndex, Link)>);
 pub(super) type Arriving = mpsc::UnboundedReceiver<(WorkerIndex, Link)>;
@@ -48,8 +52,7 @@ pub(super) struct Mesh {
 impl Mesh {
     /// Dials the neighbours after this one, and waits for those before it. If one of those fails, the leader will know.
     pub(super) async fn connect(seat: &Seat, environment: &Environment, mut arriving: Arriving) -> Result<Self> {
-        let one_row = if environment.probes.relays_among_few { 1 } else { ONE_ROW };
-        let (me, grid) = (seat.me, Grid::new(seat.terms.workers.len(), one_row));
+        let (me, grid) = (seat.me, grid_of(seat, environment));
         let (before, after): (Vec<_>, Vec<_>) = grid.neighbours_of(me).into_iter().partition(|&other| other < me);
         let dial = |&member| seat.dial(environment, member, Purpose::Exchange(seat.terms.generation, me));
         let dialed = try_join_all(after.iter().map(dial)).await?;

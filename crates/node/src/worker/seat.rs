@@ -154,7 +154,7 @@ impl Seat {
             }
             let mut sealed = sealed?;
             if let Some(observer) = &probes.observer {
-                observer(self.terms.generation, barrier.epoch, &dataflow);
+                observer(self.terms.generation, barrier.epoch, &dataflow, &sealed.report);
             }
             self.inbox.settle(&barrier, sealed.outcomes, &mut sealed.report)?;
             *self.scans.lock() = Some(dataflow.scans());

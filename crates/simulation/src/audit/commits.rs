@@ -112,7 +112,7 @@ impl Audit {
         let committed = Committed { commit, at: clock::now(), catalog, scans, rows, objects };
         tracing::info!("{committed}");
         if let Some(last) = self.latest() {
-            compare_views(&last, &committed);
+            compare_views(&last, &committed, &self.steps.upkeep);
             indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);
             compare_scans(&last, &committed, &self.ledger.unpaused);
         }
@@ -135,10 +135,10 @@ impl Audit {
     }
 }
 
-/// Upkeep has to take most of a thread for eight seconds, which is three costly pieces of work at least.
-fn is_too_costly(view: &View) -> bool {
+/// A view's own upkeep has to take three quarters of a thread for eight seconds.
+fn is_too_costly(view: &View, upkeep: Option<&Duration>) -> bool {
     matches!(&view.state, ViewState::Failed(reason) if reason.contains("threads on one worker"))
-        && Mark::WorkWasCostly.count() >= 3
+        && upkeep >= Some(&Duration::from_secs(6))
 }
 
 fn has_failed(view: &View) -> bool {
@@ -159,7 +159,7 @@ fn copies(parts: &[Changes], width: usize) -> Vec<Row> {
 }
 
 /// Checks and counts what has become of each view from one commit to the next.
-fn compare_views(last: &Committed, next: &Committed) {
+fn compare_views(last: &Committed, next: &Committed, upkeep: &BTreeMap<RelationId, Duration>) {
     let has_recovered = last.commit.generation != next.commit.generation;
     let owners = |Committed { commit, .. }: &Committed| -> Vec<String> {
         let partitions = 0..commit.ownership.partition_count() as u16;
@@ -186,7 +186,7 @@ fn compare_views(last: &Committed, next: &Committed) {
         let was_ready = before.is_some_and(|before| before.is_ready());
         assert!(relation.is_ready() || !was_ready, "{} is no longer ready", relation.name);
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
-        let has_cause = is_too_costly(view) || relation.upstream().iter().any(upstream_has_failed);
+        let has_cause = is_too_costly(view, upkeep.get(&id)) || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
         assert!(!relation.is_ready() || view.replaces.is_none(), "{} is ready, but not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));

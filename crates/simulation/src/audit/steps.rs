@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_core::cluster::PartitionScan;
-use seamline_core::{Epoch, Generation, Result};
+use seamline_core::{Epoch, EpochReport, Generation, RelationId, Result};
 use seamline_dataflow::{Dataflow, Witness};
 use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
@@ -18,6 +19,8 @@ pub(super) struct Steps {
     open: BTreeMap<(Generation, Epoch), (usize, Accounts)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
+    /// What catching up has cost each view so far.
+    pub upkeep: BTreeMap<RelationId, Duration>,
 }
 
 type Accounts = BTreeMap<ArrangementId, Account>;
@@ -30,7 +33,8 @@ struct Account {
 
 impl Audit {
     /// One worker has ended an epoch. Once all have, the invariant is checked.
-    pub fn step_taken(&mut self, generation: Generation, epoch: Epoch, dataflow: &Dataflow) {
+    pub fn step_taken(&mut self, generation: Generation, epoch: Epoch, dataflow: &Dataflow, report: &EpochReport) {
+        report.builds.iter().for_each(|build| *self.steps.upkeep.entry(build.view).or_default() += build.upkeep);
         let entry = self.entry.as_ref().expect("a generation starts in the log");
         let is_deposed = generation < entry.generation;
         Mark::DeposedWorkerStepped.hit_if(is_deposed);
