@@ -174,7 +174,7 @@ impl Cache {
             object.mapping = Some(mapping);
         }
         let bytes = object.contents.as_ref().filter(|contents| reaches(contents))?.slice(offset..offset + len);
-        let paged = object.mapping.clone().map(|mapping| Paged { mapping, offset });
+        let paged = object.mapping.clone().map(|mapping| Paged::new(mapping, offset..offset + len));
         if !object.written_here {
             paged.iter().for_each(|paged| paged.expect(Some(0..len)));
             if crc32fast::hash(&bytes) != extent.checksum {

@@ -2,20 +2,24 @@
 //!
 //! A page fault reads one page, and its thread waits. A disk that is asked for many at once gives several times as many a
 //! second, for less of the processor. So once the cache's files have outgrown memory, a reader first says all that it
-//! *expects* to read, and then reads. Saying so costs a system call, which a thread spares itself while it finds all in
+//! *expects* to read, and then reads. That too has a cost, which a thread spares itself while it finds all in
 //! memory. Nothing here changes what is read.
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+use arrow::array::BooleanBufferBuilder;
 use memmap2::{Advice, Mmap};
+use parking_lot::Mutex;
 
 use super::{Block, Encoding};
 
-/// Parts that lie this close are asked for together, as a request costs as much as several pages.
-const GAP_BYTES: usize = 8 << 10;
+// SAFETY: it only reads a constant.
+static PAGE_BYTES: LazyLock<usize> = LazyLock::new(|| unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize);
+/// Which pages are in memory changes slowly, and to be wrong about one costs a fault.
+const BELIEVED_FOR: Duration = Duration::from_secs(4);
 /// The kernel cuts longer requests down to a device's own limit, which may be this low.
 const REQUEST_BYTES: usize = 128 << 10;
 /// A thread that has read this much from the disk goes on expecting to for a while.
@@ -23,25 +27,49 @@ const TELLING_SECTORS: i64 = 256;
 const WHILE: Duration = Duration::from_secs(10);
 
 /// Where some bytes lie in a mapped file.
-#[derive(Clone)]
 pub(crate) struct Paged {
-    pub mapping: Arc<Mmap>,
-    pub offset: usize,
+    mapping: Arc<Mmap>,
+    bytes: Range<usize>,
+    /// When the kernel was last asked which of their pages it has; and those, with all that were asked for since.
+    present: Mutex<Option<(Instant, BooleanBufferBuilder)>>,
 }
 
 impl Paged {
-    /// Asks for some of those bytes, given in order.
+    pub fn new(mapping: Arc<Mmap>, bytes: Range<usize>) -> Self {
+        Self { mapping, bytes, present: Mutex::default() }
+    }
+
+    /// Asks for those pages of some parts of the bytes that are not in memory. The parts should come in order.
     pub fn expect(&self, parts: impl IntoIterator<Item = Range<usize>>) {
-        let mut parts = parts.into_iter().filter(|part| !part.is_empty()).peekable();
-        while let Some(Range { start, mut end }) = parts.next() {
-            while let Some(next) = parts.next_if(|next| (start..end + GAP_BYTES).contains(&next.start)) {
-                end = end.max(next.end);
-            }
-            for start in (start..end).step_by(REQUEST_BYTES) {
-                let _ =
-                    self.mapping.advise_range(Advice::WillNeed, self.offset + start, REQUEST_BYTES.min(end - start));
+        let (page_bytes, mut present, mut requests) = (*PAGE_BYTES, self.present.lock(), Vec::<Range<usize>>::new());
+        let pages = self.bytes.start / page_bytes..self.bytes.end.div_ceil(page_bytes);
+        present.take_if(|(at, _)| at.elapsed() > BELIEVED_FOR);
+        let (_, is_present) = present.get_or_insert_with(|| (Instant::now(), self.in_memory(pages.clone())));
+        for part in parts.into_iter().filter(|part| !part.is_empty()) {
+            let [start, end] = [part.start, part.end].map(|at| self.bytes.start.saturating_add(at).min(self.bytes.end));
+            for page in start / page_bytes..end.div_ceil(page_bytes) {
+                if is_present.get_bit(page - pages.start) {
+                    continue;
+                }
+                is_present.set_bit(page - pages.start, true);
+                let (start, end) = (page * page_bytes, self.mapping.len().min((page + 1) * page_bytes));
+                match requests.last_mut().filter(|last| last.end == start && last.len() < REQUEST_BYTES) {
+                    Some(last) => last.end = end,
+                    None => requests.push(start..end),
+                }
             }
         }
+        drop(present);
+        requests.into_iter().for_each(|it| drop(self.mapping.advise_range(Advice::WillNeed, it.start, it.len())));
+    }
+
+    fn in_memory(&self, pages: Range<usize>) -> BooleanBufferBuilder {
+        let (mut flags, mut bits) = (vec![0; pages.len()], BooleanBufferBuilder::new(pages.len()));
+        let bytes = &self.mapping[pages.start * *PAGE_BYTES..self.bytes.end];
+        // SAFETY: it reads none of the bytes, and writes one flag for each of their pages. If it fails, they stay 0.
+        unsafe { libc::mincore(bytes.as_ptr().cast_mut().cast(), bytes.len(), flags.as_mut_ptr()) };
+        flags.into_iter().for_each(|flag| bits.append(flag & 1 == 1));
+        bits
     }
 }
 
@@ -91,5 +119,23 @@ impl Block {
         if let Some(paged) = &self.0.paged {
             paged.expect(rows.map(|rows| weights.place(rows)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn only_the_pages_of_the_parts_are_asked_for_even_at_the_ends_of_a_file() {
+        let (page, mut file) = (*PAGE_BYTES, tempfile::tempfile().unwrap());
+        file.write_all(&[1]).and_then(|()| file.set_len(9 * page as u64 + 10)).unwrap();
+        // SAFETY: nobody else has the file.
+        let paged = Paged::new(Arc::new(unsafe { Mmap::map(&file) }.unwrap()), page + 100..9 * page + 10);
+        paged.expect([0..1, page..page, 3 * page - 101..3 * page, 8 * page - 95..9 * page]);
+        let (_, is_present) = paged.present.lock().take().unwrap();
+        assert_eq!(Vec::from_iter((0..9).filter(|&it| is_present.get_bit(it))), [0, 2, 3, 8]);
     }
 }
