@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [state-store](state-store.md) | weighted columnar runs |
 | [commit-log](commit-log.md), [recovery](recovery.md), [rebalancing](rebalancing.md) | commits, generations and ownership |
 | [sql](sql.md), [clients](clients.md) | PostgreSQL's semantics, and what clients are told |
+| [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [security](security.md), [fuzzing-decoders](fuzzing-decoders.md) | who gets in, and what hostile input does |
 | [console](console.md) | the console, and what a view costs |
