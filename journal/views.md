@@ -50,7 +50,7 @@ partition of 10M rows was neither ready nor refused after a minute; it is now re
 - *Q1 took 7.2 s.* Its product of three `numeric(15,2)`s may have 47 digits, so each row made a big integer. Such a sum
   is now taken in 64-bit limbs, each an ordinary sum: 1.1 s.
 - *The 22 took 46 to 69 s* once admission began to try, for 3 s, any view that might fan out. It could not see that a chain
-  of lookups keeps a key unique. It can now, and only Q21 still waits.
+  of lookups keeps a key unique. It can now. Q21, whose subqueries pair lines of an order, is still tried.
 
 ## What the fuzzer found
 
@@ -62,8 +62,8 @@ It compares each view, and its query as a read, with PostgreSQL three times, bet
   3 seeds each, for `string_agg` and for plain sorts. The third passed, as did 10,000 from fresh seeds, at `cf8c514`.
 - In PostgreSQL 15, two wrong answers about grouping sets, which the fuzzer now steers clear of. With the rows `(1, 1)`
   and `(1, 2)`, `SELECT rank() OVER (PARTITION BY a ORDER BY b) FROM t WHERE a = 1 GROUP BY CUBE (a, b)` ranks both first.
-- Two queries met our limit of 5,000 operators (`54001`), through grouping sets within grouping sets. The fuzzer now draws
-  them once in a query.
+- Two queries met our limit of 5,000 operators (`54001`). Grouping sets copy their input, so the fuzzer now draws them
+  only once in a query, and has not met the limit since.
 
 **Not removed.** Which rows reach a failing expression still depends on the plan, here as in PostgreSQL. We could
 evaluate such tests last, but PostgreSQL would still fail where we don't. So the fuzzer divides only in the outermost list.
