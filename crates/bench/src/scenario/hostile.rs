@@ -46,7 +46,12 @@ pub(super) async fn views(run: &Run) -> Result<()> {
     for (name, query) in VIEWS {
         let query = query.replace("{newest}", &newest.to_string());
         let refusal = attempt(run, name, &format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await?;
-        ensure!(refusal == Some(SqlState::INSUFFICIENT_RESOURCES), "{name} was not refused");
+        if refusal != Some(SqlState::INSUFFICIENT_RESOURCES) {
+            let since = Instant::now();
+            sleep(LOST).await;
+            let staleness = run.staleness_during(since..Instant::now()).max;
+            bail!("{name} was not refused, and in the next {LOST:?} staleness reached {staleness:.1?}");
+        }
         let left = run.cluster.query(&format!("SELECT name FROM seamline.views WHERE name = '{name}'")).await?;
         ensure!(left.is_empty(), "{name} was left behind");
     }
