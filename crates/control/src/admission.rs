@@ -149,6 +149,7 @@ impl Admission {
         self.is_crowded = lap.now < self.crowded_until;
         lap.count(&mut self.waited, self.is_crowded);
         let (threads, busy) = (self.threads, load.busy.min(1.0) * 100.0);
+        let added = (load.with(threads) - load.busy) * 100.0;
         if self.strain >= MAX_STRAIN {
             Some(format!(
                 "keeping it up to date takes {threads:.1} threads on one worker, which leaves the cluster no reserve. \
@@ -157,8 +158,8 @@ impl Admission {
         } else {
             (self.waited >= MAX_WAIT).then(|| {
                 format!(
-                    "the cluster is {busy:.0}% busy without it, and for a minute has had no reserve to keep it up to \
-                     date. Add workers, drop other views, or try again when the load is lower"
+                    "the cluster is {busy:.0}% busy without it, it would add {added:.0}% at least, and for a minute that has left \
+                     no reserve. Add workers, drop other views, or try again when the load is lower"
                 )
             })
         }

@@ -16,6 +16,7 @@ use crate::Settings;
 
 /// One epoch runs while the next one's barrier is on its way.
 const MAX_IN_FLIGHT: usize = 2;
+const LONG_INTAKE: Duration = Duration::from_millis(400);
 /// Intakes are spaced so as to take one part in this many of the time, if they can.
 const INTAKE_SPACING: u32 = 20;
 /// A rest is this many times as long as an epoch that only carries what backfills have made.
@@ -130,7 +131,9 @@ impl Pace {
     /// When the timer or a nudge will call for a barrier, unless that has to wait for the workers anyway.
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let rested = (self.nudged && self.in_flight.is_empty()).then(|| self.finished_at + self.bare_took * REST);
-        (self.in_flight.len() < MAX_IN_FLIGHT).then(|| rested.map_or(self.next_timed, |at| at.min(self.next_timed)))
+        // Behind a long epoch, a barrier would have to say a whole epoch too soon whether it can commit.
+        let most = if self.intake_took > LONG_INTAKE { 1 } else { MAX_IN_FLIGHT };
+        (self.in_flight.len() < most).then(|| rested.map_or(self.next_timed, |at| at.min(self.next_timed)))
     }
 
     /// The barrier to send now, if any. It can't commit while another commit is in flight. The regular commit comes

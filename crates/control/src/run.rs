@@ -236,7 +236,11 @@ impl Run {
         self.pace.nudge(after);
     }
 
+    /// A worker's inbox is filling. The others empty theirs with it, or each would bring on an epoch's costs by itself.
     pub(crate) fn hurry(&mut self, after: Epoch) {
+        if after >= self.pace.sent() {
+            self.pace.call_for_intake();
+        }
         self.pace.hurry(after);
     }
 

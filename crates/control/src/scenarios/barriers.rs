@@ -73,7 +73,13 @@ fn a_commit_without_an_intake_does_not_put_off_the_regular_one() {
 #[test]
 fn no_intake_comes_just_before_the_regular_commit() {
     let mut story = Story::running(true);
-    story.wait(250).stall(RAN).wait(350).resume().wait(390).report("a", Progress::Hurry(Epoch(4)));
+    story.wait(250).stall(RAN).wait(350).resume().wait(390).report("a", Progress::Nudge(Epoch(4)));
     story.wait(10).expect("2; 3; 4; 5; 6!; committed 6");
     assert_eq!(story.intakes, [1, 2, 3, 6]);
+}
+
+#[test]
+fn no_barrier_queues_behind_a_long_intake() {
+    let mut story = Story::running(true);
+    story.slow_epochs(1, 1000).wait(2000).expect("2; 3");
 }
