@@ -186,3 +186,18 @@
 - **Symptom.** None seen. Had an index yielded too much in one epoch, its readers would have gone on over a half-built one.
 - **Found by** a review of the code. Readers went back to the queue only if their index had met damage.
 - **Fix.** They do whatever it met. Test: `an_index_that_is_built_anew_takes_its_readers_with_it_whatever_it_met`.
+## A column renamed while a view was on its way to the catalog
+
+- **Symptom.** A plain view that could never be read (`42703`), or that read another column if two had swapped names. A materialized
+  one had the right rows, but `VERIFY` and `SHOW CREATE` went by the wrong text.
+- **Found by** `tests/test_crossings.py`, which throws every kind of statement at every kind of relation: in 2 of its first 30 runs.
+- **Cause.** A column can't be renamed once a view reads it. But a view is bound before it joins the catalog, in a block long before.
+- **Fix.** A query's references carry a digest of the columns' names, and the leader refuses a stale one with `40001`.
+  Test: `test_a_view_is_refused_if_its_columns_are_renamed_on_its_way`.
+
+## A new table could hide the catalog from a plain view
+
+- **Symptom.** A plain view over `pg_tables` read a user's relation of that name, once there was one; even one that read the view.
+- **Found by** reading how names are resolved, and trying it.
+- **Cause.** A bare name was looked up in `public` before `pg_catalog`. PostgreSQL has it the other way round.
+- **Fix.** A query now does too. Test: `test_a_new_table_does_not_hide_the_catalog_from_a_view`.

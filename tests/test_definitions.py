@@ -84,6 +84,24 @@ def test_a_cluster_with_a_plain_view_recovers(cluster, oracle):
     assert cluster.value("SELECT * FROM total") == 9
 
 
+@pytest.mark.parametrize("noun", ["VIEW", "MATERIALIZED VIEW"])
+def test_a_view_is_refused_if_its_columns_are_renamed_on_its_way(cluster, noun):
+    cluster.sql("CREATE TABLE t (a int, b int)")
+    with cluster.connect() as block:
+        block.execute(f"BEGIN; CREATE {noun} v AS SELECT a FROM t")
+        cluster.sql("ALTER TABLE t RENAME a TO c", "ALTER TABLE t RENAME b TO a")
+        with refused("40001", "renamed"):
+            block.execute("COMMIT")
+
+
+def test_a_new_table_does_not_hide_the_catalog_from_a_view(cluster):
+    cluster.sql("CREATE VIEW v AS SELECT amname FROM pg_am")
+    before = cluster.sql("SELECT * FROM v")
+    cluster.sql("CREATE TABLE pg_am (amname text)", "INSERT INTO public.pg_am VALUES ('mine')")
+    assert cluster.sql("SELECT * FROM v") == before
+    assert cluster.value("SELECT * FROM public.pg_am") == "mine"
+
+
 def test_show_create_gives_statements_that_make_the_same_again(cluster):
     names = {"TABLE": '"Order"', "VIEW": "cheap", "MATERIALIZED VIEW": "counted"}
     cluster.sql(

@@ -179,6 +179,10 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
     for id in relation.needs() {
         let gone = || format!("a relation that \"{}\" reads has just been dropped", relation.name);
         let needed = catalog.get(id).ok_or_else(|| SqlState::UNDEFINED_RELATION.error(gone()))?;
+        let mut references = relation.sql().into_iter().flat_map(|sql| &sql.references);
+        if references.any(|it| it.relation == id && it.heading != needed.heading()) {
+            return Err(SqlState::CONFLICT.error(format!("a column of \"{}\" has just been renamed", needed.name)));
+        }
         if let Some((_, new)) = successor(catalog, id) {
             let advice = format!("wait until \"{}\" is ready, or drop that", new.name);
             return Err(OBJECT_IN_USE.error(format!("\"{}\" is being replaced; {advice}", needed.name)));
@@ -277,9 +281,10 @@ fn depended_on(upstream: &Relation, view: &Relation) -> Error {
 }
 
 fn find(catalog: &Catalog, name: &str, noun: Noun) -> Result<RelationId> {
+    let article = if noun == Noun::Index { "an" } else { "a" };
     match catalog.find(name) {
         Some((id, relation)) if relation.noun() == noun => Ok(id),
-        Some(_) => Err(SqlState::WRONG_KIND.error(format!("\"{name}\" is not a {noun}"))),
+        Some(_) => Err(SqlState::WRONG_KIND.error(format!("\"{name}\" is not {article} {noun}"))),
         None => Err(SqlState::UNDEFINED_RELATION.error(format!("{noun} \"{name}\" does not exist"))),
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::index::{Index, Supply, Want};
 use crate::plan::Plan;
@@ -118,6 +119,8 @@ pub struct Reference {
     pub at: Range<usize>,
     /// Whether the rest of the query calls it something else.
     pub has_alias: bool,
+    /// Its [`Relation::heading`], which can't change once the query is in the catalog, but may on its way there.
+    pub heading: u64,
 }
 
 /// A materialized view.
@@ -222,6 +225,12 @@ impl Relation {
     /// The index that it is, if it is one.
     pub fn index(&self) -> Option<&Index> {
         self.view()?.index.as_ref()
+    }
+
+    /// A digest of its columns' names.
+    pub fn heading(&self) -> u64 {
+        let names = self.columns.iter().fold(Sha256::new(), |all, it| all.chain_update(&it.name).chain_update([0]));
+        u64::from_le_bytes(*names.finalize().first_chunk().expect("32 bytes"))
     }
 
     /// Whether users know of it.

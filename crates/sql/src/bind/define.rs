@@ -134,11 +134,11 @@ impl Binder<'_> {
     }
 
     /// Notes that the view being defined, if any, names a relation here.
-    pub(super) fn refer(&mut self, relation: RelationId, written: &ObjectName, has_alias: bool) {
+    pub(super) fn refer(&mut self, id: RelationId, relation: &Relation, written: &ObjectName, has_alias: bool) {
         let parts = Vec::from_iter(written.0.iter().filter_map(|part| part.as_ident()));
         if let Some((references, (first, last))) = self.references.as_mut().zip(parts.first().zip(parts.last())) {
             let at = offset(self.text, first.span.start)..offset(self.text, last.span.end);
-            references.push(Reference { relation, name: fold(last), at, has_alias });
+            references.push(Reference { relation: id, name: fold(last), at, has_alias, heading: relation.heading() });
         }
     }
 

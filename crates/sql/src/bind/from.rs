@@ -196,12 +196,14 @@ impl Binder<'_> {
                 columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into())).collect(),
             );
         }
-        match (schema.as_deref(), self.context.catalog.find(&name)) {
+        // The catalog comes first, so that no new relation changes what a stored query means.
+        let is_catalogs = || CatalogTable::named(&name).is_some() || pg_catalog::view("pg_catalog", &name).is_some();
+        match (schema.as_deref(), self.context.catalog.find(&name).filter(|_| written.0.len() > 1 || !is_catalogs())) {
             (None, Some((_, relation))) if relation.index().is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
             }
             (None, Some((id, relation))) => {
-                self.refer(id, written, has_alias);
+                self.refer(id, relation, written, has_alias);
                 if let Kind::PlainView(sql) = &relation.kind {
                     return self.expand(relation, sql);
                 }
