@@ -87,7 +87,9 @@ class Cluster:
         shutil.rmtree(self.folder)
 
     def _logs(self):
-        return sorted(self.folder.rglob("*.log"))
+        # Unlike `rglob`, this doesn't mind a folder of the store that is removed meanwhile.
+        files = (Path(folder, name) for folder, _, names in os.walk(self.folder) for name in names)
+        return sorted(file for file in files if file.suffix == ".log")
 
     def logged(self, text):
         return [line for log in self._logs() for line in log.read_text().splitlines() if text in line]
