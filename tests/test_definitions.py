@@ -81,6 +81,7 @@ def test_a_cluster_with_a_plain_view_recovers(cluster, oracle):
     cluster.start()
     assert patiently(cluster.sql, "SELECT k FROM odd ORDER BY k") == [(1,), (3,)]
     cluster.sql("INSERT INTO t VALUES (5)")
+    cluster.await_ready("total")
     assert cluster.value("SELECT * FROM total") == 9
 
 
