@@ -230,7 +230,12 @@ def test_a_drop_gets_through_on_a_full_store_and_makes_room(small_disk, launch, 
         cluster.sql("DROP TABLE bulk")
         recover(feed)
         oracle.check_at_rest()
-        until(lambda: shutil.disk_usage(small_disk).free > 10 << 20, "the table's room is free too")
+
+        def room():
+            # Garbage collection sometimes lets the drop through first, and the reserve is then still whole.
+            return shutil.disk_usage(small_disk).free + sum(file.stat().st_size for file in small_disk.glob("reserve"))
+
+        until(lambda: room() > 10 << 20, "the table's room is free too")
 
 
 @pytest.mark.parametrize("room", [0, 20_000], ids=["no room", "room for a part of an object"])
