@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
+| [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 | [state-store](state-store.md) | weighted columnar runs |
 | [commit-log](commit-log.md), [recovery](recovery.md), [rebalancing](rebalancing.md) | commits, generations and ownership |
 | [sql](sql.md), [clients](clients.md) | PostgreSQL's semantics, and what clients are told |

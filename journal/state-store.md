@@ -48,5 +48,5 @@ The mask now lists only partitions that the block may really have and that have 
 
 ## Known costs
 
-- A manifest lists every block, at about 100 bytes each, and is written whole at each commit.
+- A block takes about 100 bytes in a manifest, or in a long run's listing ([scale](scale.md)).
 - With the folder store, every object is written twice: to the store and to the cache.
