@@ -124,9 +124,11 @@ These too were reviewed by someone who had written none of them.
 | tests of budgets and cut-offs became tests of steps; scans may no longer go back at all | obsolete | as strict, or stricter |
 | a view that is driven by constants may scan nothing | yes | as strict: any other count must be exact |
 | a write over damage must fail alone | yes, it asserted the fault | stricter |
+| after a drop on a full store, a reserve that wasn't needed counts as room | yes | as strict: the table must give back as much |
 | layers, listings and bases among a commit's objects; new plans, tasks and clients; chaos over TLS | | nothing loosened |
 
-One planted mistake still applied, but no longer compiled, which `./test` can't tell.
+One planted mistake still applied, but no longer compiled, which `./test` can't tell. It was refreshed, and all 19 are caught.
+With the tighter checks, at `02d94f1`, none of the seeds `30000..33000` and `1010000..1011000` fails.
 
 ## What it can't see
 
