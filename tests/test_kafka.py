@@ -1,10 +1,12 @@
 """Tables fed by Kafka topics."""
 
 import datetime
+import json
 import signal
 from decimal import Decimal
 
 import pytest
+from confluent_kafka import Producer
 
 from harness import patiently, refused, until
 from harness.kafka import Front, Mock, Tansu
@@ -115,6 +117,17 @@ def test_values_keep_every_digit_and_what_is_undecodable_is_kept_aside(cluster, 
     cluster.sql("DROP TABLE t")
     with refused("42P01"):
         cluster.sql("SELECT * FROM t_rejected")
+
+
+def test_every_kind_of_compression(cluster, mock):
+    cluster.sql(f"CREATE TABLE t (codec text) {mock.source('t')}")
+    codecs = ["gzip", "lz4", "snappy", "zstd"]
+    for codec in codecs:
+        producer = Producer(mock.settings | {"compression.type": codec})
+        producer.produce("t", json.dumps({"codec": codec, "padding": "x" * 1000}), partition=0)
+        producer.flush()
+    await_offsets(cluster, {"t/0": 3})
+    assert [row.codec for row in cluster.sql("SELECT * FROM t ORDER BY 1")] == codecs
 
 
 def test_upserts_and_change_events(cluster, mock):
