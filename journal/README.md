@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [job-and-target](job-and-target.md) | what is measured, and the size that shaped the design |
 | [backfill-rule](backfill-rule.md) | the one backfill, and the known bugs that it rules out |
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
+| [intakes](intakes.md) | what upkeep cost with 900 views, and why most barriers now carry no changes |
 | [governor](governor.md) | keeping the five seconds: the governor and admission |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |

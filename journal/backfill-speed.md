@@ -62,9 +62,41 @@ design that sorted twice instead is in commit `8effd06`.
 Sort batches of 65,536 against 524,288 rows, pages of 32,768 against 131,072, and a later return of freed memory. All
 were within the noise of a busy machine.
 
+## From 2.6 times DuckDB to 1.2
+
+At 100M rows the cluster spent 63 core-seconds on the eight views (*busy*), and no function had over an eighth of it. A
+quarter was the standing views' upkeep, which has [its own entry](intakes.md). Shared indexes ([sharing](sharing.md)) and
+the [lane](lane.md) came at the same time, and have a part in the gain. Changes in one commit were not timed apart.
+
+**Loops** (`935a65d`; with intakes, 63 core-seconds became 41).
+- Packing, unpacking and digits are compiled for AVX2 and AVX-512 too, and chosen at run time.
+- Words that come in few sorted stretches are merged from both ends without a branch. We had sent merges by radix because
+  the standard library's was slower.
+- If a sample says that the key will leave many ties, the next column joins the first sort.
+- Sparse keys are halved in on sixteen at a time, so that their cache misses overlap. That replaced interpolation.
+
+**Pigeonholes** (`ffe4a40`). We tried other sizes on an idle machine, expecting smaller pages to win by staying in the
+cache. Seconds for all eight at 100M rows, one run each:
+
+| as it was | steps of 1M rows, not 4M | sorts of 262,144 | hashing until 80% are new | pages of 32,768 | blocks of 1 MiB |
+| --: | --: | --: | --: | --: | --: |
+| 6.21, 5.73 | 5.92 | 6.02 | 6.18 | **7.02** | **7.44** |
+
+Only the two that made pages smaller had an effect, and it was the wrong way. So the cost was for each page *and run*: a
+scan left hundreds of pieces with some 64 rows in each partition, and finding those missed the cache again and again. Now rows are
+dealt into 16 ranges of partitions before they are sorted. A sort is as small as before, and a piece is 16 times as dense.
+Finding pages fell from 2.3 core-seconds to 0.6, and flushes from 6.6 to 3.9 (*busy*).
+
+**Strings** (`e4f1293`). Ranking every distinct string is a comparison sort, so when a sample has many, their bytes are the
+digits. Text keys were 1.58 times as far from DuckDB as the standard ones, and are now 1.08.
+
+**Considered, and not built.** Flushing pieces unmerged would save a sort, but leave a new view with dozens of runs for its
+first updates to search.
+
 ## What is left
 
-- A row of a large join or aggregate is sorted three times: by the scan, by the flush, and by the next stage.
-- The standing views' upkeep takes 2 of the 8 cores, mostly in searching 10 to 20 runs for each key.
-- Views created together don't share a scan.
+- A row of a large join or aggregate is still sorted three times: by the scan, by the flush, and by the next stage.
+- `region_daily` is 3.2 times DuckDB, which needs no row for each carrier and day.
+- Views created together don't share a scan, and take as long as one after another.
 - Dictionary-coded strings are unpacked only to be numbered again.
+- The hash table of an aggregate with 200,000 groups waits on memory: it has an array for each key and each sum.
