@@ -69,6 +69,25 @@ the leader or all nodes, or a hang. All of those held, as did `72000` and reads 
 One promise did not: that `FLUSH` and a look settle a `40003`. A write that timed out during a recovery landed after the look, in
 7 of 9 such cases; after the [fix](bugs.md), in 0 of 9. The checker can't see this, as it lets an open write land at any later time.
 
+## A third checker, after indexes, sources and subscriptions
+
+A third person who had not read the engine added promises 27 to 30 and ten kinds of view, and reviewed 22 to 26. Those could fail,
+but a subscriber or a source's later copy that stood still would have passed. Both must now catch up as the run ends.
+
+Release builds and fresh seeds, each run once. **None had a violation** or an untested promise.
+
+| commit | run | faults | lone kills | to the next commit: median, worst | worst staleness |
+| --- | --- | --- | --- | --- | --- |
+| `d74196d` | folder and `--sources`, seed 802781330 | 200 | 35 | 1.3 s, 4.4 s | 2.4 s |
+| `d74196d` | etcd and SeaweedFS, seed 1436967497 | 100 | 18 | 0.8 s, 3.7 s | 1.6 s |
+
+Nor had nine runs on earlier commits, with 719 faults. Two scripts, under 71 kills and pauses, found nothing either: one raced
+updates that search 400,000 rows, settled each `40003` by `FLUSH` and a look, and demoted and dropped users; the other sent random DDL.
+
+Recovery is slower than it was. In the first run a killed worker cost 0.6 s at first, 2.2 s nine minutes in, and under a second
+again at the end. The cause is not known. Subscribers' retained changes were the guess, but 3,000 retained commits cost nothing
+in a trial of their own (0.55 s either way).
+
 ## Wrong guesses
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and
