@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [governor](governor.md) | keeping the five seconds: the governor and admission |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
+| [beyond memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 | [state-store](state-store.md) | weighted columnar runs |

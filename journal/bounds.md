@@ -32,7 +32,7 @@ so one that is cancelled can't land later. A filter with `random()` would be pas
 Mapped files looked free until they were larger than the machine. On workers with 4 GiB and 10 to 18 GB of cache, whose disks
 read ahead 8 MiB, each page fault of a lookup read 4 to 5 MB. A live load of 25,000 changes a second fell 7 minutes behind,
 and a bulk load committed nothing for 9 minutes. With `MADV_RANDOM`, and `MADV_WILLNEED` for blocks that are scanned, a fault
-read 10 KB, and that same bulk load went on at 190,000 rows a second. [BENCHMARKS.md](../BENCHMARKS.md) has the runs.
+read 10 KB, and that same bulk load went on at 190,000 rows a second. [Beyond memory](beyond-memory.md) goes on from there.
 
 ## Damage, and a full store
 
