@@ -17,8 +17,8 @@ still rose with the share of the view that was covered: to 6.6 s at 70% of the l
 | two heavy views at 1.15M changes a second, near capacity: most staleness, s | 3.9; 30.1; 20.5 and refused | 3.5, 4.9, 4.8; each refused |
 | `lane_market` at 70% of a ten-second burst: most staleness, s | 6.61, and rising once it was ready | 3.9; refused |
 
-Each pair ran alternately on one machine, but for the last row. The lane costs nothing at an ordinary load, and is the only
-one of the two that keeps the promise at a high one. It was also less code: the budget, the cut-offs that rode the
+Each pair ran alternately on one machine, but for the last row. The lane costs nothing at an ordinary load, and at a high
+one it refuses a view where the budget let it fill the cluster. With it, the budget, the cut-offs that rode the
 exchange, the amending of a commit in flight and the patches to read-aheads all went.
 
 ## How the lane came to be small
@@ -54,3 +54,24 @@ measurement in place of these guesses.
   of their own the same cluster holds 437,000 to 521,000, and the scenarios are twice as hard again.
 - *A hostile view shows itself during its backfill.* One with no history was built between two intakes, and joined.
   A window, or a join of many rows with many, now stays in the lane for three seconds if its tables are large and busy.
+- *A second barrier in flight is free.* Behind epochs of a second, it settled a whole epoch too soon whether to commit, and
+  each commit came an epoch later for it. Now none queues behind a long intake. The spikes at 70% came later, and didn't go.
+
+## What is still wrong
+
+**At 90% the unfinished views are not free.** Shares of four cores, from `perf`, two runs each but for the last rows' three:
+
+| | epochs | flushes | background | most staleness, s |
+| --- | --- | --- | --- | --- |
+| saturated, with no new view | 68, 67 | 11, 11 | 6, 8 | |
+| at 90%, 24 views unfinished | 56, 61 | 15, 12 | 23, 18 | 13.0, 10.0 |
+| with `SCHED_IDLE` in place of nice 19 | 62 to 65 | 15 to 17 | 12 to 15 | 8.6, 8.5, 4.3 |
+| and with catching up held to the governor's share too | 63 to 65 | 15 to 16 | 14 to 15 | 6.8, 4.5, 5.0 |
+
+The lowest priority is not low enough, and catching up isn't throttled at all. Neither trial is in the code yet: the second
+would starve a view for good beside a bulk load. What is left after them is probably the unfinished views' own compactions, and
+writing the backlog, whose large blocks are unpacked and packed again.
+
+**Admission guesses, and errs both ways.** At 70% it refuses a view while staleness is 2.3 s, since any push-back ends the calm.
+And it lets light views in one by one until nothing is left. A view that trails while the epochs have room, as when it waits for
+the disk, is never refused.

@@ -3,7 +3,7 @@
 //! What a flow has emitted lies with other workers, so no worker can check it alone. But added up over all workers at
 //! the end of one epoch, what each arrangement holds must equal what is [due](Witness::due) to it.
 //!
-//! It shares the operators with the backfill, but none of the code that says what is covered, or what the inputs were at V.
+//! It shares the operators and the backlogs with the backfill, but works out for itself what is covered, and the inputs at V.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -210,7 +210,16 @@ pub fn strike_for_good(cluster: &mut Cluster) -> Option<Loss> {
         None => cluster.crash(name, EVER),
     }
     let is_between_workers = matches!(trouble, Some(Trouble::Cut(..))) && workers.contains(&name);
-    Some(if is_between_workers && cluster.has_relays() { Loss::LinkBetweenWorkers } else { Loss::Needed })
+    let is_spare = is_between_workers && cluster.has_relays() && stand_apart(cluster, [name, other]);
+    Some(if is_spare { Loss::LinkBetweenWorkers } else { Loss::Needed })
+}
+
+/// Whether two workers share neither a row nor a column of the grid.
+fn stand_apart(cluster: &Cluster, pair: [Name; 2]) -> bool {
+    let members = cluster.world.audit().latest().expect("a commit").commit.members.clone();
+    let width = (members.len() - 1).isqrt() + 1;
+    let [a, b] = pair.map(|name| members.iter().position(|member| member.name == name).expect("a member"));
+    a / width != b / width && a % width != b % width
 }
 
 /// What was struck for good.

@@ -135,12 +135,7 @@ impl Scenario {
 
         // A node that is half cut off is tried again from time to time.
         let watch = dice::pick(&[Duration::ZERO, Duration::ZERO, 2 * FAILOVER]);
-        let end = clock::now() + if has_failed_over { watch } else { 2 * FAILOVER };
-        while clock::now() < end {
-            self.step();
-            let last = self.cluster.world.audit().latest().expect("a commit").at;
-            assert!(clock::now() < last + FAILOVER, "commits have stopped again");
-        }
+        self.watch_commits(if has_failed_over { watch } else { 2 * FAILOVER });
 
         // A loss that no recovery has dealt with may be in no client's way, on any worker.
         let tasks =
@@ -149,8 +144,18 @@ impl Scenario {
             for worker in self.cluster.workers() {
                 if generation(self) == last && !self.gets_through(worker, task) {
                     self.run_until("what fails a session is dealt with", FAILOVER, |this| generation(this) > last);
+                    self.watch_commits(2 * FAILOVER);
                 }
             }
+        }
+    }
+
+    fn watch_commits(&mut self, time: Duration) {
+        let end = clock::now() + time;
+        while clock::now() < end {
+            self.step();
+            let last = self.cluster.world.audit().latest().expect("a commit").at;
+            assert!(clock::now() < last + FAILOVER, "commits have stopped again");
         }
     }
 
