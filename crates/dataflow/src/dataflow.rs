@@ -118,6 +118,7 @@ impl Dataflow {
 
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<Sealed> {
+        let was_flushed = self.state.unflushed_bytes() == 0;
         self.heed_brake();
         barrier.definitions.iter().for_each(|definition| self.define(definition));
         let write_count = writes.len();
@@ -157,10 +158,11 @@ impl Dataflow {
 
         self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
         self.keep_backlogs(barrier.epoch);
+        let memory_used = self.state.unflushed_bytes() as f64 / (self.host.memory_bytes / 4) as f64;
         let upload = if barrier.commit {
             Some(self.checkpoint())
         } else {
-            self.state.seal();
+            self.state.seal(memory_used > 1.0);
             None
         };
         self.hurried = false;
@@ -178,7 +180,8 @@ impl Dataflow {
             builds,
             threads: self.host.threads,
             store_free_bytes,
-            memory_used: self.state.unflushed_bytes() as f64 / (self.host.memory_bytes / 4) as f64,
+            // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
+            memory_used: if was_flushed { 0.0 } else { memory_used },
             pushed_back: false,
             is_swamped: self.scheduler.is_swamped(&self.views, &self.state),
         };

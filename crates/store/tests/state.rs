@@ -100,7 +100,7 @@ async fn pages_and_lookups_see_the_sum_of_all_appends() {
     let (mut state, mut model, rng) = (state_in(&store), Model::new(), &mut StdRng::seed_from_u64(1));
     for _ in 0..50 {
         churn(rng, &mut state, &mut model);
-        state.seal();
+        state.seal(false);
         let trace = state.trace(ID);
         assert_eq!(scan(&store, &trace, *[7, 300].choose(rng).unwrap()).await.unwrap(), model);
 
@@ -127,7 +127,7 @@ async fn a_checkpoint_holds_just_its_epoch_and_needs_only_the_objects_that_it_re
         let (upload, at_checkpoint) = (state.checkpoint(Default::default(), Vec::new()), model.clone());
         for _ in 0..4 {
             churn(rng, &mut state, &mut model);
-            state.seal();
+            state.seal(false);
         }
         let upload = upload.await.unwrap();
         for object in bucket.list().await.unwrap() {

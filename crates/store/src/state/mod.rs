@@ -300,11 +300,11 @@ impl State {
     }
 
     /// Ends an epoch that is not to be committed. Its runs may be stored all the same, unseen by any manifest.
-    pub fn seal(&mut self) {
+    pub fn seal(&mut self, is_short_of_memory: bool) {
         self.fresh_epochs += 1;
         let due =
             self.fresh_bytes >= self.shared.objects.sizes.flush_bytes || self.fresh_epochs >= MAX_EPOCHS_IN_MEMORY;
-        if due && (self.fresh_bytes > 0 || !self.backlogs.is_empty()) {
+        if (due || is_short_of_memory) && (self.fresh_bytes > 0 || !self.backlogs.is_empty()) {
             self.flush(None);
         }
     }
