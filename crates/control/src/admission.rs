@@ -112,6 +112,8 @@ pub(crate) struct Admission {
     /// For how long it has mostly been costly and heavy, and for how long held up for lack of room.
     strain: Duration,
     waited: Duration,
+    /// For how long in all it has been built, and kept out by a strain that comes and goes.
+    doubted: Duration,
     /// For how long it has kept up, with nothing held back.
     calm: Duration,
     /// Room has to last a while, as the load comes in bursts.
@@ -132,6 +134,8 @@ impl Admission {
         (self.upkeep, self.changes) = (self.upkeep + upkeeps().sum(), self.changes + lap.changes);
         let strains = self.is_costly() && self.threads >= HEAVY;
         lap.count(&mut self.strain, strains);
+        self.doubted =
+            if is_built && !self.strain.is_zero() { self.doubted + lap.elapsed.min(MOMENT) } else { self.doubted };
 
         let is_risky = load.changes_per_second >= MANY_CHANGES_A_SECOND
             && parts.iter().map(|part| part.rows_total).sum::<u64>() >= MANY_ROWS;
@@ -150,7 +154,7 @@ impl Admission {
         lap.count(&mut self.waited, self.is_crowded);
         let (threads, busy) = (self.threads, load.busy.min(1.0) * 100.0);
         let added = (load.with(threads) - load.busy) * 100.0;
-        if self.strain >= MAX_STRAIN {
+        if self.strain >= MAX_STRAIN || self.doubted >= 3 * MAX_STRAIN {
             Some(format!(
                 "keeping it up to date takes {threads:.1} threads on one worker, which leaves the cluster no reserve. \
                  Add workers, or make the view cheaper: filter earlier, or join on a more selective key"

@@ -27,6 +27,8 @@ use crate::surplus::{FAN_OUT, Surplus};
 
 /// Wide rows are scanned fewer at a time.
 const PAGE_BYTES: usize = 16 << 20;
+/// About this much of a backlog is fetched ahead, and a block of each of its epochs at least.
+const PREFETCH_ROWS: usize = 1 << 20;
 /// A step gives up its turn after this long.
 const ENOUGH_TIME: Duration = Duration::from_millis(500);
 /// By how much a page that was too much is cut.
@@ -109,6 +111,12 @@ impl Step {
     pub async fn run(&self, host: &Host) -> Result<Stepped> {
         if self.max_rows > 0 {
             self.inputs[0].prefetch(&host.store, &self.span(), self.max_rows).await?;
+        }
+        // Each epoch of a backlog is a run, and fetching those one by one can take longer than the epochs did.
+        for Leg { uncovered, backlogs } in &self.legs {
+            for backlog in backlogs {
+                backlog.prefetch(&host.store, &whole(uncovered), PREFETCH_ROWS).await?;
+            }
         }
         let is_enough = |Cost { time, bytes, pairs }| {
             time >= ENOUGH_TIME || bytes >= host.tuning.output_bytes / 64 || pairs >= host.tuning.max_pairs / 64
