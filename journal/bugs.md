@@ -201,3 +201,22 @@
 - **Found by** reading how names are resolved, and trying it.
 - **Cause.** A bare name was looked up in `public` before `pg_catalog`. PostgreSQL has it the other way round.
 - **Fix.** A query now does too. Test: `test_a_new_table_does_not_hide_the_catalog_from_a_view`.
+
+## Streams waited for ever beside a view of `now()`
+
+- **Found by** 10 of 21,000 new seeds, such as 204757, in which producers never finished.
+- **Cause.** With very little memory, what the clock wrote in one epoch was enough to hold streams back, in every epoch.
+- **Fix.** A worker that is short of memory flushes at once, and holds nobody back for an epoch that began with nothing unflushed.
+
+## Two views that were never ready, and never refused
+
+- **Found by** seeds 212948 and 1020916.
+- **Cause.** In the first, each step took longer than the epochs that it caught up on; we believe because it fetched their runs
+  one by one. In the second, the view's strain kept it out, but never lasted long enough to refuse it.
+- **Fix.** A step fetches its backlog many runs at a time. Time spent in doubt adds up to a refusal.
+
+## Open: a needless recovery as an outage ends
+
+- **Found by** seed 210579, which still fails.
+- **Cause.** One worker loses the bucket, and then all do, too briefly for the others to notice. They are the first to probe it
+  again, and that one is left out just before its own probe would have answered. It costs a recovery, and no answer.
