@@ -220,3 +220,5 @@
 - **Found by** seed 210579, which still fails.
 - **Cause.** One worker loses the bucket, and then all do, too briefly for the others to notice. They are the first to probe it
   again, and that one is left out just before its own probe would have answered. It costs a recovery, and no answer.
+- Seed 209344 also has a recovery more than its stranded workers need; its cause is not known. These two are all that fail of
+  `200000..220000` and `1020000..1021000`, at `a36db08`.
