@@ -8,33 +8,24 @@ use tokio::time::sleep;
 use crate::report::thousands;
 use crate::run::Run;
 
-/// Until the buffers on the way are full.
+/// Long enough for flushes and compaction to take their share.
 const SETTLING: Duration = Duration::from_secs(4);
-/// A cluster may start out faster than it can go on, as its runs are few and its compactions not yet due.
-const WINDOW: Duration = Duration::from_secs(10);
-const WINDOWS: usize = 6;
+const MEASURING: Duration = Duration::from_secs(10);
 const BEFORE_THE_JUMP: Duration = Duration::from_secs(10);
 const AT_THE_TOP: Duration = Duration::from_secs(20);
 /// This many changes are kept waiting, so that the cluster is never idle.
 const BACKLOG: u64 = 1_000_000;
 
-/// The changes a second that the cluster takes in a minute, when it is given all that it will. It has caught up afterwards.
-///
-/// It is the mean, as the worst stretch would give a cluster that stumbles an easier test.
+/// The changes a second that the cluster takes when it is given all that it will. It has caught up afterwards.
 pub(super) async fn capacity(run: &Run) -> Result<f64> {
     run.load.set_rate(0);
     saturate(run, SETTLING).await;
-    let mut rates = Vec::new();
-    for _ in 0..WINDOWS {
-        let (began, before) = (Instant::now(), run.load.due());
-        saturate(run, WINDOW).await;
-        rates.push(((run.load.due() - before) as f64 / began.elapsed().as_secs_f64()) as u64);
-    }
-    let capacity = rates.iter().sum::<u64>() / WINDOWS as u64;
-    let rates = Vec::from_iter(rates.into_iter().map(thousands));
-    println!("the cluster sustains {} changes a second: the mean of {}", thousands(capacity), rates.join("; "));
+    let (began, before) = (Instant::now(), run.load.due());
+    saturate(run, MEASURING).await;
+    let capacity = (run.load.due() - before) as f64 / began.elapsed().as_secs_f64();
+    println!("the cluster sustains at most {} changes a second", thousands(capacity as u64));
     run.catch_up().await?;
-    Ok(capacity as f64)
+    Ok(capacity)
 }
 
 pub(super) async fn saturate(run: &Run, time: Duration) {
