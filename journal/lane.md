@@ -52,6 +52,8 @@ measurement in place of these guesses.
   202,000, and the scenarios passed all too easily. Letting overdue merges out of the background didn't stop that. The
   cause was that flushes and small merges shared the epochs' threads, and got one page in for each hundred flows. With threads
   of their own the same cluster holds 437,000 to 521,000, and the scenarios are twice as hard again.
+- *So the measure had to change.* The runs that condemned it had that fault in them. It went to the slowest ten seconds of a
+  minute, then to the mean, and both lower the load wherever throughput fades. It is back to the first ten seconds.
 - *A hostile view shows itself during its backfill.* One with no history was built between two intakes, and joined.
   A window, or a join of many rows with many, now stays in the lane for three seconds if its tables are large and busy.
 - *A second barrier in flight is free.* Behind epochs of a second, it settled a whole epoch too soon whether to commit, and

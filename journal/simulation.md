@@ -118,7 +118,7 @@ These too were reviewed by someone who had written none of them.
 | the witness took what is covered, and the inputs at V, from the backfill's own code | obsolete | **Weaker:** a mistake there was on both sides of the invariant. It now works both out itself, and such a mistake is planted. |
 | a view might fail after any three costly pieces of work in its seed | obsolete | **Weaker:** hardly a condition. Now its own upkeep must come to 6 s. |
 | after a lasting cut between workers, further commits did for a failover | yes, with relays | **Weaker.** Now only between workers that share no row or column, and only if reads, inserts and streams then get through on every worker, or bring on a failover. DDL is not tried, nor is a session tried again after that failover. Seed 195 failed that: a [bug](bugs.md). |
-| capacity became the least of six stretches of 10 s, and not the first | partly: 10 s can't show what lasts, but the fading was [a bug](lane.md#wrong-guesses) | **Weaker:** a stumble lowered the load. Now the mean of the minute. |
+| capacity became the least of six stretches of 10 s, and not the first | partly: 10 s can't show what lasts, but the fading was [a bug](lane.md#wrong-guesses) | **Weaker:** a stumble lowered the load. Now the mean of the minute. That was weaker too, and the original is back. |
 | a rate limit's count left out the epoch that carries it | yes, those rows are the last limit's | **Weaker:** no count had them. Now the last limit's has. |
 | heavy epochs stopped before their view was built | partly: it is now rightly kept waiting | **Weaker.** They go on as before, and it must not be refused. |
 | tests of budgets and cut-offs became tests of steps; scans may no longer go back at all | obsolete | as strict, or stricter |
