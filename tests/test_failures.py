@@ -171,7 +171,7 @@ def test_commits_stall_in_an_outage_and_resume_by_themselves(bucket, cluster, or
 
 @pytest.mark.parametrize("bucket", ["etcd"], indirect=True)
 def test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_again(bucket, cluster, oracle):
-    with midway(oracle), Relay(bucket.port) as relay:
+    with Relay(bucket.port) as relay, midway(oracle):
         worker = cluster.node("worker-1")
         cluster.stop(worker, signal.SIGTERM)
         cluster.environment["AWS_ENDPOINT"] = relay.endpoint
@@ -188,7 +188,7 @@ def test_a_worker_that_is_cut_off_from_the_store_is_left_out_until_it_has_it_aga
 
 @pytest.mark.parametrize("bucket", ["etcd"], indirect=True)
 def test_so_is_a_worker_that_can_read_the_store_but_not_write_it(bucket, cluster, oracle):
-    with midway(oracle), Relay(bucket.port) as relay:
+    with Relay(bucket.port) as relay, midway(oracle):
         worker = cluster.node("worker-1")
         cluster.stop(worker, signal.SIGTERM)
         cluster.environment["AWS_ENDPOINT"] = relay.endpoint
