@@ -30,7 +30,7 @@ A lookup faulted its pages in one by one, on the thread that epochs wait for. A 
 | a page, 256 asked for at once | 160,000 | 5.6 |
 | 128 KiB, the same | 22,000 | 43 |
 
-So searches are now halved in step, with all their next pages asked for together (`store/approach.rs`), and unpacking asks for
+So searches are now halved in step, with all their next pages asked for together (`store/trace/approach.rs`), and unpacking asks for
 just the wanted rows and columns (`store/block/paging.rs`). Scans used to ask for whole blocks. The eight views in turn, over
 the same 800M rows on the same machines, one run each; that without came second, after a restart and with 3% more rows:
 
@@ -74,7 +74,7 @@ One dimension row that joins with 2M facts took a worker of 256 MiB to about 1 G
 
 An epoch's output could spill, but every later round would have to read it from the disk, and the commit would still wait for it
 all. The backfill already does such work in bounded steps, off the barrier's path. So a flow that yields too much ends the
-generation, and the next begins with that view queued again, as for damage (`dataflow/surplus.rs`). The write is then repeated, and
+generation, and the next begins with that view queued again, as for damage (`dataflow/host/surplus.rs`). The write is then repeated, and
 commits. If the backfill can't do it either, the view fails. Only this design was built; both tests now stay under 220 MiB.
 
 A scan reserves as much for a window's partition as a change would. Otherwise a view could be built, and overflow, for ever.

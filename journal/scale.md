@@ -9,10 +9,10 @@ only 24 workers had ever been run. We measured first, and changed what grew. [BE
 
 | what | with | now |
 | --- | --- | --- |
-| a manifest listed every block | the data | a long run is listed once, and then pointed to (`store/manifest`): 1.75 MB became 0.6 to 0.8 |
+| a manifest listed every block | the data | a long run is listed once, and then pointed to (`store/state/manifest`): 1.75 MB became 0.6 to 0.8 |
 | a manifest listed every arrangement, even for one new view | the views | if few have changed, only those are written |
-| the catalog was written whole | the views | it has two layers (`store/catalogs`) |
-| a block for each view and pair of workers, around a row or two | views x workers x workers | a few rows travel bare (`store/loose`) |
+| the catalog was written whole | the views | it has two layers (`store/storage/catalogs`) |
+| a block for each view and pair of workers, around a row or two | views x workers x workers | a few rows travel bare (`store/batch/loose`) |
 | a frame for each pair of workers and round | workers x workers | above 16 they go through a grid of relays (`node/worker/grid`), and an empty epoch has one round |
 | every worker asked the log for commits | the workers | only when the leader has told of none |
 | a read of one key queued behind an epoch | the load | it doesn't: p99 fell from 96 ms to 17 |
@@ -23,7 +23,7 @@ to 0.33. The price is that most rows cross the network twice.
 ## What only many machines showed
 
 **Among many workers, some backfill always wants a barrier.** Epochs came back to back, and left the scans no time. Such a barrier
-now waits for a rest of twice its length (`control/pace`).
+now waits for a rest of twice its length (`control/leader/pace`).
 
 **A slow store made itself slower.** Flushes that had piled up were each uploaded by themselves: 65 objects for each worker and
 commit, and commits of 5 s. They now go together.

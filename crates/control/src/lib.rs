@@ -6,19 +6,10 @@
 
 pub mod message;
 
-pub mod indexes;
-
-mod admission;
-mod balance;
 mod builds;
-mod commands;
-mod fan_out;
+mod catalog;
 mod garbage;
-mod governor;
 mod leader;
-mod pace;
-mod roster;
-mod run;
 #[cfg(test)]
 mod scenarios;
 
@@ -27,6 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership, RelationId, RowsScanned};
 
+pub use catalog::indexes;
 pub use garbage::{Garbage, Holdings, Horizon, Reads};
 pub use leader::Leader;
 use message::{FromLeader, Introduction, ToLeader};

@@ -21,10 +21,10 @@ use seamline_core::plan::JoinKind;
 use seamline_core::{Catalog, RelationId};
 use seamline_store::ArrangementId;
 
-use crate::access::Access;
 use crate::graph::{Flow, Graph, Graphs};
 use crate::operator::{Lens, Operator, Reading};
 use crate::output::{Measure, Sink, Step};
+use crate::read::access::Access;
 
 /// The name of each column.
 type Names = Vec<String>;

@@ -10,42 +10,30 @@
 //! The network is passed in, as [`Peers`] and [`Caller`].
 
 pub mod explain;
-pub mod offsets;
 
-mod access;
 mod backfill;
-mod brake;
-mod dataflow;
 mod exchange;
 mod graph;
 mod host;
-mod meter;
-mod news;
 mod operator;
 mod output;
-mod pages;
 mod read;
 mod request;
-mod round;
+mod runtime;
 mod scalar;
-mod scheduler;
 mod selection;
-mod spending;
-mod spread;
-mod surplus;
-mod view;
-mod witness;
 mod write;
 
-pub use brake::Brake;
-pub use dataflow::{Assignment, Dataflow, Sealed};
 pub use exchange::{Frame, Peers};
 pub use graph::list_wants;
+pub use host::pages::Pages;
+pub use host::spending::Spending;
 pub use host::{Host, Tuning};
-pub use news::news;
-pub use pages::Pages;
+pub use read::news::news;
 pub use read::{read, storage, try_put};
 pub use request::{Caller, Request, Response, serve};
-pub use spending::Spending;
-pub use view::Scans;
-pub use witness::Witness;
+pub use runtime::brake::Brake;
+pub use runtime::view::Scans;
+pub use runtime::witness::Witness;
+pub use runtime::{Assignment, Dataflow, Sealed};
+pub use write::offsets;

@@ -9,27 +9,21 @@
 //! them. Whatever is not written there is refused by name, so no other system's idea of SQL can leak into an answer.
 
 mod bind;
-mod claim;
 mod error;
-mod explain;
+mod introspect;
 mod parse;
-mod pg_catalog;
 mod read;
 mod rel;
 mod scalar;
 mod statement;
-mod system;
 mod value;
-mod verify;
-mod write;
-mod written;
 
-pub use claim::{Claim, limit_writes};
-pub use explain::Explain;
 pub use parse::parse;
 pub use read::{Query, limit_reads};
 pub use scalar::SqlCompiler;
+pub use statement::claim::{Claim, limit_writes};
+pub use statement::explain::Explain;
+pub use statement::verify::Verification;
+pub use statement::write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};
 pub use statement::{Context, Control, Description, Field, Parsed, Statement, Subscription, TransactionMode};
 pub use value::{Element, Interval, Lists, Object, Type};
-pub use verify::Verification;
-pub use write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};

@@ -20,10 +20,10 @@ use super::{Backfill, Stretch};
 use crate::Host;
 use crate::exchange::Piece;
 use crate::graph::Flow;
-use crate::meter::{Cost, Meter};
+use crate::host::meter::{Cost, Meter};
+use crate::host::surplus::{FAN_OUT, Surplus};
 use crate::operator::{Region, Update};
 use crate::output::{Output, negate};
-use crate::surplus::{FAN_OUT, Surplus};
 
 /// Wide rows are scanned fewer at a time.
 const PAGE_BYTES: usize = 16 << 20;

@@ -1,6 +1,6 @@
 //! How each row compares with a *bound* that moves, such as the time or the average of a table.
 //!
-//! The rows are [spread](crate::spread) over a fixed number of keys, in the order of their values, and each key has a copy of the bound.
+//! The rows are [spread](crate::output::spread) over a fixed number of keys, in the order of their values, and each key has a copy of the bound.
 //! When the bound moves, only the rows that it passes are read: a tick of the clock costs what expires.
 
 use std::ops::Range;

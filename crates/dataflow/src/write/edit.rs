@@ -12,10 +12,11 @@ use seamline_store::{ArrangementId, Key, Sorted, Trace, persevere};
 
 use super::put::one_for_each_key;
 use super::too_many_rows;
+use crate::Host;
 use crate::exchange::{Exchange, Piece};
+use crate::host::pages;
 use crate::scalar::{Scalar, truth};
 use crate::selection::Selector;
-use crate::{Host, pages};
 
 const NEW_ROWS_AT_ONCE: usize = 4096;
 

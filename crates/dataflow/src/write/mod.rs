@@ -3,6 +3,8 @@
 //! An epoch's writes have one order that all workers know: the puts, then the edits, each by the worker that admitted
 //! them and then as it did. A key's owner applies them in that order, looking up the rows that they replace.
 
+pub mod offsets;
+
 mod edit;
 mod put;
 mod replay;
@@ -26,7 +28,7 @@ use crate::exchange::Exchange;
 use crate::graph::{HIDDEN_KEY, rows_of};
 use crate::host::run_on;
 use crate::selection::Selector;
-use crate::{Frame, Host, offsets};
+use crate::{Frame, Host};
 use seamline_core::source::SourceState;
 
 /// One worker's part in applying one epoch's writes.

@@ -4,27 +4,9 @@
 //! and the expression that held one gets a column in its place. The `SELECT` then adds the operators that compute
 //! those columns.
 
-mod aggregate;
-mod array;
-mod catalog;
-mod coerce;
-mod copy;
-mod define;
-mod edit;
 mod expr;
-mod from;
-mod function;
-mod group;
-mod library;
-mod operator;
 mod query;
-mod resolve;
-mod select;
-mod sets;
-mod signature;
-mod subquery;
-mod watch;
-mod window;
+mod statement;
 
 use std::time::SystemTime;
 
@@ -35,18 +17,19 @@ use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::Command;
 use seamline_core::{Error, Result, SqlState};
 
-use self::coerce::Value;
+use self::expr::coerce::Value;
+use self::expr::subquery::Subquery;
 use self::query::Table;
-use self::subquery::Subquery;
+use self::statement::copy;
 use crate::error::{SYNTAX_ERROR, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
-use crate::explain::Explain;
 use crate::parse::{Syntax, fold, is_reserved};
 use crate::read::Query;
 use crate::rel::{Aggregate, Rel, Window};
 use crate::scalar::{Id, Ids, Scalar, Var};
+use crate::statement::explain::Explain;
+use crate::statement::write::CopyIn;
 use crate::statement::{Context, Field, Statement};
 use crate::value::Type;
-use crate::write::CopyIn;
 
 /// Bounds on what is built, which keep every later pass within its stack and quick.
 const MAX_DEPTH: usize = 200;

@@ -20,9 +20,9 @@ use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
-use crate::pg_catalog::CatalogTable;
+use crate::introspect::pg_catalog::CatalogTable;
+use crate::introspect::system::SystemView;
 use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Sums, Unit, Var, WindowFunction};
-use crate::system::SystemView;
 use crate::value::Type;
 
 #[derive(Clone, Debug)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use seamline_core::Epoch;
 
-use crate::run::Run;
+use crate::trace::run::Run;
 use crate::{Layout, Trace};
 
 /// One epoch's changes. A flush swaps its runs for a stored one.

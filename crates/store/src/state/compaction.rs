@@ -16,7 +16,7 @@ use seamline_core::{ObjectName, Result};
 
 use super::writer::Errand;
 use super::{Arrangement, Shared};
-use crate::run::{Entry, Run};
+use crate::trace::run::{Entry, Run};
 use crate::{ArrangementId, Cut, Key, Store, Trace};
 
 const SMALL_FAN_IN: u64 = 4;

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use super::backlog::{Backlog, Slot};
 use super::writer::Errand;
 use super::{Arrangement, Shared};
-use crate::manifest::Scribe;
-use crate::run::Run;
+use crate::state::manifest::Scribe;
+use crate::trace::run::Run;
 use crate::{ArrangementId, History, Manifest};
 
 pub(super) struct Flush {

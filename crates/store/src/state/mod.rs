@@ -4,6 +4,9 @@
 //! merge stored runs. Both only ever swap runs for others with the same sum, so an arrangement's contents depend on
 //! its appends alone, and none of this work is on a barrier's path.
 
+pub mod history;
+pub mod manifest;
+
 mod backlog;
 mod compaction;
 mod flush;
@@ -28,7 +31,7 @@ use self::backlog::{Backlog, Slot};
 use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 use self::writer::Objects;
-use crate::run::Run;
+use crate::trace::run::Run;
 use crate::{ArrangementId, Block, History, Layout, Manifest, Milestone, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.

@@ -17,8 +17,8 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
-use crate::bucket::FORMAT;
-use crate::run::{Entry, Hold, Place, Run};
+use crate::storage::bucket::FORMAT;
+use crate::trace::run::{Entry, Hold, Place, Run};
 use crate::{Block, Cut, Key, Layout, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;

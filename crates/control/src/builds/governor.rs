@@ -1,0 +1,131 @@
+//! Gives backfills all the slack and no more.
+//!
+//! A change is as stale as the time between two commits, plus the *latency* of the second from its barrier to the log,
+//! plus any wait for room. Backfills add to those last two. So each symptom is measured against what can be tolerated,
+//! and the worst ratio is the *pressure*. Above 1, the backfills' share is cut at once; below, it grows back, the faster
+//! the more room there is. It never comes to nothing, so every backfill ends.
+
+use std::time::Duration;
+
+use seamline_core::EpochReport;
+
+use crate::builds::admission::Lap;
+
+/// With 2.5 s between commits, this leaves as much again for overshoot.
+const LATENCY: Duration = Duration::from_millis(1250);
+/// A commit's barrier may wait for one epoch, and then runs its own.
+const EPOCH: Duration = Duration::from_millis(750);
+/// Three runs in each of six tiers is the most that compaction leaves when it keeps up.
+const RUNS: f64 = 48.0;
+const MEMORY: f64 = 0.9;
+const LEAST_SHARE: f64 = 1.0 / 64.0;
+/// All workers start a backfill in the same moment. Beyond a few, they start with less, as the store has to take it all.
+const FEW_WORKERS: f64 = 4.0;
+const FIRST_SHARE: f64 = 0.25;
+/// A cut needs this long to show.
+const BETWEEN_CUTS: Duration = Duration::from_millis(500);
+/// Views are queued while commits take this long. A store may simply be that slow, so now and then they start anyway.
+const NO_SLACK: Duration = Duration::from_millis(2500);
+const LONGEST_QUEUE: Duration = Duration::from_secs(15);
+
+pub(crate) struct Governor {
+    share: f64,
+    is_building: bool,
+    /// Whether any worker is. A window holds back only the steps of its own worker, and their rows go to all.
+    pub(crate) is_swamped: bool,
+    /// Why it was last cut, and when.
+    cut: Option<(&'static str, Duration)>,
+    /// That of the last commit, and whether the share has yet to answer for it.
+    latency: Duration,
+    is_news: bool,
+    /// The worst of late.
+    worst_latency: Duration,
+    /// How long the commit in flight had taken at the last epoch.
+    waiting: Duration,
+    /// How long it has been since views could start.
+    queue_closed_for: Duration,
+}
+
+impl Governor {
+    pub(crate) fn new() -> Self {
+        let zero = Duration::ZERO;
+        Self {
+            share: 1.0,
+            is_building: false,
+            is_swamped: false,
+            cut: None,
+            latency: zero,
+            is_news: false,
+            worst_latency: zero,
+            waiting: zero,
+            queue_closed_for: zero,
+        }
+    }
+
+    /// For a generation that starts amid backfills. Its caches may be empty and its producers are behind, so its first
+    /// commits will be slow, before any symptom has shown.
+    pub(crate) fn wary() -> Self {
+        Self { share: 1.0 / 16.0, worst_latency: Duration::from_secs(2), ..Self::new() }
+    }
+
+    pub(crate) fn share(&self) -> f64 {
+        self.share
+    }
+
+    /// What holds the backfills back, if anything does.
+    pub(crate) fn throttled_by(&self) -> Option<&'static str> {
+        self.cut.map(|(cause, _)| cause).filter(|_| self.share < 1.0)
+    }
+
+    pub(crate) fn has_slack(&self) -> bool {
+        self.latency.max(self.waiting) < NO_SLACK || self.queue_closed_for >= LONGEST_QUEUE
+    }
+
+    /// By how much commits should come sooner than every `between`, to make up for their being slow. A backfill makes
+    /// one slow before any symptom shows, so a second is kept in hand while there are any.
+    pub(crate) fn lead(&self, between: Duration) -> Duration {
+        let in_hand =
+            between.saturating_sub(Duration::from_millis(1500)).min(Duration::from_secs(self.is_building.into()));
+        self.worst_latency.saturating_sub(LATENCY / 2).mul_f64(1.5).max(in_hand)
+    }
+
+    pub(crate) fn committed(&mut self, latency: Duration) {
+        (self.latency, self.is_news, self.waiting) = (latency, true, Duration::ZERO);
+        self.worst_latency = latency.min(NO_SLACK).max(self.worst_latency.mul_f64(0.9));
+    }
+
+    /// While commits are held, the last one says nothing about the present.
+    pub(crate) fn forget_latency(&mut self) {
+        self.latency = Duration::ZERO;
+    }
+
+    /// Takes every worker's report of one epoch. `waiting` is the age of the commit in flight.
+    pub(crate) fn observe(&mut self, lap: Lap, waiting: Duration, reports: &[EpochReport]) {
+        self.waiting = waiting;
+        self.queue_closed_for = if self.has_slack() { Duration::ZERO } else { self.queue_closed_for + lap.elapsed };
+        let news = if std::mem::take(&mut self.is_news) { self.latency } else { Duration::ZERO };
+        self.is_building = reports.iter().any(|report| !report.builds.is_empty());
+        self.is_swamped = reports.iter().any(|report| report.is_swamped);
+        if !self.is_building {
+            // Whatever is wrong is not the doing of the next backfill, which gets its chance.
+            (self.share, self.cut) = ((FEW_WORKERS / reports.len() as f64).clamp(FIRST_SHARE, 1.0), None);
+            return;
+        }
+        let worst = |symptom: fn(&EpochReport) -> f64| reports.iter().map(symptom).fold(0.0, f64::max);
+        let symptoms = [
+            ("staleness", news.max(waiting).div_duration_f64(LATENCY)),
+            ("staleness", lap.took.div_duration_f64(EPOCH)),
+            ("live load", worst(|report| if report.pushed_back { 1.25 } else { 0.0 })),
+            ("memory", worst(|report| report.memory_used / MEMORY)),
+            ("compaction", worst(|report| report.most_runs as f64 / RUNS)),
+        ];
+        let (cause, pressure) = symptoms.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).expect("symptoms");
+        if pressure <= 1.0 {
+            let room = (1.0 - pressure.max(self.latency.div_duration_f64(LATENCY))).max(0.0);
+            self.share = (self.share * 4f64.powf(room * lap.elapsed.as_secs_f64().min(1.0))).min(1.0);
+        } else if self.cut.is_none_or(|(_, at)| lap.now >= at + BETWEEN_CUTS) {
+            self.share = (self.share / (1.5 * pressure).min(4.0)).max(LEAST_SHARE);
+            self.cut = Some((cause, lap.now));
+        }
+    }
+}

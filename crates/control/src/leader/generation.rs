@@ -1,0 +1,386 @@
+//! One generation, as its leader runs it: barriers out, reports and uploads in, commits proposed.
+//!
+//! A command is decided at once, against the catalog of the next barrier. Its answer, even a refusal, rests on
+//! definitions that a failure could still undo, so it is kept back until they are committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
+use std::time::Duration;
+
+use seamline_core::catalog::{Definition, ViewState};
+use seamline_core::cluster::{Command, CommitStatus, Outcome};
+use seamline_core::{
+    Allowance, Barrier, Catalog, Epoch, EpochReport, Error, Member, RelationId, Result, RowsScanned, SqlState, Upload,
+    WorkerIndex,
+};
+
+use crate::builds::admission::Lap;
+use crate::builds::governor::Governor;
+use crate::builds::{self, Builds};
+use crate::catalog::{commands, indexes};
+use crate::leader::pace::{Beat, Pace};
+use crate::leader::roster::Roster;
+use crate::message::{FromLeader, Start, Ticket};
+use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
+
+/// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
+/// one before.
+const STUCK_AFTER: Duration = Duration::from_secs(4);
+
+/// Who asked something.
+pub(crate) type Asker = (LinkId, Ticket);
+
+pub(crate) fn answer((link, ticket): Asker, outcome: Result<Outcome>) -> Action {
+    Action::Send(vec![link], FromLeader::Outcome(ticket, outcome))
+}
+
+/// What has happened since the barrier of one commit, and goes into the next.
+#[derive(Default)]
+struct Uncommitted {
+    catalog_changed: bool,
+    row_count: u64,
+    slowest_epoch: Duration,
+    object_count: u64,
+    manifest_bytes: u64,
+    answers: Vec<(Asker, Result<Outcome>)>,
+    /// Those of the askers who want a flush, and haven't yet been put off.
+    flushers: BTreeSet<Asker>,
+    /// Whether a command has changed the catalog.
+    has_commands: bool,
+    /// The drops among those commands.
+    drops: Vec<(Asker, Command)>,
+}
+
+/// The commit in flight.
+struct Committing {
+    epoch: Epoch,
+    barrier_at: Now,
+    catalog: Catalog,
+    contents: Uncommitted,
+    scanned: BTreeMap<RelationId, RowsScanned>,
+    uploads: BTreeMap<WorkerIndex, Upload>,
+    /// When it was handed to the log. From then on it can't be called off.
+    proposed_at: Option<Duration>,
+}
+
+#[derive(PartialEq)]
+enum Course {
+    Open,
+    /// The next barrier that commits is the last.
+    Closing,
+    /// No more barriers go out. It is over once the commit in flight, if any, is published.
+    Closed,
+}
+
+pub(crate) struct Run {
+    pub(crate) terms: Start,
+    /// The members' links, in the order of `terms.workers`.
+    pub(crate) links: Vec<LinkId>,
+    /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
+    pub(crate) catalog: Catalog,
+    definitions: Vec<Definition>,
+    pace: Pace,
+    /// Without protection, it hears of nothing and so holds nothing back.
+    pub(crate) governor: Governor,
+    protection: bool,
+    course: Course,
+    reports: BTreeMap<Epoch, Vec<EpochReport>>,
+    uncommitted: Uncommitted,
+    committing: Option<Committing>,
+    /// As of the last epoch that all have run.
+    congested: bool,
+    /// Why a worker can't reach a table's source.
+    pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
+    /// The objects that the workers had named by the last proposal.
+    objects_named: u64,
+}
+
+impl Run {
+    pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
+        let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
+        Self {
+            governor: if is_building && settings.protection { Governor::wary() } else { Governor::new() },
+            protection: settings.protection,
+            pace: Pace::new(settings, terms.epoch(), now),
+            uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
+            terms,
+            links,
+            catalog,
+            definitions: Vec::new(),
+            course: Course::Open,
+            reports: BTreeMap::new(),
+            committing: None,
+            congested: false,
+            sources_down: BTreeMap::new(),
+            objects_named: 0,
+        }
+    }
+
+    /// Whether there will be another barrier.
+    pub(crate) fn goes_on(&self) -> bool {
+        self.course != Course::Closed
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        !self.goes_on() && self.committing.is_none()
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.pace.deadline().filter(|_| self.goes_on())
+    }
+
+    /// Since when the log has had a commit to decide.
+    pub(crate) fn proposed_at(&self) -> Option<Duration> {
+        self.committing.as_ref()?.proposed_at
+    }
+
+    pub(crate) fn holds_commits(&self) -> bool {
+        self.pace.held
+    }
+
+    /// Ends the generation with a commit, so that nothing is lost.
+    pub(crate) fn close(&mut self) {
+        if self.course == Course::Open {
+            self.course = Course::Closing;
+            self.pace.force_commit();
+        }
+    }
+
+    /// Ends the generation without another commit, but for one that the log already has.
+    pub(crate) fn abandon(&mut self) {
+        self.course = Course::Closed;
+        if let Some(called_off) = self.committing.take_if(|committing| committing.proposed_at.is_none()) {
+            self.uncommitted.answers.extend(called_off.contents.answers);
+            self.uncommitted.drops.splice(..0, called_off.contents.drops);
+        }
+    }
+
+    /// Whether a drop waits for a commit that is stuck.
+    pub(crate) fn holds_up_a_drop(&self, now: Duration) -> bool {
+        let stuck = self.committing.as_ref().filter(|it| now >= it.barrier_at.elapsed + STUCK_AFTER);
+        stuck.is_some_and(|it| !it.contents.drops.is_empty() || !self.uncommitted.drops.is_empty())
+    }
+
+    /// Abandons the generation, and returns the drops that this undoes, which it will not answer.
+    pub(crate) fn abandon_but_for_drops(&mut self) -> Vec<(Asker, Command)> {
+        self.abandon();
+        let Uncommitted { answers, drops, .. } = &mut self.uncommitted;
+        answers.retain(|(asker, _)| drops.iter().all(|(dropper, _)| dropper != asker));
+        take(drops)
+    }
+
+    /// Tells everybody that it is over.
+    pub(crate) fn stop(self, out: &mut Vec<Action>) {
+        let undone = SqlState::UNAVAILABLE.error("the cluster had to recover before the command was committed");
+        out.extend(self.uncommitted.answers.into_iter().map(|(asker, _)| answer(asker, Err(undone.clone()))));
+        out.push(Action::Send(self.links, FromLeader::Stop));
+    }
+
+    pub(crate) fn command(&mut self, asker: Asker, command: Command, out: &mut Vec<Action>) {
+        // What was sent before a `FLUSH`, or before the end of a source's transaction, belongs in the next commit.
+        if !matches!(command, Command::Create { .. }) {
+            self.pace.call_for_intake();
+        }
+        if let Command::HoldCommits(held) | Command::HoldForSource(_, held) = command {
+            match command {
+                Command::HoldForSource(generation, _) if generation != self.terms.generation => {
+                    return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
+                }
+                Command::HoldForSource(_, true) => self.pace.open_transactions += 1,
+                Command::HoldForSource(_, false) => self.pace.open_transactions -= 1,
+                _ => self.pace.held = held,
+            }
+            return match &mut self.committing {
+                Some(last) if held => last.contents.answers.push((asker, Ok(Outcome::default()))),
+                _ => out.push(answer(asker, Ok(Outcome::default()))),
+            };
+        }
+        if let Command::Drop { .. } = command {
+            self.uncommitted.drops.push((asker, command.clone()));
+        }
+        self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
+        let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {
+            self.uncommitted.has_commands |= !definitions.is_empty();
+            for definition in &definitions {
+                if let Definition::Drop(view) | Definition::SetRateLimit(view, Some(0)) = *definition
+                    && builds::backfilling(&self.catalog, view).is_some()
+                {
+                    out.push(Action::Send(self.links.clone(), FromLeader::Halt(self.terms.generation, view)));
+                }
+            }
+            self.define(definitions);
+            outcome
+        });
+        self.uncommitted.answers.push((asker, outcome));
+        self.pace.await_commit(self.pace.sent().next());
+    }
+
+    /// Has these views built anew, or failed, as their upkeep has come to an impasse.
+    pub(crate) fn mend(&mut self, stuck: &BTreeMap<RelationId, Error>) {
+        self.define(builds::mend(&self.catalog, stuck));
+    }
+
+    fn define(&mut self, mut definitions: Vec<Definition>) {
+        while !definitions.is_empty() {
+            definitions.iter().for_each(|definition| self.catalog.apply(definition));
+            self.definitions.append(&mut definitions);
+            self.uncommitted.catalog_changed = true;
+            self.pace.hurry(self.pace.sent());
+            definitions = [commands::swaps(&self.catalog), indexes::sweep(&self.catalog)].concat();
+            if definitions.is_empty() {
+                definitions = builds::dequeue(&self.catalog, self.governor.has_slack());
+            }
+        }
+    }
+
+    pub(crate) fn nudge(&mut self, after: Epoch) {
+        self.pace.nudge(after);
+    }
+
+    /// A worker's inbox is filling. The others empty theirs with it, or each would bring on an epoch's costs by itself.
+    pub(crate) fn hurry(&mut self, after: Epoch) {
+        if after >= self.pace.sent() {
+            self.pace.call_for_intake();
+        }
+        self.pace.hurry(after);
+    }
+
+    pub(crate) fn await_commit(&mut self, epoch: Epoch) {
+        self.pace.await_commit(epoch);
+    }
+
+    pub(crate) fn ran(&mut self, now: Duration, epoch: Epoch, report: EpochReport, builds: &mut Builds) {
+        if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
+            for part in &report.builds {
+                let scanned = committing.scanned.entry(part.view).or_default();
+                scanned.so_far += part.rows_scanned;
+                scanned.total += part.rows_total;
+            }
+        }
+
+        let reports = self.reports.entry(epoch).or_default();
+        reports.push(report);
+        if reports.len() < self.links.len() {
+            return;
+        }
+        let reports = self.reports.remove(&epoch).expect("just added to");
+        self.congested = reports.iter().any(EpochReport::is_congested);
+        let (elapsed, took) = self.pace.finish(epoch, now);
+        let was_governed = self.governor.share() < 1.0;
+        let lap =
+            Lap { now, elapsed, took, was_governed, changes: reports.iter().map(|report| report.row_count).sum() };
+        let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
+        let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
+        contents.row_count += lap.changes;
+        contents.slowest_epoch = contents.slowest_epoch.max(took);
+
+        if self.pace.held {
+            self.governor.forget_latency();
+        }
+        if self.protection {
+            let waiting = self.committing.as_ref().map(|committing| now - committing.barrier_at.elapsed);
+            self.governor.observe(lap, waiting.unwrap_or_default(), &reports);
+        }
+
+        let steps = builds.observe(lap, &self.catalog, &reports, self.protection);
+        let is_final =
+            |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
+        if steps.iter().any(is_final) {
+            self.pace.await_commit(self.pace.sent().next());
+        }
+        let steps = if steps.is_empty() { builds::dequeue(&self.catalog, self.governor.has_slack()) } else { steps };
+        self.define(steps);
+    }
+
+    pub(crate) fn uploaded(&mut self, now: Duration, worker: WorkerIndex, upload: Upload) -> Option<Action> {
+        let committing = self.committing.as_mut()?;
+        committing.uploads.insert(worker, upload);
+        if committing.uploads.len() < self.links.len() {
+            return None;
+        }
+        committing.proposed_at = Some(now);
+        let uploads: Vec<_> = take(&mut committing.uploads).into_values().collect();
+        let objects_named = uploads.iter().map(|upload| upload.next_sequence).sum();
+        committing.contents.object_count = objects_named - replace(&mut self.objects_named, objects_named);
+        committing.contents.manifest_bytes = uploads.iter().map(|upload| upload.manifest.len).sum();
+        let member = |((name, address), upload): (_, &Upload)| Member {
+            name,
+            address,
+            manifest: upload.manifest,
+            failing: upload.failing.clone(),
+        };
+        Some(Action::Publish(Proposal {
+            new_catalog: committing.contents.catalog_changed.then(|| committing.catalog.clone()),
+            generation: self.terms.generation,
+            epoch: committing.epoch,
+            ownership: self.terms.ownership.clone(),
+            members: self.terms.workers.iter().cloned().zip(&uploads).map(member).collect(),
+            barrier_at: committing.barrier_at.wall,
+            scanned: take(&mut committing.scanned),
+            holdings: Holdings(uploads),
+        }))
+    }
+
+    /// Answers those who waited for the commit in flight, and returns its catalog.
+    ///
+    /// A command that a member sent before a flush began may have arrived after it, but not after that member's upload.
+    /// So if any command is uncommitted now, or `are_commands_waiting` for a generation, flushes wait for one more commit.
+    pub(crate) fn published(
+        &mut self,
+        now: Now,
+        are_commands_waiting: bool,
+        out: &mut Vec<Action>,
+    ) -> (Catalog, CommitStatus) {
+        let Committing { epoch, barrier_at, catalog, mut contents, .. } = self.committing.take().expect("a proposal");
+        if (are_commands_waiting || self.uncommitted.has_commands) && !contents.flushers.is_empty() {
+            let put_off = contents.answers.extract_if(.., |(asker, _)| contents.flushers.contains(asker));
+            self.uncommitted.answers.extend(put_off);
+        }
+        out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
+        if self.protection {
+            self.governor.committed(now.elapsed - barrier_at.elapsed);
+        }
+        let Uncommitted { row_count, slowest_epoch, object_count, manifest_bytes, .. } = contents;
+        let (barrier_at, committed_at) = (barrier_at.wall, now.wall);
+        (
+            catalog,
+            CommitStatus { epoch, barrier_at, committed_at, row_count, slowest_epoch, object_count, manifest_bytes },
+        )
+    }
+
+    /// The barrier that is due, if one is.
+    pub(crate) fn barrier(&mut self, now: Now, roster: &Roster) -> Option<Action> {
+        if !self.goes_on() {
+            return None;
+        }
+        let Beat { epoch, commit, intake } =
+            self.pace.next(now.elapsed, self.committing.is_some(), self.governor.lead(self.pace.between_commits()))?;
+        if commit {
+            self.committing = Some(Committing {
+                epoch,
+                barrier_at: now,
+                catalog: self.catalog.clone(),
+                contents: take(&mut self.uncommitted),
+                scanned: BTreeMap::new(),
+                uploads: BTreeMap::new(),
+                proposed_at: None,
+            });
+            if self.course == Course::Closing {
+                self.course = Course::Closed;
+            }
+        }
+        let is_stuck = self.committing.as_ref().is_some_and(|it| now.elapsed >= it.barrier_at.elapsed + STUCK_AFTER);
+        let allowance = Allowance {
+            share: self.governor.share(),
+            may_scan: !is_stuck && !self.governor.is_swamped,
+            is_enforced: self.protection,
+            scanners: roster.scanners(),
+        };
+        let (congested, definitions) = (self.congested, take(&mut self.definitions));
+        let barrier = Barrier { epoch, at: now.wall, commit, intake, congested, definitions, allowance };
+        if !barrier.definitions.is_empty() || epoch == self.terms.epoch().next() {
+            self.define(indexes::settle(&self.catalog));
+        }
+        Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
+    }
+}

@@ -1,0 +1,366 @@
+//! The coordinator in charge.
+//!
+//! ```text
+//! Gathering --enough workers--> Raising --the log agrees--> Running --a member comes, goes or fails--> Gathering
+//! ```
+//!
+//! Workers hear of a generation only after the log has taken its number, and of a commit only after the log has taken
+//! that. So no two generations share a number, and nobody is told of anything that a crash could undo.
+
+mod balance;
+mod generation;
+mod pace;
+mod roster;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::{replace, take};
+use std::time::Duration;
+
+use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
+use seamline_core::{Catalog, Commit, Error, Generation, RelationId, SqlState};
+
+use crate::builds::Builds;
+use crate::leader::balance::balance;
+use crate::leader::generation::{Asker, Run, answer};
+use crate::leader::roster::Roster;
+use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
+use crate::{Action, Event, LinkId, Now, Reads, Settings};
+
+/// How often the roster is looked over.
+const TICK: Duration = Duration::from_millis(100);
+/// How long a new leader waits for the last commit's members, from when the first worker connects.
+const WAIT_AT_TAKEOVER: Duration = Duration::from_secs(3);
+/// How long a lost worker has to come back, before its partitions go to the others.
+const WAIT_AFTER_LOSS: Duration = Duration::from_millis(500);
+/// How long a command waits for a generation to run in.
+const COMMAND_PATIENCE: Duration = Duration::from_secs(8);
+/// After waiting this long for the log, the leader lets a standby try.
+const LOG_PATIENCE: Duration = Duration::from_secs(2);
+/// The generations that start within this long of damage being met are wary of it.
+const SUSPICION: Duration = Duration::from_secs(600);
+const RECENT_COMMITS: usize = 256;
+
+enum Phase {
+    /// `since` there has been a worker, waiting up to `wait` for those of the last commit.
+    Gathering {
+        since: Option<Duration>,
+        wait: Duration,
+    },
+    Raising {
+        since: Duration,
+    },
+    Running(Box<Run>),
+}
+
+/// Decides what the cluster does next, from its taking over until a write to the log loses.
+pub struct Leader {
+    me: Introduction,
+    settings: Settings,
+    /// The highest in the log.
+    generation: Generation,
+    /// The last commit, and its catalog.
+    commit: Option<Commit>,
+    catalog: Catalog,
+    recent_commits: VecDeque<CommitStatus>,
+    /// The generations started since the last commit. If they keep failing, they are started less often.
+    attempts: u32,
+    phase: Phase,
+    roster: Roster,
+    builds: Builds,
+    /// Commands that can't be dealt with yet, and when they came.
+    commands: Vec<(Duration, Asker, Command)>,
+    /// When an epoch last met damage.
+    damage_met_at: Option<Duration>,
+    /// The views that the next generation is to mend, with what they met.
+    stuck: BTreeMap<RelationId, Error>,
+    has_reserve: bool,
+    next_tick: Duration,
+}
+
+impl Leader {
+    /// A leader that has just claimed `generation` in the log, whose last commit is `commit`, with that `catalog`.
+    pub fn new(
+        me: Introduction,
+        settings: Settings,
+        generation: Generation,
+        commit: Option<Commit>,
+        catalog: Catalog,
+    ) -> Self {
+        Self {
+            roster: Roster::new(commit.iter().flat_map(|commit| &commit.members).map(|member| member.name.clone())),
+            me,
+            settings,
+            generation,
+            commit,
+            catalog,
+            recent_commits: VecDeque::new(),
+            attempts: 0,
+            phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
+            builds: Builds::default(),
+            commands: Vec::new(),
+            damage_met_at: None,
+            stuck: BTreeMap::new(),
+            has_reserve: false,
+            next_tick: Duration::ZERO,
+        }
+    }
+
+    /// When the next [`Event::Tick`] is due.
+    pub fn deadline(&self) -> Duration {
+        self.run().and_then(Run::deadline).map_or(self.next_tick, |barrier| barrier.min(self.next_tick))
+    }
+
+    /// The commits that any worker may read.
+    pub fn reads(&self, now: Now) -> Reads {
+        self.roster.reads(now.elapsed)
+    }
+
+    /// What to do about an event, in order.
+    pub fn step(&mut self, now: Now, event: Event) -> Vec<Action> {
+        let mut out = Vec::new();
+        // Counting who has gathered looks at every worker, so it isn't done for each thing that each of them says.
+        let can_wait = matches!((&self.phase, &event), (Phase::Gathering { .. }, Event::Heard(..)));
+        match event {
+            Event::Tick if now.elapsed < self.next_tick => {}
+            Event::Tick => self.tick(now.elapsed, &mut out),
+            Event::Arrived(link, introduction) => self.arrived(now.elapsed, link, introduction, &mut out),
+            Event::Heard(link, message) => self.heard(now.elapsed, link, message, &mut out),
+            Event::Lost(link) => self.lost(now.elapsed, link),
+            Event::Reserve(has_reserve) => self.has_reserve = has_reserve,
+            Event::Raised => self.raised(now.elapsed, &mut out),
+            Event::Published(commit) => self.published(now, commit, &mut out),
+        }
+        if !can_wait {
+            self.advance(now, &mut out);
+        }
+        out
+    }
+
+    fn run(&self) -> Option<&Run> {
+        if let Phase::Running(run) = &self.phase { Some(run) } else { None }
+    }
+
+    fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
+        self.next_tick = now + TICK;
+        let stranded = self.roster.exclude_stranded(now);
+        if let Phase::Running(run) = &mut self.phase
+            && stranded.iter().any(|link| run.links.contains(link))
+        {
+            run.abandon();
+        }
+        // On a full store, only a drop makes room, and it must commit first. What waits to be flushed ahead of it would
+        // use up the reserve, so that is given up, and the drop goes in the next generation's first barrier.
+        if let Phase::Running(run) = &mut self.phase
+            && self.has_reserve
+            && run.holds_up_a_drop(now)
+        {
+            self.commands.extend(run.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop)));
+            self.has_reserve = false;
+            out.push(Action::FreeReserve);
+        }
+        let candidates = self.roster.candidates(now);
+        match &mut self.phase {
+            // If all have been blamed, all are kept, and must not be left out one by one as the blame wears off.
+            Phase::Running(run) if run.links == candidates => self.roster.enlist(&candidates, run.terms.generation),
+            Phase::Running(run) => run.close(),
+            Phase::Gathering { .. } | Phase::Raising { .. } => {}
+        }
+
+        // Reads go to the last commit's members, so a worker stays until a commit names its successors.
+        for (link, node) in self.roster.nodes.iter().filter(|(_, node)| node.draining) {
+            let mut members = self.commit.iter().flat_map(|commit| &commit.members);
+            let is_named = !candidates.is_empty() && members.any(|member| member.name == node.introduction.name);
+            if !is_named && self.run().is_none_or(|run| !run.links.contains(link)) {
+                out.push(Action::Send(vec![*link], FromLeader::Released));
+            }
+        }
+
+        for (_, asker, _) in self.commands.extract_if(.., |(since, ..)| now >= *since + COMMAND_PATIENCE) {
+            out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the cluster is recovering"))));
+        }
+
+        // A leader that is cut off from the log, or from all workers, keeps quiet, so that a standby takes over.
+        let writing_since = match &self.phase {
+            Phase::Gathering { .. } => None,
+            Phase::Raising { since } => Some(*since),
+            Phase::Running(run) => run.proposed_at(),
+        };
+        if writing_since.is_none_or(|since| now < since + LOG_PATIENCE) && !candidates.is_empty() {
+            out.push(Action::Send(self.roster.links(Role::Standby), FromLeader::Leading));
+        }
+    }
+
+    fn arrived(&mut self, now: Duration, link: LinkId, introduction: Introduction, out: &mut Vec<Action>) {
+        if let Some((older, namesake)) = self.roster.find(&introduction.name) {
+            // At the same address it has restarted or reconnected. Elsewhere it must wait for the other to go.
+            if namesake.introduction.addresses.peer != introduction.addresses.peer {
+                return out.push(Action::Close(link));
+            }
+            out.push(Action::Close(older));
+            self.lost(now, older);
+        }
+        self.roster.add(link, introduction);
+    }
+
+    fn lost(&mut self, now: Duration, link: LinkId) {
+        self.roster.remove(link, now);
+        self.commands.retain(|(_, asker, _)| asker.0 != link);
+        if let Phase::Running(run) = &mut self.phase
+            && run.links.contains(&link)
+        {
+            run.abandon();
+        }
+    }
+
+    fn heard(&mut self, now: Duration, link: LinkId, message: ToLeader, out: &mut Vec<Action>) {
+        let Some(node) = self.roster.nodes.get_mut(&link) else { return };
+        match message {
+            ToLeader::Reads(reads) => node.reads = reads,
+            ToLeader::Trouble(trouble) => node.trouble = trouble,
+            ToLeader::Probed(answered) => node.probed(answered, now),
+            ToLeader::Drain => node.draining = true,
+            ToLeader::Command(ticket, command) => self.commands.push((now, (link, ticket), command)),
+            ToLeader::Status(ticket) => {
+                out.push(Action::Send(vec![link], FromLeader::Status(ticket, self.status(now))))
+            }
+            ToLeader::Progress(generation, progress) => {
+                // The reporter has reached us, so the fault is more likely the other's. This counts even once the
+                // generation is over, as a bystander's report of the same failure may have come first.
+                if let Progress::Unreachable(name) = &progress {
+                    self.roster.exclude(name, generation, now);
+                }
+                if let Progress::Impasse(view, error) = &progress {
+                    self.damage_met_at = error.is_damage().then_some(now).or(self.damage_met_at);
+                    self.stuck.extend(view.filter(|_| generation == self.generation).zip(Some(error.clone())));
+                }
+                let Phase::Running(run) = &mut self.phase else { return };
+                let worker = run.links.iter().position(|member| *member == link);
+                let Some(worker) = worker.filter(|_| generation == run.terms.generation) else { return };
+                match progress {
+                    Progress::Ran(epoch, report) => run.ran(now, epoch, report, &mut self.builds),
+                    Progress::Uploaded(upload) => out.extend(run.uploaded(now, worker, upload)),
+                    Progress::Hurry(after) => run.hurry(after),
+                    Progress::Nudge(after) => run.nudge(after),
+                    Progress::Awaited(epoch) => run.await_commit(epoch),
+                    Progress::SourceTrouble(table, Some(why)) => drop(run.sources_down.insert((table, worker), why)),
+                    Progress::SourceTrouble(table, None) => drop(run.sources_down.remove(&(table, worker))),
+                    Progress::Unreachable(_) | Progress::Impasse(..) | Progress::Failed(_) => run.abandon(),
+                }
+            }
+        }
+    }
+
+    fn raised(&mut self, now: Duration, out: &mut Vec<Action>) {
+        let links = self.roster.candidates(now);
+        if links.is_empty() {
+            self.phase = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
+            return;
+        }
+        let nodes = links.iter().map(|link| &self.roster.nodes[link].introduction);
+        let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
+        let mut owners = vec![None; self.settings.partitions];
+        if let Some(Commit { members, ownership, .. }) = &self.commit {
+            for (partition, owner) in (0..).zip(&mut owners) {
+                let old = &members[ownership.owner(partition)];
+                *owner = workers.binary_search_by_key(&&old.name, |(name, _)| name).ok();
+            }
+        }
+        let ownership = balance(owners, workers.len());
+        let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
+        let terms =
+            Start { generation: self.generation, workers, ownership, commit: self.commit.clone(), suspects_damage };
+        out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
+        self.attempts += 1;
+        self.roster.enlist(&links, self.generation);
+        let mut run = Run::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
+        run.mend(&take(&mut self.stuck));
+        self.phase = Phase::Running(Box::new(run));
+    }
+
+    fn published(&mut self, now: Now, commit: Commit, out: &mut Vec<Action>) {
+        let Phase::Running(run) = &mut self.phase else { panic!("a generation outlasts its proposal") };
+        out.push(Action::Send(self.roster.readers(), FromLeader::Committed(commit.generation, commit.epoch)));
+        let (catalog, status) = run.published(now, !self.commands.is_empty(), out);
+        self.builds.retain(&run.catalog);
+        (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
+        if self.recent_commits.len() == RECENT_COMMITS {
+            self.recent_commits.pop_front();
+        }
+        self.recent_commits.push_back(status);
+    }
+
+    fn advance(&mut self, now: Now, out: &mut Vec<Action>) {
+        if self.run().is_some_and(Run::is_over) {
+            let gathering = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
+            if let Phase::Running(run) = replace(&mut self.phase, gathering) {
+                run.stop(out);
+            }
+            self.builds.retain(&self.catalog);
+        }
+        match &mut self.phase {
+            Phase::Running(run) if run.goes_on() => {
+                take(&mut self.commands).into_iter().for_each(|(_, asker, command)| run.command(asker, command, out));
+                out.extend(run.barrier(now, &self.roster));
+            }
+            Phase::Running(_) | Phase::Raising { .. } => {}
+            Phase::Gathering { since, wait } => {
+                let candidates = self.roster.candidates(now.elapsed).len();
+                *since = (candidates > 0).then(|| since.unwrap_or(now.elapsed));
+                let Some(waited) = since.map(|since| now.elapsed - since) else { return };
+                let is_back = |name| self.roster.find(name).is_some();
+                let gathered = match &self.commit {
+                    Some(commit) => waited >= *wait || commit.members.iter().all(|member| is_back(&member.name)),
+                    None => candidates >= self.settings.expected_workers,
+                };
+                if gathered && waited >= TICK * self.attempts.min(20) {
+                    self.generation = Generation(self.generation.0 + 1);
+                    self.phase = Phase::Raising { since: now.elapsed };
+                    out.push(Action::Raise(self.generation));
+                }
+            }
+        }
+    }
+
+    fn status(&self, now: Duration) -> Status {
+        let row = |node: &Introduction, role: &str, state: &str, partitions| NodeStatus {
+            name: node.name.clone(),
+            role: role.into(),
+            state: state.into(),
+            is_leader: false,
+            partitions,
+            addresses: node.addresses.clone(),
+            error: None,
+        };
+        let mut nodes = vec![NodeStatus { is_leader: true, ..row(&self.me, "coordinator", "active", 0) }];
+        for (link, node) in &self.roster.nodes {
+            let share = self.run().and_then(|run| {
+                let worker = run.links.iter().position(|member| member == link)?;
+                Some(run.terms.ownership.partitions_of(worker).count())
+            });
+            let (role, state) = match (node.introduction.role, share) {
+                (Role::Standby, _) => ("coordinator", "standby"),
+                _ if node.draining => ("worker", "draining"),
+                (Role::Scanner { .. }, _) => ("worker", "backfill-only"),
+                (Role::Worker, Some(_)) => ("worker", "active"),
+                (Role::Worker, None) if now < node.excluded_until => ("worker", "unreachable"),
+                (Role::Worker, None) => ("worker", "joining"),
+            };
+            let row = row(&node.introduction, role, state, share.unwrap_or(0));
+            nodes.push(NodeStatus { error: node.trouble.clone(), ..row });
+        }
+        nodes.sort_by(|a, b| a.name.cmp(&b.name));
+        Status {
+            views: self.builds.status(
+                self.run().map_or(&self.catalog, |run| &run.catalog),
+                &self.catalog,
+                self.run().and_then(|run| run.governor.throttled_by()),
+            ),
+            nodes,
+            commits: self.recent_commits.iter().cloned().collect(),
+            sources_down: (self.run().iter().flat_map(|run| &run.sources_down))
+                .map(|((table, _), why)| (*table, why.clone()))
+                .collect(),
+            commits_are_held: self.run().is_some_and(Run::holds_commits),
+        }
+    }
+}

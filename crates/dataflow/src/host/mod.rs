@@ -1,0 +1,101 @@
+//! What a worker process lends to the dataflow.
+
+pub mod meter;
+pub mod pages;
+pub mod spending;
+pub mod surplus;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::Result;
+use seamline_core::expr::Compiler;
+use seamline_store::{Sizes, Store, joined};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Pages;
+
+/// A worker's store and threads. It outlives generations.
+#[derive(Clone)]
+pub struct Host {
+    /// The bucket, behind this worker's cache.
+    pub store: Store,
+    /// Compiles the expressions in plans.
+    pub compiler: Arc<dyn Compiler>,
+    /// Runs the work that a barrier waits for.
+    pub foreground: Handle,
+    /// Runs flushes and the merges that can't wait. Among an epoch's hundreds of tasks, they would seldom get a turn.
+    pub storing: Handle,
+    /// Runs scans and large merges. Its threads should have a lower priority.
+    pub background: Handle,
+    /// How many threads each of the three has.
+    pub threads: usize,
+    /// The memory that the worker may use.
+    pub memory_bytes: u64,
+    /// How long the calling thread has been running on a processor.
+    pub processor_time: fn() -> Duration,
+    /// What its reads hold.
+    pub pages: Pages,
+    /// The sizes of things.
+    pub tuning: Tuning,
+}
+
+/// The sizes of units of work. Tests shrink these, so that a few rows take every path.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Those of stored things.
+    pub sizes: Sizes,
+    /// The most rows that one step of a backfill scans.
+    pub step_rows: usize,
+    /// The most rows that an operator takes or gives at a time.
+    pub batch_rows: usize,
+    /// How many rows of a flow's output are sorted together. More make fewer runs, and fewer stay in the CPU's cache.
+    pub sort_rows: usize,
+    /// The most pairs of rows that a join may form in one worker's backfill, unless its inputs are very large. The bound
+    /// for one step is a fraction of it.
+    pub max_pairs: u64,
+    /// The bounds on the output of one step are fractions of this.
+    pub output_bytes: u64,
+    /// The most that one epoch's edits may change on one worker, as old rows and new.
+    pub edit_bytes: usize,
+    /// An edit that doesn't name its keys searches a larger table than this in the background.
+    pub search_rows: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            sizes: Sizes::default(),
+            step_rows: 1 << 22,
+            batch_rows: 1 << 17,
+            sort_rows: 1 << 16,
+            max_pairs: 1 << 30,
+            output_bytes: 2 << 30,
+            edit_bytes: 256 << 20,
+            search_rows: 1 << 17,
+        }
+    }
+}
+
+impl Tuning {
+    /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
+    pub fn within(memory_bytes: u64) -> Self {
+        let output_bytes = memory_bytes.max(64 << 20);
+        let mut tuning = Self { output_bytes, edit_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };
+        let Sizes { flush_bytes, object_bytes, .. } = &mut tuning.sizes;
+        *flush_bytes = (memory_bytes / 32).min(*flush_bytes);
+        *object_bytes = (memory_bytes as usize / 64).min(*object_bytes);
+        tuning
+    }
+}
+
+/// Starts `work` on `pool` at once. Dropping the future stops it.
+pub(crate) fn run_on<T, F>(pool: &Handle, work: F) -> impl Future<Output = Result<T>> + use<T, F>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let task = AbortOnDropHandle::new(pool.spawn(work));
+    async { joined(task.await) }
+}

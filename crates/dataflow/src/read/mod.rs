@@ -1,0 +1,197 @@
+//! Reads of a committed epoch.
+//!
+//! A read follows one commit record to its manifests, so all that it sees is of that epoch. Each manifest's pages are
+//! asked of the worker that wrote it only because its cache is warm: if it doesn't answer, they are read here.
+
+pub mod access;
+pub mod news;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use seamline_core::catalog::{Relation, ViewState};
+use seamline_core::cluster::{Read, Stored};
+use seamline_core::source::SourceState;
+use seamline_core::write::Put;
+use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, RelationId, Result, SqlState};
+
+use crate::graph::{Graphs, errors_of, rows_of};
+use crate::host::pages::Lease;
+use crate::read::access::Access;
+use crate::request::{Ask, Reply};
+use crate::selection::{PageRead, Selector};
+use crate::{Caller, Host, Request, serve};
+
+/// The most rows in a batch that a read returns.
+const BATCH_ROWS: usize = 8192;
+
+/// The selected rows of a relation at `commit`, whose catalog is `catalog`: one stream for each worker that has any.
+pub async fn read(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    commit: &Commit,
+    catalog: &Catalog,
+    read: Read,
+) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
+    let reader = Reader::new(host, caller);
+    let (mut graphs, partition_count) = (Graphs::default(), commit.ownership.partition_count());
+    reader.check(commit, catalog, read.relation).await?;
+    let Access { relation, selector, columns } = Access::best(catalog, &mut graphs, &read, partition_count);
+    let stream_of = |owner: usize| {
+        let member = &commit.members[owner];
+        let pages = reader.pages(member, PageRead::first(member, rows_of(relation), selector.clone(), columns.clone()));
+        pages
+            .map_ok(|(rows, lease)| stream::iter(copies(rows).inspect(move |_| _ = &lease).map(Ok)))
+            .try_flatten()
+            .boxed()
+    };
+    Ok(owners(&selector, commit).into_iter().map(stream_of).collect())
+}
+
+/// Fails if the rows that `put` would replace can't be read at `commit`.
+pub async fn try_put(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    commit: &Commit,
+    catalog: &Catalog,
+    put: &Put,
+) -> Result<()> {
+    let Some(table) = catalog.get(put.table) else { return Ok(()) };
+    let (graph, reader) = (Graphs::default().get(catalog, put.table), Reader::new(host, caller));
+    if graph.layout().types().len() > table.columns.len() {
+        return Ok(());
+    }
+    let keys = Changes::of(&put.rows, 1).project(&graph.layout().key_columns());
+    let selector = Selector::default().among(Some(keys), graph.layout(), commit.ownership.partition_count());
+    let read = |owner: usize| {
+        let member = &commit.members[owner];
+        let pages = reader.pages(member, PageRead::first(member, rows_of(put.table), selector.clone(), Vec::new()));
+        pages.try_for_each(async |_| Ok(()))
+    };
+    try_join_all(owners(&selector, commit).into_iter().map(read)).await.map(drop)
+}
+
+fn owners(selector: &Selector, commit: &Commit) -> BTreeSet<usize> {
+    match &selector.keys {
+        Some(keys) => keys.partitions().map(|(partition, _)| commit.ownership.owner(partition)).collect(),
+        None => (0..commit.members.len()).collect(),
+    }
+}
+
+/// What each relation has in the store, by these manifests. It reads no rows.
+pub async fn storage(host: &Host, manifests: &[Extent]) -> Result<BTreeMap<RelationId, Stored>> {
+    let manifests = try_join_all(manifests.iter().map(|&manifest| host.store.manifest(manifest))).await?;
+    let mut storage = BTreeMap::<_, Stored>::new();
+    for (id, trace) in manifests.iter().flat_map(|manifest| &manifest.traces) {
+        let Stored { rows_bytes, state_bytes } = storage.entry(id.relation).or_default();
+        *(if *id == rows_of(id.relation) { rows_bytes } else { state_bytes }) += trace.bytes_in_bucket();
+    }
+    Ok(storage)
+}
+
+fn check_ready(catalog: &Catalog, id: RelationId) -> Result<()> {
+    let relation = catalog.get(id).ok_or_else(|| SqlState::UNDEFINED_RELATION.error("the relation does not exist"))?;
+    let why = match relation.view().map(|view| &view.state) {
+        None | Some(ViewState::Ready { .. }) => return Ok(()),
+        Some(ViewState::Failed(reason)) => format!("has failed: {reason}"),
+        Some(_) => "is not ready; seamline.views shows its progress".to_owned(),
+    };
+    Err(SqlState::NOT_READY.error(format!("materialized view \"{}\" {why}", relation.name)))
+}
+
+fn check_source(table: &Relation) -> Result<()> {
+    let why = match table.source.as_ref().map(|source| &source.state) {
+        None | Some(SourceState::Ready) => return Ok(()),
+        Some(SourceState::Copying) => "is still being copied from its source; see seamline.sources".to_owned(),
+        Some(SourceState::Stopped(reason)) => format!("has stopped following its source: {reason}"),
+    };
+    Err(SqlState::NOT_READY.error(format!("table \"{}\" {why}", table.name)))
+}
+
+/// A view fails if any that it is built on does. Those come first, as they are the cause.
+pub(crate) fn with_all_upstream(catalog: &Catalog, id: RelationId) -> BTreeSet<RelationId> {
+    let (mut found, mut open) = (BTreeSet::new(), vec![id]);
+    while let Some(id) = open.pop() {
+        if found.insert(id) {
+            open.extend(catalog.get(id).iter().flat_map(|relation| relation.upstream()));
+        }
+    }
+    found
+}
+
+/// Each row as many times as its weight says.
+fn copies(rows: Changes) -> impl Iterator<Item = RecordBatch> {
+    let weights = rows.weights.clone();
+    assert!(weights.iter().all(|&weight| weight > 0), "a committed epoch has a row that was never added");
+    let mut indices = (0..rows.len()).flat_map(move |row| std::iter::repeat_n(row as u32, weights[row] as usize));
+    std::iter::from_fn(move || {
+        let batch = UInt32Array::from(indices.by_ref().take(BATCH_ROWS).collect::<Vec<_>>());
+        (!batch.is_empty()).then(|| rows.take(&batch).to_batch())
+    })
+}
+
+#[derive(Clone)]
+pub(crate) struct Reader {
+    host: Host,
+    caller: Arc<dyn Caller>,
+}
+
+impl Reader {
+    pub fn new(host: &Host, caller: &Arc<dyn Caller>) -> Self {
+        Self { host: host.clone(), caller: caller.clone() }
+    }
+
+    /// Fails if the relation is not ready at `commit`, or if its query fails then.
+    pub async fn check(&self, commit: &Commit, catalog: &Catalog, relation: RelationId) -> Result<()> {
+        if relation != RelationId::OFFSETS {
+            check_ready(catalog, relation)?;
+        }
+        for view in with_all_upstream(catalog, relation) {
+            catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
+            for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
+                let everything = PageRead::first(member, errors_of(view), Selector::default(), vec![0, 1]);
+                if let Some((errors, _)) = self.pages(member, everything).boxed().try_next().await? {
+                    let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
+                    return Err(SqlState::new(state).error(message));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A member's selected rows, in batches that aren't empty. A page is asked for only once the last has been taken.
+    pub fn pages(&self, member: &Member, first: PageRead) -> impl Stream<Item = Result<(Changes, Lease)>> + use<> {
+        let reader = self.clone();
+        let pages = stream::try_unfold(Some((Some(member.address.clone()), first)), move |next| {
+            let reader = reader.clone();
+            async move {
+                let Some((mut owner, mut read)) = next else { return Ok::<_, Error>(None) };
+                let lease = reader.host.pages.lease(reader.host.memory_bytes);
+                read.bytes = lease.bytes;
+                let Reply::Read(page) = reader.ask(&mut owner, || Ask::Read(read.clone())).await? else {
+                    return Err(SqlState::INTERNAL.error("the wrong reply to a read"));
+                };
+                Ok(Some((
+                    page.rows.map(|rows| (rows, lease)),
+                    page.next.map(|from| (owner, PageRead { from, ..read })),
+                )))
+            }
+        });
+        pages.map_ok(|rows| stream::iter(rows).map(Ok)).try_flatten()
+    }
+
+    /// Asks `owner`, and forgets it if it doesn't answer.
+    pub async fn ask(&self, owner: &mut Option<String>, question: impl Fn() -> Ask) -> Result<Reply> {
+        if let Some(address) = owner {
+            match self.caller.call(address, Request(question())).await {
+                Err(error) if error.state == SqlState::UNAVAILABLE => *owner = None,
+                answer => return Ok(answer?.0),
+            }
+        }
+        Ok(serve(&self.host, Request(question())).await?.0)
+    }
+}

@@ -1,0 +1,451 @@
+//! One worker's part of one generation: from a commit, through epoch after epoch.
+//!
+//! An epoch applies its barrier's definitions, turns its writes into changes, runs those through the flows, and only
+//! then appends everything to the arrangements. So between epochs, all arrangements and all scan positions are of one
+//! moment, and that is when backfills' steps start, flows attach and checkpoints are taken.
+
+pub mod brake;
+pub mod view;
+pub mod witness;
+
+mod round;
+mod scheduler;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, UNIX_EPOCH};
+
+use arrow::array::TimestampMicrosecondArray;
+use futures::TryFutureExt;
+use futures::future::{BoxFuture, poll_fn, try_join_all};
+use seamline_core::catalog::{Definition, Kind, Placement, ViewState};
+use seamline_core::write::{Put, Write};
+use seamline_core::{
+    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
+    Scanner, SqlState, Upload, WorkerIndex, ipc,
+};
+use seamline_store::{ArrangementId, Block, Catalogs, Milestone, Sorted, State, persevere};
+
+use crate::backfill::{Backfill, Pace, Progress};
+use crate::exchange::Exchange;
+use crate::graph::{Graphs, errors_of, rows_of};
+use crate::read::with_all_upstream;
+use crate::runtime::round::{Cargo, Delta, Rounds};
+use crate::runtime::scheduler::Scheduler;
+use crate::runtime::view::{Build, UpstreamScan, View};
+use crate::write::{Searches, Writer, Written};
+use crate::{Brake, Caller, Host, Peers, Scans, Spending, Witness};
+
+/// How often scans that wait for a flush look again.
+const FLUSH_POLL: Duration = Duration::from_millis(5);
+
+/// The scan positions in a manifest, by view and flow.
+type Positions = BTreeMap<(RelationId, usize), BTreeMap<Partition, Progress>>;
+
+/// A worker's place in a generation.
+pub struct Assignment {
+    /// The generation.
+    pub generation: Generation,
+    /// Which of the `workers` this one is.
+    pub me: WorkerIndex,
+    /// The name and the peer address of each worker.
+    pub workers: Vec<(String, String)>,
+    /// Their partitions.
+    pub ownership: Ownership,
+    /// What to resume from, unless the cluster is new. State and scan positions follow their partitions.
+    pub commit: Option<Commit>,
+}
+
+/// An epoch that this worker has run.
+pub struct Sealed {
+    /// For the coordinator.
+    pub report: EpochReport,
+    /// For each write, the rows that it wrote or why it did nothing.
+    pub outcomes: Vec<Result<u64>>,
+    /// If the epoch is to be committed, this resolves once it is durable. Later epochs needn't wait for it.
+    pub upload: Option<BoxFuture<'static, Result<Upload>>>,
+}
+
+/// All of a worker's tables and views. Dropping it stops its background work.
+pub struct Dataflow {
+    host: Host,
+    exchange: Exchange,
+    names: Vec<String>,
+    partitions: Vec<Partition>,
+    catalog: Catalog,
+    graphs: Graphs,
+    state: State,
+    searches: Searches,
+    views: BTreeMap<RelationId, View>,
+    failed: Option<RelationId>,
+    brake: Brake,
+    scheduler: Scheduler,
+    /// Whether a barrier has been asked for since the last one.
+    hurried: bool,
+}
+
+impl Dataflow {
+    /// Resumes from the assignment's commit. It reads manifests, and no rows.
+    pub async fn open(
+        host: Host,
+        assignment: Assignment,
+        peers: Arc<dyn Peers>,
+        caller: Arc<dyn Caller>,
+    ) -> Result<Self> {
+        let Assignment { generation, me, workers, ownership, commit } = assignment;
+        let ownership = Arc::new(ownership);
+        let (name, address) = workers[next_worker(me, workers.len())].clone();
+        let other = (workers.len() > 1).then_some(Scanner { name, address, threads: host.threads });
+        let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
+        let mut dataflow = Self {
+            partitions: ownership.partitions_of(me).collect(),
+            catalog: Catalog::default(),
+            graphs: Graphs::default(),
+            state: State::new(host.store.clone(), (generation, me), host.tuning.sizes, &host.storing, &host.background),
+            searches: Searches::default(),
+            views: BTreeMap::new(),
+            failed: None,
+            brake: Brake::default(),
+            scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership.clone(), start),
+            exchange: Exchange { peers, me, workers: workers.len(), ownership },
+            names: workers.into_iter().map(|(name, _)| name).collect(),
+            hurried: false,
+            host,
+        };
+        dataflow.create_arrangements(RelationId::UNIT);
+        dataflow.create_arrangements(RelationId::OFFSETS);
+        dataflow.create_arrangements(RelationId::CLOCK);
+        match commit {
+            Some(commit) => dataflow.resume(&commit).await?,
+            None => dataflow.seed_unit(),
+        }
+        Ok(dataflow)
+    }
+
+    /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
+    pub async fn run_epoch(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<Sealed> {
+        let was_flushed = self.state.unflushed_bytes() == 0;
+        self.heed_brake();
+        barrier.definitions.iter().for_each(|definition| self.define(definition));
+        let write_count = writes.len();
+        writes.extend(self.tick(barrier));
+        let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
+        let writer = Writer { host, exchange, catalog: &self.catalog, state, barrier };
+        let Written { changes, mut outcomes, restarted } = writer.apply(writes, &mut self.searches).await?;
+        outcomes.truncate(write_count);
+        for table in restarted {
+            self.remove(table);
+            self.create_arrangements(table);
+        }
+        let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
+        let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
+        let row_count = user_changes.flat_map(|(_, changes)| changes).map(|changes| changes.len() as u64).sum();
+
+        if let Poll::Ready(outcome) = self.scheduler.poll(&mut self.views, &mut Context::from_waker(Waker::noop())) {
+            outcome?;
+        }
+        let (mut cargo, surplus) = (Cargo::new(), &Arc::default());
+        let loads = self
+            .views
+            .iter_mut()
+            .map(|(&id, view)| view.cargo(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error)));
+        let loads = try_join_all(loads).await.inspect_err(|(id, _)| self.failed = Some(*id));
+        for (round, pieces) in loads.map_err(|(_, error)| error)?.into_iter().flatten() {
+            cargo.entry(round).or_default().extend(pieces);
+        }
+        let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
+        let rounds = Rounds { host, exchange, state, views: &self.views, spending: &self.scheduler.spending, surplus };
+        for (id, block) in rounds.run(delta, cargo, &mut self.failed).await? {
+            self.state.append(id, barrier.epoch, block);
+        }
+        if barrier.commit {
+            self.keep_histories(barrier);
+        }
+
+        self.views.values_mut().for_each(|view| view.attach(&self.state, barrier.epoch, &self.partitions));
+        self.keep_backlogs(barrier.epoch);
+        let memory_used = self.state.unflushed_bytes() as f64 / (self.host.memory_bytes / 4) as f64;
+        let upload = if barrier.commit {
+            Some(self.checkpoint())
+        } else {
+            self.state.seal(memory_used > 1.0);
+            None
+        };
+        self.hurried = false;
+        self.heed_brake();
+        self.scheduler.obey(barrier, &mut self.views, &mut self.state);
+        self.scheduler.launch(&mut self.views, &self.state);
+        self.state.check()?;
+        let lags = &self.scheduler.lags;
+        let builds: Vec<_> =
+            self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
+        let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
+        let report = EpochReport {
+            row_count,
+            most_runs: self.state.most_runs(),
+            builds,
+            threads: self.host.threads,
+            store_free_bytes,
+            // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
+            memory_used: if was_flushed { 0.0 } else { memory_used },
+            pushed_back: false,
+            is_swamped: self.scheduler.is_swamped(&self.views, &self.state),
+        };
+        Ok(Sealed { report, outcomes, upload })
+    }
+
+    /// Keeps backfills going between epochs. Returns when a barrier now would move a backfill on, at most once for
+    /// each epoch; or with an error that ends the generation. It is safe to cancel.
+    pub async fn idle(&mut self) -> Result<()> {
+        loop {
+            let waits_for_flush = self.scheduler.launch(&mut self.views, &self.state);
+            if !self.hurried && self.scheduler.wants_barrier(&self.views, &self.state) {
+                self.hurried = true;
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                error = self.state.failure() => return Err(error),
+                finished = poll_fn(|context| self.scheduler.poll(&mut self.views, context)) => finished?,
+                () = tokio::time::sleep(FLUSH_POLL), if waits_for_flush => {}
+            }
+        }
+    }
+
+    /// A way to stop scans while [`Self::run_epoch`] is under way.
+    pub fn brake(&self) -> Brake {
+        self.brake.clone()
+    }
+
+    /// After an epoch has failed: the view whose upkeep did, if any.
+    pub fn failed_view(&self) -> Option<RelationId> {
+        self.failed
+    }
+
+    /// The views' accounts, which it keeps up to date.
+    pub fn spending(&self) -> Spending {
+        self.scheduler.spending.clone()
+    }
+
+    /// Where this worker's scans stand, to be turned into rows if anyone asks.
+    pub fn scans(&self) -> Scans {
+        let name = |id| self.catalog.get(id).expect("a relation that is in use").name.clone();
+        let mut scans = Vec::new();
+        for (id, view) in &self.views {
+            let worker = match view.build.as_ref().map(|build| build.placement) {
+                Some(Placement::Other) => next_worker(self.exchange.me, self.exchange.workers),
+                _ => self.exchange.me,
+            };
+            for (index, flow) in view.graph.flows.iter().enumerate() {
+                let (Some(build), Some(upstream)) = (&view.build, flow.upstream()) else { continue };
+                let backfill = build.backfills.get(&index);
+                let unstarted = || self.partitions.iter().map(|&it| (it, Progress::unstarted(it))).collect();
+                scans.push(UpstreamScan {
+                    view: name(*id),
+                    upstream: name(upstream),
+                    worker: self.names[worker].clone(),
+                    scanners: backfill.map(|backfill| backfill.scanners.clone()).unwrap_or_default(),
+                    layout: self.state.trace(flow.inputs[0]).layout().clone(),
+                    progress: backfill.map_or_else(unstarted, |backfill| backfill.progress().clone()),
+                });
+            }
+        }
+        Scans(Arc::new(scans))
+    }
+
+    /// What it takes to check the backfills' invariant at this moment.
+    pub fn witness(&self) -> Witness {
+        Witness::of(self.views.values(), &self.state, &self.exchange)
+    }
+
+    /// The write that sets the clock, if it is this worker's to make and any view reads it.
+    fn tick(&self, barrier: &Barrier) -> Option<Write> {
+        let mut flows = self.views.values().flat_map(|view| &view.graph.flows);
+        (self.exchange.me == 0 && flows.any(|flow| flow.inputs.contains(&rows_of(RelationId::CLOCK)))).then(|| {
+            let micros = barrier.at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
+            let rows = ipc::batch_of(vec![Arc::new(TimestampMicrosecondArray::from(vec![micros]))], 1);
+            Write::Put(Put { table: RelationId::CLOCK, rows, deletes: Vec::new() })
+        })
+    }
+
+    fn define(&mut self, definition: &Definition) {
+        self.catalog.apply(definition);
+        match *definition {
+            // A subscriber resumes by name, and must not be given the changes of what was another relation then.
+            Definition::Rename(id, _) => self.state.end_history(rows_of(id)),
+            Definition::RenameColumn(..) | Definition::Measure(..) | Definition::Retain(..) => {}
+            Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
+            Definition::Drop(id) => self.remove(id),
+            Definition::Supply(view, want, _) => self.resupply(view, want, None),
+            Definition::Publish(view, want) => {
+                let index = RelationId(self.catalog.next_id().0 - 1);
+                self.follow_catalog(index);
+                self.resupply(view, want, Some(rows_of(index)));
+            }
+            Definition::SetSourceState(..) | Definition::SetSlot(..) | Definition::SetUser(..) => {}
+            Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),
+        }
+    }
+
+    fn set_rate_limit(&mut self, id: RelationId, limit: Option<u64>) {
+        let pace = self.pace(limit);
+        if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
+            // They were started under the old limit, and would move a paused scan.
+            build.backfills.values_mut().for_each(Backfill::abandon_steps);
+            build.pace = pace;
+        }
+    }
+
+    fn heed_brake(&mut self) {
+        self.brake.take().into_iter().for_each(|view| self.set_rate_limit(view, Some(0)));
+    }
+
+    /// Brings a relation to the state that the catalog gives it.
+    fn follow_catalog(&mut self, id: RelationId) {
+        let relation = self.catalog.get(id).expect("just defined").clone();
+        let definition = match &relation.kind {
+            Kind::Table { .. } => return self.create_arrangements(id),
+            Kind::PlainView(_) => return,
+            Kind::View(view) => view,
+        };
+        let stage = match definition.state {
+            ViewState::Queued | ViewState::Failed(_) => return self.remove(id),
+            ViewState::Backfilling { stage } => Some(stage),
+            ViewState::Ready { .. } => None,
+        };
+        if !self.views.contains_key(&id) {
+            self.create_arrangements(id);
+            let build = stage.map(|_| Build::new(self.pace(definition.rate_limit), definition.placement));
+            self.views.insert(id, View { graph: self.graphs.get(&self.catalog, id), build });
+        }
+        let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
+        assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
+        (build.stage, build.is_joining) = (stage.unwrap_or(build.stage), stage.is_none());
+    }
+
+    /// Has a view meet a want as the catalog now says. What it kept for that goes to `heir`, or else is dropped.
+    fn resupply(&mut self, id: RelationId, want: usize, heir: Option<ArrangementId>) {
+        self.graphs.forget(id);
+        let Some(view) = self.views.get_mut(&id) else { return };
+        assert!(view.build.is_none(), "a view's inputs changed under its backfill");
+        self.state.hand_over(view.graph.wants[want].1, heir);
+        view.graph = self.graphs.get(&self.catalog, id);
+    }
+
+    /// Has the state keep what subscribers may ask for, at the end of an epoch that is to be committed.
+    fn keep_histories(&mut self, barrier: &Barrier) {
+        let mut kept = BTreeMap::new();
+        for (&id, retention) in self.catalog.retentions() {
+            if barrier.at < retention.until && self.catalog.get(id).is_some_and(|relation| relation.is_ready()) {
+                let is_doubtful = with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
+                kept.insert(rows_of(id), (Milestone { at: barrier.at, is_doubtful }, retention.span));
+            }
+        }
+        self.state.keep_histories(barrier.epoch, &kept);
+    }
+
+    /// Whether it is a view for which this worker holds rows that may be errors.
+    fn may_fail(&self, id: RelationId) -> bool {
+        self.views.contains_key(&id) && !self.state.trace(errors_of(id)).is_blank()
+    }
+
+    /// Has the state keep what the backfills have yet to see, at the end of `epoch`.
+    fn keep_backlogs(&mut self, epoch: Epoch) {
+        let mut after = BTreeMap::new();
+        for (flow, backfill) in self.views.values().flat_map(View::backfills) {
+            for &input in &flow.inputs {
+                let lowest = after.entry(input).or_insert(epoch);
+                *lowest = backfill.epoch().unwrap_or(epoch).min(*lowest);
+            }
+        }
+        self.state.keep_backlogs(&after);
+    }
+
+    fn create_arrangements(&mut self, relation: RelationId) {
+        for (index, layout) in (0..).zip(&self.graphs.get(&self.catalog, relation).layouts) {
+            self.state.create(ArrangementId { relation, index }, layout.clone());
+        }
+    }
+
+    fn remove(&mut self, id: RelationId) {
+        self.views.remove(&id);
+        self.graphs.forget(id);
+        self.scheduler.spending.forget(id);
+        self.state.remove(id);
+    }
+
+    fn pace(&self, rate_limit: Option<u64>) -> Pace {
+        Pace::new(rate_limit, self.partitions.len() as f64 / self.exchange.ownership.partition_count() as f64)
+    }
+
+    fn seed_unit(&mut self) {
+        let (unit, ownership) = (self.graphs.get(&self.catalog, RelationId::UNIT), &self.exchange.ownership);
+        let row = Sorted::new(
+            unit.layout(),
+            &Changes { columns: Vec::new(), weights: vec![1].into() },
+            ownership.partition_count(),
+        );
+        if ownership.owner(row.partitions()[0]) == self.exchange.me {
+            self.state.append(rows_of(RelationId::UNIT), Epoch::default(), Block::pack(&row));
+        }
+    }
+
+    fn checkpoint(&mut self) -> BoxFuture<'static, Result<Upload>> {
+        let mut positions = Positions::new();
+        for (id, view) in &self.views {
+            let backfills = view.build.iter().flat_map(|build| &build.backfills);
+            positions.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
+        }
+        let failing = self.views.keys().copied().filter(|&view| self.may_fail(view)).collect();
+        self.state.checkpoint(postcard::to_stdvec(&positions).expect("writing to memory").into(), failing)
+    }
+
+    /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
+    async fn resume(&mut self, commit: &Commit) -> Result<()> {
+        let store = self.host.store.clone();
+        let catalog = persevere(|| async { Catalogs::default().read(store.bucket(), &commit.catalog).await });
+        self.catalog = Arc::unwrap_or_clone(catalog.await?);
+        for id in self.catalog.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.follow_catalog(id);
+        }
+
+        let mut inherited = BTreeMap::<_, BTreeSet<_>>::new();
+        for &partition in &self.partitions {
+            inherited.entry(commit.ownership.owner(partition)).or_default().insert(partition);
+        }
+        let manifests = inherited.keys().map(|&owner| {
+            let store = &store;
+            persevere(move || store.manifest(commit.members[owner].manifest))
+        });
+        let mut positions = Positions::new();
+        for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
+            let had = commit.ownership.partitions_of(owner).collect();
+            self.state.adopt(&manifest, kept, &had);
+            let theirs: Positions =
+                postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
+            for (flow, progress) in theirs {
+                positions
+                    .entry(flow)
+                    .or_default()
+                    .extend(progress.into_iter().filter(|(partition, _)| kept.contains(partition)));
+            }
+        }
+
+        for (id, view) in &mut self.views {
+            let Some(build) = &mut view.build else { continue };
+            for (index, flow) in view.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
+                let progress = positions.remove(&(*id, index)).unwrap_or_default();
+                assert!(progress.keys().eq(&self.partitions), "a partition was committed without its scan position");
+                build.backfills.insert(index, Backfill::resume(&self.state.trace(flow.inputs[0]), progress));
+            }
+        }
+        self.keep_backlogs(commit.epoch);
+        Ok(())
+    }
+}
+
+/// The worker that runs the scans that `worker` is not to run itself.
+fn next_worker(worker: WorkerIndex, workers: usize) -> WorkerIndex {
+    (worker + 1) % workers
+}

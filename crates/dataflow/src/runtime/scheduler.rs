@@ -1,0 +1,298 @@
+//! Which steps run, and where. Views take turns, so a small one doesn't wait behind a large one. In its turn a view
+//! catches up if that is due, and otherwise scans.
+//!
+//! The governor's share sets a *window*: the most that the unfinished views may have waiting for an epoch or for a
+//! flush, and so the most that they can put ahead of a commit. As steps run at the lowest priority, that is usually
+//! all that it takes. A small share also limits the processor time of scans.
+//!
+//! The governor hears of a slow commit only when the harm is done, so the window is also no more than the worker has
+//! lately been able to flush in a second and a half.
+//!
+//! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use seamline_core::catalog::Placement;
+use seamline_core::{Allowance, Barrier, Epoch, Ownership, Partition, RelationId, Result, Scanner, SqlState};
+use seamline_store::{State, Trace};
+
+use crate::backfill::step::{Step, Stepped};
+use crate::backfill::{Backfill, Lags, Pace, Ticket};
+use crate::host::run_on;
+use crate::request::step_at;
+use crate::runtime::view::View;
+use crate::{Caller, Host, Spending, Tuning};
+
+type Views = BTreeMap<RelationId, View>;
+
+/// The window is this many flushes, so that one is filled while another is written.
+const FLUSHES_AHEAD: u64 = 3;
+const SECONDS_FOR_A_FLUSH: f64 = 0.5;
+/// Each stops at a sixty-fourth of the memory.
+const MOST_STEPS: usize = 16;
+/// Below this share, processor time is limited in proportion.
+const SHARE_OF_ALL_THREADS: f64 = 0.25;
+/// A join of large inputs may form this many pairs for each of their rows.
+const MAX_FAN_OUT: u64 = 64;
+
+pub(crate) struct Scheduler {
+    host: Host,
+    caller: Arc<dyn Caller>,
+    /// The member that runs the scans that are not to run here.
+    other: Option<Scanner>,
+    owners: usize,
+    ownership: Arc<Ownership>,
+    allowance: Allowance,
+    pub lags: Lags,
+    pub spending: Spending,
+    /// A third of the window.
+    flush_bytes: u64,
+    processor: Pace,
+    running: Vec<Running>,
+    next_ticket: Ticket,
+    /// The view that last had a turn.
+    turn: RelationId,
+}
+
+struct Running {
+    view: RelationId,
+    flow: usize,
+    ticket: Ticket,
+    /// The name of the scanner that it was given to.
+    scanner: Option<String>,
+    /// The rows set aside for it under the view's rate limit, if it counts toward that.
+    reserved: Option<usize>,
+    is_scan: bool,
+    result: BoxFuture<'static, Result<Stepped>>,
+}
+
+/// A step that is yet to start.
+struct Choice {
+    flow: usize,
+    partitions: BTreeSet<Partition>,
+    max_rows: usize,
+}
+
+impl Scheduler {
+    pub fn new(
+        host: Host,
+        caller: Arc<dyn Caller>,
+        other: Option<Scanner>,
+        owners: usize,
+        ownership: Arc<Ownership>,
+        start: Epoch,
+    ) -> Self {
+        Self {
+            flush_bytes: host.tuning.sizes.flush_bytes,
+            host,
+            caller,
+            other,
+            owners,
+            ownership,
+            allowance: Allowance::default(),
+            lags: Lags::new(start),
+            processor: Pace::default(),
+            spending: Spending::default(),
+            running: Vec::new(),
+            next_ticket: 0,
+            turn: RelationId::UNIT,
+        }
+    }
+
+    /// Follows the governor, at the end of an epoch.
+    pub fn obey(&mut self, barrier: &Barrier, views: &mut Views, state: &mut State) {
+        self.lags.seal(barrier.epoch, barrier.at);
+        views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.pace.fill(barrier.at));
+        self.allowance = barrier.allowance.clone();
+        self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < SHARE_OF_ALL_THREADS));
+        self.processor.fill(barrier.at);
+        let most = self.host.tuning.sizes.flush_bytes as f64;
+        let speed = state.flush_bytes_per_second().filter(|_| self.allowance.is_enforced);
+        // Smaller flushes than this would only seem slower still, in a store that takes a while to answer.
+        let in_time = speed.map_or(most, |speed| (speed as f64 * SECONDS_FOR_A_FLUSH).max(most / 16.0));
+        self.flush_bytes = in_time.min(most * self.allowance.share).ceil() as u64;
+        state.set_unfinished(unfinished(views).collect());
+        state.flush_early(self.flush_bytes);
+    }
+
+    /// Starts as many steps as there is room for, between two epochs. Says whether they wait for a flush.
+    pub fn launch(&mut self, views: &mut Views, state: &State) -> bool {
+        self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
+        let unfinished: Vec<_> = unfinished(views).collect();
+        if !self.allowance.may_scan || unfinished.is_empty() {
+            return false;
+        }
+        if unflushed_bytes(views, state) + output_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes {
+            return true;
+        }
+        loop {
+            let (scanner, has_room) = (self.idle_scanner(), self.busy(None) < 2.0 * self.threads());
+            let may_scan = scanner.is_some() || has_room && self.processor.allowance() > 0;
+            let (had_turn, waiting) = unfinished.split_at(unfinished.partition_point(|&id| id <= self.turn));
+            let choose = |id: &RelationId| {
+                let catch_up = has_room.then(|| self.catch_up(&views[id], state)).flatten();
+                Some((*id, catch_up.or_else(|| may_scan.then(|| self.scan(&views[id], state))?)?))
+            };
+            let Some((id, choice)) = waiting.iter().chain(had_turn).find_map(choose) else { return false };
+            let scanner = scanner.filter(|_| choice.max_rows > 0);
+            self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner);
+        }
+    }
+
+    /// Whether the other workers have sent it far more than its window, as they do to the owner of a hot key.
+    pub fn is_swamped(&self, views: &Views, state: &State) -> bool {
+        let least = self.host.tuning.sizes.flush_bytes;
+        unflushed_bytes(views, state) > (2 * FLUSHES_AHEAD * self.flush_bytes).max(least)
+    }
+
+    /// Hands finished steps to their backfills. It is ready if there were any.
+    pub fn poll(&mut self, views: &mut Views, context: &mut Context) -> Poll<Result<()>> {
+        let mut outcome = Poll::Pending;
+        self.running.retain_mut(|running| {
+            let Poll::Ready(stepped) = running.result.poll_unpin(context) else { return true };
+            stepped.iter().for_each(|stepped| self.spending.add(running.view, stepped.time));
+            let is_own = |stepped: &&Stepped| running.scanner.is_none() || stepped.scanner.is_none();
+            let own_scan = stepped.as_ref().ok().filter(is_own).filter(|_| running.is_scan);
+            self.processor.spend(own_scan.map_or(0, |stepped| stepped.time.as_micros() as i64));
+            if !matches!(outcome, Poll::Ready(Err(_))) {
+                outcome = Poll::Ready(running.finish(views, stepped));
+            }
+            false
+        });
+        outcome
+    }
+
+    /// Whether a barrier now would end a stage, or make room for more steps.
+    pub fn wants_barrier(&self, views: &Views, state: &State) -> bool {
+        let ends_stage = |view: &View| {
+            view.build.as_ref().is_some_and(|build| !build.was_done && build.is_scanned())
+                && view.has_seen(state, self.lags.sealed())
+        };
+        views.values().any(ends_stage) || output_bytes(views) >= self.flush_bytes
+    }
+
+    /// The threads' worth of time that scans may take. Twice as many steps run, as none is started during an epoch.
+    fn threads(&self) -> f64 {
+        self.host.threads as f64 * (self.allowance.share / SHARE_OF_ALL_THREADS).min(1.0)
+    }
+
+    fn busy(&self, at: Option<&String>) -> f64 {
+        self.running.iter().filter(|running| running.scanner.as_ref() == at).count() as f64
+    }
+
+    /// A scanner with room for a step. No more run than fit in memory, as all their output comes here.
+    fn idle_scanner(&self) -> Option<Scanner> {
+        let part = 2.0 * self.allowance.share / self.owners as f64;
+        let has_room = |scanner: &&Scanner| self.busy(Some(&scanner.name)) < scanner.threads as f64 * part;
+        self.allowance.scanners.iter().find(has_room).filter(|_| self.running.len() < MOST_STEPS).cloned()
+    }
+
+    /// The partitions that trail most, if they have to catch up. With nothing left to scan, any change is reason enough.
+    fn catch_up(&self, view: &View, state: &State) -> Option<Choice> {
+        let build = view.build.as_ref().filter(|build| build.hopeless.is_none())?;
+        let is_scanning = build.backfills.values().flat_map(Backfill::free).any(|(_, it)| !it.uncovered.is_empty());
+        let due = if is_scanning { self.lags.ripe() } else { self.lags.sealed() };
+        let behind = build.backfills.iter().filter_map(|(&index, backfill)| {
+            let needed = view.graph.flows[index].needed_epoch(state, due);
+            let behind = backfill.free().filter(|(_, progress)| progress.epoch < needed);
+            let mut behind: Vec<_> = behind.map(|(partition, progress)| (progress.epoch, partition)).collect();
+            behind.sort();
+            Some((behind.first()?.0, index, behind))
+        });
+        let (epoch, flow, behind) = behind.min()?;
+        let inputs = view.graph.flows[flow].inputs.iter();
+        let rows = inputs.map(|&input| state.changes_since(input, epoch).stored_rows()).sum();
+        let partitions = partitions_with(self.host.tuning.step_rows, rows, &build.backfills[&flow]);
+        Some(Choice { flow, partitions: behind.into_iter().map(|(_, it)| it).take(partitions).collect(), max_rows: 0 })
+    }
+
+    /// The next partitions to scan, if the view's rate limit allows any rows.
+    fn scan(&self, view: &View, state: &State) -> Option<Choice> {
+        let build = view.build.as_ref().filter(|build| !build.pace.is_paused() && build.hopeless.is_none())?;
+        build.backfills.iter().find_map(|(&index, backfill)| {
+            let flow = &view.graph.flows[index];
+            let allowance = if flow.upstream().is_some() { build.pace.allowance() } else { usize::MAX };
+            let all_rows = state.trace(flow.inputs[0]).stored_rows();
+            let unscanned = || backfill.free().filter(|(_, progress)| !progress.uncovered.is_empty());
+            // Large steps add up more rows before they send them. They shrink toward the end, to keep all threads busy.
+            let rows_left = all_rows as usize * unscanned().count() / backfill.progress().len().max(1);
+            let Tuning { step_rows, batch_rows, .. } = self.host.tuning;
+            let max_rows = (rows_left / (2 * self.host.threads)).max(2 * batch_rows).min(step_rows).min(allowance);
+            let count = partitions_with(max_rows, all_rows, backfill);
+            let partitions: BTreeSet<_> = unscanned().map(|(partition, _)| partition).take(count).collect();
+            (max_rows > 0 && !partitions.is_empty()).then_some(Choice { flow: index, partitions, max_rows })
+        })
+    }
+
+    fn start(&mut self, id: RelationId, view: &mut View, choice: Choice, state: &State, scanner: Option<Scanner>) {
+        let Choice { flow, partitions, max_rows } = choice;
+        let (ticket, is_scan, tuning) = (self.next_ticket, max_rows > 0, self.host.tuning);
+        (self.next_ticket, self.turn) = (ticket + 1, id);
+        let build = view.build.as_mut().expect("an unfinished view");
+        let backfill = build.backfills.get_mut(&flow).expect("an attached flow");
+        let is_chosen = |partition| partitions.contains(&partition);
+        let step = Step::new(view.graph.flows[flow].clone(), backfill, is_chosen, state, self.ownership.clone());
+        backfill.claim(ticket, self.lags.sealed(), partitions);
+
+        let reserved = step.flow.upstream().map(|_| max_rows);
+        build.pace.spend(reserved.unwrap_or(0) as i64);
+        let max_pairs = tuning.max_pairs.max(MAX_FAN_OUT * step.inputs.iter().map(Trace::stored_rows).sum::<u64>());
+        let step = Step {
+            max_rows,
+            page_rows: backfill.page_rows.min(tuning.batch_rows),
+            pairs_left: max_pairs.saturating_sub(if is_scan { backfill.pairs } else { 0 }),
+            upkeep: build.upkeep.clone(),
+            ..step
+        };
+        let other = self.other.clone().filter(|_| is_scan && build.placement == Placement::Other);
+        let (host, other) = (self.host.clone(), scanner.clone().or(other).map(|other| (self.caller.clone(), other)));
+        let result = run_on(&self.host.background, async move { step_at(&host, step, other).await }).boxed();
+        let scanner = scanner.map(|scanner| scanner.name);
+        self.running.push(Running { view: id, flow, ticket, scanner, reserved, is_scan, result });
+    }
+}
+
+impl Running {
+    fn backfill<'a>(&self, views: &'a mut Views) -> Option<&'a mut Backfill> {
+        views.get_mut(&self.view)?.build.as_mut()?.backfills.get_mut(&self.flow)
+    }
+
+    fn finish(&self, views: &mut Views, stepped: Result<Stepped>) -> Result<()> {
+        let Some(build) = views.get_mut(&self.view).and_then(|view| view.build.as_mut()) else { return Ok(()) };
+        let backfill = build.backfills.get_mut(&self.flow).filter(|backfill| backfill.awaits(self.ticket));
+        match (backfill, stepped) {
+            (None, _) => {}
+            (Some(_), Err(error)) if error.state == SqlState::REFUSED || error.is_damage() => {
+                build.hopeless = Some(error.message)
+            }
+            (Some(_), Err(error)) => return Err(error),
+            (Some(backfill), Ok(stepped)) => {
+                let rows: u64 = stepped.reached.iter().map(|(.., rows)| rows).sum();
+                build.pace.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
+                backfill.finish(self.ticket, stepped);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// About how many of a backfill's partitions have `rows` out of `all_rows`; one at least.
+fn partitions_with(rows: usize, all_rows: u64, backfill: &Backfill) -> usize {
+    (rows * backfill.progress().len() / all_rows.max(1) as usize).max(1)
+}
+
+fn unfinished(views: &Views) -> impl Iterator<Item = RelationId> {
+    views.iter().filter(|(_, view)| view.build.is_some()).map(|(id, _)| *id)
+}
+
+fn unflushed_bytes(views: &Views, state: &State) -> u64 {
+    unfinished(views).map(|view| state.unflushed_bytes_of(view)).sum()
+}
+
+fn output_bytes(views: &Views) -> u64 {
+    views.values().flat_map(View::backfills).map(|(_, backfill)| backfill.output_bytes()).sum()
+}

@@ -1,0 +1,139 @@
+//! `pg_catalog`'s relations and functions, and the types that show an OID as a name.
+
+use datafusion::sql::sqlparser::ast::DataType;
+use seamline_core::{Catalog, Error, Result, SqlState};
+
+use super::signature::Signature;
+use super::sql_type;
+use crate::bind::Binder;
+use crate::bind::query::Table;
+use crate::error::{UNDEFINED_OBJECT, UNDEFINED_SCHEMA, unmaintainable};
+use crate::introspect::definition::quote;
+use crate::introspect::pg_catalog::names::{self, Entries};
+use crate::parse::{fold, reparse};
+use crate::scalar::{Arrays, Function, Scalar, Strings};
+use crate::value::{Object, Type, array};
+
+const FORMAT_TYPE: &str = "CASE WHEN b >= 4 AND a = 1700 THEN format('numeric(%s,%s)', (b - 4) / 65536, (b - 4) % 65536) \
+    WHEN b >= 4 AND a = 1043 THEN format('character varying(%s)', b - 4) ELSE a::regtype::text END";
+const SIZE_PRETTY: &str = "CASE WHEN abs(a) < 10240 THEN a || ' bytes' \
+    WHEN abs(a) < 20479 * 2^9 THEN round(a / 1024.0) || ' kB' WHEN abs(a) < 20479 * 2^19 THEN round(a / 1048576.0) || ' MB' \
+    WHEN abs(a) < 20479 * 2^29 THEN round(a / 1073741824.0) || ' GB' ELSE round(a / 1099511627776.0) || ' TB' END";
+
+/// Those that ask about something that Seamline has none of give NULL.
+pub fn signatures(name: &str) -> Vec<Signature> {
+    use Type::{BigInt, Boolean, Int, Text};
+    const OID: Type = Type::OID;
+    const RELATION: Type = Type::Oid(Object::Relation);
+    let sql = |choices: &[&[Type]], body| choices.iter().map(|takes| Signature::sql(takes, body)).collect();
+    let none = |choices: &[&[Type]]| sql(choices, "NULL::text");
+    let or_pretty =
+        |entries, body| vec![Signature::lookup(&[OID], Text, entries), Signature::sql(&[OID, Boolean], body)];
+    match name {
+        "format_type" => sql(&[&[OID, Int]], FORMAT_TYPE),
+        "pg_get_userbyid" => vec![Signature::lookup(&[OID], Text, names::role)],
+        "pg_table_is_visible" => vec![Signature::lookup(&[OID], Boolean, names::is_visible)],
+        "pg_type_is_visible" | "pg_function_is_visible" | "pg_collation_is_visible" => sql(&[&[OID]], "true"),
+        "pg_get_constraintdef" => or_pretty(names::constraint_definition, "pg_get_constraintdef(a)"),
+        "pg_get_viewdef" => {
+            let by_name = sql(&[&[Text], &[Text, Boolean]], "pg_get_viewdef(a::regclass)");
+            [or_pretty(names::view_definition, "pg_get_viewdef(a)"), by_name].into_iter().flatten().collect()
+        }
+        "pg_get_indexdef" => vec![
+            Signature::lookup(&[OID, Int, Boolean], Text, names::index_definition),
+            Signature::sql(&[OID], "pg_get_indexdef(a, 0, false)"),
+        ],
+        // Expressions are kept as text.
+        "pg_get_expr" => sql(&[&[Text, OID], &[Text, OID, Boolean]], "a"),
+        "obj_description" | "shobj_description" => none(&[&[OID], &[OID, Text]]),
+        "col_description" => none(&[&[OID, Int]]),
+        "pg_get_serial_sequence" => none(&[&[Text, Text]]),
+        "pg_get_ruledef"
+        | "pg_get_triggerdef"
+        | "pg_get_partkeydef"
+        | "pg_get_statisticsobjdef_columns"
+        | "pg_get_function_result"
+        | "pg_get_function_arguments" => none(&[&[OID], &[OID, Boolean]]),
+        "pg_relation_is_publishable" => sql(&[&[RELATION]], "false"),
+        "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_database_size" => {
+            sql(&[&[OID], &[Text]], "NULL::bigint")
+        }
+        "pg_size_pretty" => sql(&[&[BigInt]], SIZE_PRETTY),
+        "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8' END"),
+        "pg_is_in_recovery" => sql(&[&[]], "false"),
+        "current_schemas" => sql(&[&[Boolean]], "CASE WHEN a THEN '{pg_catalog,public}' ELSE '{public}'::text[] END"),
+        _ => Vec::new(),
+    }
+}
+
+fn undefined(kind: Object, name: &str) -> Error {
+    let (state, noun) = match kind {
+        Object::Relation => (SqlState::UNDEFINED_RELATION, "relation"),
+        Object::Schema => (UNDEFINED_SCHEMA, "schema"),
+        _ => (UNDEFINED_OBJECT, "object"),
+    };
+    state.error(format!("{noun} \"{name}\" does not exist"))
+}
+
+impl Binder<'_> {
+    /// The result that `entries` lists for these arguments, as text; or NULL.
+    pub(in crate::bind) fn lookup(
+        &self,
+        arguments: Vec<Scalar>,
+        entries: impl Fn(&Catalog) -> Entries,
+    ) -> Result<Scalar> {
+        if self.in_view {
+            return Err(unmaintainable("a function of the catalog"));
+        }
+        let text = |text: &str| Scalar::literal(Type::Text, text);
+        let words = [text(" ")].into_iter().chain(arguments.into_iter().map(|argument| argument.cast(Type::Text)));
+        let key = Scalar::call(Function::Strings(Strings::Join), words.collect(), Type::Text);
+        let pairs =
+            array::join(entries(self.context.catalog).into_iter().flat_map(|(key, value)| [Some(key), Some(value)]));
+        Ok(Scalar::call(Function::Arrays(Arrays::Lookup), vec![key, text(&pairs)], Type::Text))
+    }
+
+    /// An OID as its object's name, or as a number if there is no such object.
+    pub(in crate::bind) fn name_of(&self, kind: Object, oid: Scalar) -> Result<Scalar> {
+        Ok(self.lookup(vec![oid.clone()], |catalog| names::shown(kind, catalog))?.or_else(oid.cast(Type::Text)))
+    }
+
+    /// The OID of the object that a text names, or NULL.
+    pub(in crate::bind) fn find_object(&self, kind: Object, mut name: Scalar) -> Result<Scalar> {
+        if let Some(Some(written)) = name.as_literal() {
+            let normal = match kind {
+                Object::Type => reparse(written, |parser| parser.parse_data_type())
+                    .and_then(|ty: DataType| sql_type(&ty))
+                    .map(|ty| ty.unbounded().to_string()),
+                _ => reparse(written, |parser| parser.parse_object_name(false)).map(|name| {
+                    Vec::from_iter(name.0.iter().filter_map(|part| Some(quote(&fold(part.as_ident()?))))).join(".")
+                }),
+            };
+            name = normal.map_or(name, |normal| Scalar::literal(Type::Text, normal));
+        }
+        Ok(self.lookup(vec![name], |catalog| names::written(kind, catalog))?.cast(Type::Oid(kind)))
+    }
+
+    /// The OID that a text gives, by a name or as a number.
+    pub(in crate::bind) fn object(&self, kind: Object, name: Scalar) -> Result<Scalar> {
+        let oid = self.find_object(kind, name.clone())?.or_else(name.clone().cast(Type::Oid(kind)));
+        match name.as_literal() {
+            Some(Some(name)) if oid.constant().is_err() => Err(undefined(kind, name)),
+            _ => Ok(oid),
+        }
+    }
+
+    /// A query's result with names in place of such OIDs. Only the binder knows the catalog, so they leave as text.
+    pub(in crate::bind) fn with_names(&mut self, table: Table) -> Result<Table> {
+        let is_named = |ty| matches!(ty, Type::Oid(kind) if kind != Object::Any);
+        if !table.columns.iter().any(|column| is_named(column.var.ty)) {
+            return Ok(table);
+        }
+        let columns = table.columns.into_iter().map(|column| {
+            let ty = if is_named(column.var.ty) { Type::Text } else { column.var.ty };
+            Ok((column.name, self.convert(Scalar::from(column.var).into(), ty)?.into()))
+        });
+        let columns = columns.collect::<Result<_>>()?;
+        self.table(table.rel, columns)
+    }
+}

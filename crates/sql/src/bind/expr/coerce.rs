@@ -1,0 +1,209 @@
+//! Which types convert to which, and what type an expression of several gets.
+
+use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::Result;
+
+use crate::bind::Binder;
+use crate::error::{CANNOT_COERCE, TYPE_MISMATCH};
+use crate::scalar::{Function, Scalar, Strings};
+use crate::value::{Object, Type};
+
+/// An expression, which may still be waiting for its context to give it a type.
+#[derive(Clone)]
+pub enum Value {
+    Typed(Scalar),
+    Null,
+    Quoted(String, Location),
+    Parameter(usize),
+}
+
+impl From<Scalar> for Value {
+    fn from(scalar: Scalar) -> Self {
+        Self::Typed(scalar)
+    }
+}
+
+impl Value {
+    pub fn ty(&self) -> Option<Type> {
+        match self {
+            Self::Typed(scalar) => Some(scalar.ty),
+            _ => None,
+        }
+    }
+
+    pub fn type_name(&self) -> String {
+        self.ty().map_or("unknown".into(), |ty| ty.unbounded().to_string())
+    }
+
+    /// As it is where nothing asks for a type.
+    pub fn settle(self) -> Scalar {
+        match self {
+            Self::Typed(scalar) => scalar,
+            Self::Quoted(text, _) => Scalar::literal(Type::Text, text),
+            Self::Null | Self::Parameter(_) => Scalar::null(Type::Text),
+        }
+    }
+}
+
+/// Types convert within their family; unasked, only to one of a higher rank.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Family {
+    Number,
+    Text,
+    Time,
+    Oid,
+    Alone(Type),
+}
+
+pub fn rank(ty: Type) -> (Family, u8) {
+    match ty {
+        Type::SmallInt => (Family::Number, 0),
+        Type::Int => (Family::Number, 1),
+        Type::BigInt => (Family::Number, 2),
+        Type::Numeric | Type::Decimal { .. } => (Family::Number, 3),
+        Type::Real => (Family::Number, 4),
+        Type::Double => (Family::Number, 5),
+        Type::Text | Type::Varchar(_) => (Family::Text, 0),
+        Type::Date => (Family::Time, 0),
+        Type::Timestamp => (Family::Time, 1),
+        Type::TimestampTz => (Family::Time, 2),
+        Type::Oid(_) => (Family::Oid, 0),
+        _ => (Family::Alone(ty), 0),
+    }
+}
+
+pub fn is_implicit(from: Type, to: Type) -> bool {
+    match (from.element(), to) {
+        (Some(from), Type::Array(to)) => is_implicit(from, to.ty()),
+        (_, Type::Oid(_)) if from.is_integer() => true,
+        _ => rank(from).0 == rank(to).0 && rank(from).1 <= rank(to).1,
+    }
+}
+
+/// Whether it converts when it is stored in a column.
+fn is_assignable(from: Type, to: Type) -> bool {
+    match (from, to) {
+        (Type::Array(from) | Type::Vector(from), Type::Array(to)) => is_assignable(from.ty(), to.ty()),
+        (Type::Json | Type::Jsonb, Type::Json | Type::Jsonb) | (Type::Oid(_), Type::Int | Type::BigInt) => true,
+        _ => rank(from).0 == rank(to).0 || to.is_text() || is_implicit(from, to),
+    }
+}
+
+fn is_castable(from: Type, to: Type) -> bool {
+    match (from, to) {
+        (Type::Array(from) | Type::Vector(from), Type::Array(to)) => is_castable(from.ty(), to.ty()),
+        (Type::Boolean, Type::Int) | (Type::Int | Type::Jsonb, Type::Boolean) => true,
+        _ => is_assignable(from, to) || from.is_text() || from == Type::Jsonb && to.is_number(),
+    }
+}
+
+/// The type that holds the values of both, each with the digits that it shows.
+pub fn wider(a: Type, b: Type) -> Option<Type> {
+    match (a, b) {
+        (Type::Oid(_), other) | (other, Type::Oid(_)) if a != b => {
+            return is_implicit(other, Type::OID).then_some(Type::OID);
+        }
+        _ if let Some((a, b)) = a.element().zip(b.element()) => return wider(a, b)?.array().ok(),
+        _ => {}
+    }
+    let higher = if rank(b).1 > rank(a).1 { b } else { a };
+    (rank(a).0 == rank(b).0).then(|| match (a.digits(), b.digits()) {
+        _ if a == b || higher.is_integer() => higher,
+        (Some(a), Some(b)) if a.1 == b.1 => Type::inferred(a.0.max(b.0), a.1),
+        _ => higher.unbounded(),
+    })
+}
+
+/// The type of the branches of a `construct`, such as `CASE` or `UNION`.
+pub fn common_type<'a>(values: impl IntoIterator<Item = &'a Value>, construct: &str) -> Result<Type> {
+    let (mut common, mut has_text, mut has_null) = (None::<Type>, false, false);
+    for value in values {
+        match (value, common) {
+            (Value::Null, _) => has_null = true,
+            (Value::Quoted(..) | Value::Parameter(_), _) => has_text = true,
+            (Value::Typed(scalar), None) => common = Some(scalar.ty),
+            (Value::Typed(scalar), Some(ty)) => {
+                let names = (ty.unbounded(), scalar.ty.unbounded());
+                let mismatch =
+                    || TYPE_MISMATCH.error(format!("{construct} types {} and {} cannot be matched", names.0, names.1));
+                common = Some(wider(ty, scalar.ty).ok_or_else(mismatch)?);
+            }
+        }
+    }
+    Ok(match common.unwrap_or(Type::Text) {
+        Type::Decimal { precision, scale, .. } if has_null && !has_text => Type::inferred(precision, scale),
+        ty if has_text || has_null => ty.unbounded(),
+        ty => ty,
+    })
+}
+
+impl Binder<'_> {
+    /// Converts to a type that the caller has found fit.
+    pub(in crate::bind) fn convert(&mut self, value: Value, to: Type) -> Result<Scalar> {
+        match (value.ty(), to) {
+            (None | Some(Type::Text | Type::Varchar(_)), Type::Oid(kind)) if kind != Object::Any => {
+                let name = self.convert(value, Type::Text)?;
+                return self.object(kind, name);
+            }
+            (Some(Type::Oid(kind)), _) if kind != Object::Any && to.is_text() => {
+                return Ok(self.name_of(kind, value.settle())?.cast(to));
+            }
+            _ => {}
+        }
+        Ok(match value {
+            Value::Null => Scalar::null(to),
+            Value::Parameter(index) => {
+                self.parameters[index].ty.get_or_insert(to.unbounded());
+                Scalar::null(to)
+            }
+            Value::Quoted(text, at) => {
+                Scalar::of_value(to, &to.parse([Some(text.as_str())]).map_err(|(_, error)| self.at(at, error))?)
+            }
+            Value::Typed(scalar) if to.is_text() && !scalar.ty.is_text() => scalar.cast(Type::Text).cast(to),
+            Value::Typed(scalar) => scalar.cast(to),
+        })
+    }
+
+    /// Converts all to their common type.
+    pub(in crate::bind) fn unify(&mut self, values: Vec<Value>, construct: &str) -> Result<Vec<Scalar>> {
+        let ty = common_type(&values, construct)?;
+        values.into_iter().map(|value| self.convert(value, ty)).collect()
+    }
+
+    /// Converts as when storing into a column, or names the type that can't be.
+    pub(in crate::bind) fn assign(
+        &mut self,
+        value: Value,
+        to: Type,
+        mismatch: impl FnOnce(String) -> String,
+    ) -> Result<Scalar> {
+        match value.ty() {
+            Some(from) if !is_assignable(from, to) => Err(TYPE_MISMATCH.error(mismatch(value.type_name()))),
+            _ => self.convert(value, to),
+        }
+    }
+
+    /// Converts as `CAST` does.
+    pub(in crate::bind) fn cast(&mut self, value: Value, to: Type) -> Result<Scalar> {
+        if let Type::Varchar(Some(length)) = to {
+            let text = self.convert(value, Type::Varchar(None))?.cast(Type::Text);
+            return Ok(Scalar::call(
+                Function::Strings(Strings::Left),
+                vec![text, Scalar::literal(Type::Int, length)],
+                Type::Text,
+            )
+            .cast(to));
+        }
+        if value.ty().is_some_and(|from| !is_castable(from, to)) {
+            return Err(CANNOT_COERCE.error(format!("cannot cast type {} to {}", value.type_name(), to.unbounded())));
+        }
+        self.convert(value, to)
+    }
+
+    /// An expression that must be a boolean, as the argument of `construct`.
+    pub(in crate::bind) fn condition(&mut self, expr: &Expr, construct: &str) -> Result<Scalar> {
+        let value = self.expr(expr)?;
+        self.assign(value, Type::Boolean, |ty| format!("argument of {construct} must be type boolean, not type {ty}"))
+    }
+}

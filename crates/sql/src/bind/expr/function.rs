@@ -1,0 +1,239 @@
+//! Function calls, and the functions that no fixed signature describes.
+
+use arrow::array::TimestampMicrosecondArray;
+use datafusion::sql::sqlparser::ast::{
+    self, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    OrderByExpr,
+};
+use seamline_core::Result;
+
+use super::aggregate::is_aggregate;
+use super::coerce::Value;
+use super::library::signatures;
+use super::operator::compute;
+use super::signature::undefined;
+use super::window::is_window_function;
+use crate::bind::Binder;
+use crate::error::{UNDEFINED_OBJECT, refuse, unmaintainable, unsupported};
+use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
+use crate::value::{Type, time};
+
+/// Functions whose value depends on more than their arguments.
+const CHANGING: &str = "clock_timestamp current_catalog current_database current_date current_epoch current_role \
+    current_schema current_setting current_time current_timestamp current_user gen_random_uuid localtime localtimestamp now \
+    random session_user statement_timestamp timeofday transaction_timestamp user version";
+
+/// The better known of PostgreSQL's functions that we lack, and the beginnings of whole families of them.
+const MISSING: &str = "array* bit_* corr cosh covar_* cot current_* factorial has_* json* localtime make_* mode nextval \
+    percentile_* pg_* regexp_* regr_* row row_to_json set_config sha* sinh tanh timeofday to_* txid_*";
+
+/// A call's parts.
+pub struct Call<'a> {
+    pub name: String,
+    pub arguments: Vec<&'a Expr>,
+    pub star: bool,
+    pub distinct: bool,
+    pub order: &'a [OrderByExpr],
+    pub filter: Option<&'a Expr>,
+}
+
+pub fn arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
+    let arguments = list.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
+        _ => Err(unsupported("a named argument, or a whole row as one,")),
+    });
+    arguments.collect()
+}
+
+impl Binder<'_> {
+    pub(in crate::bind) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
+        let (schema, name, at) = self.qualified(&function.name)?;
+        let name =
+            schema.filter(|schema| schema != "pg_catalog").map_or(name.clone(), |schema| format!("{schema}.{name}"));
+        self.call(name, function).map_err(|error| self.at(at, error))
+    }
+
+    fn call(&mut self, name: String, function: &ast::Function) -> Result<Scalar> {
+        refuse([
+            (!function.within_group.is_empty(), &format!("{name} WITHIN GROUP")),
+            (function.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
+            (!matches!(function.parameters, FunctionArguments::None), "a second list of arguments"),
+        ])?;
+        if let FunctionArguments::Subquery(query) = &function.args {
+            refuse([(name != "array", "a subquery without parentheses of its own")])?;
+            return self.array_subquery(query);
+        }
+        let mut call = Call {
+            name,
+            arguments: Vec::new(),
+            star: false,
+            distinct: false,
+            order: &[],
+            filter: function.filter.as_deref(),
+        };
+        if let FunctionArguments::List(list) = &function.args {
+            call.star = matches!(list.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
+            call.arguments = if call.star { Vec::new() } else { arguments(&list.args)? };
+            call.distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+            call.order = match list.clauses.as_slice() {
+                [] => &[],
+                [FunctionArgumentClause::OrderBy(order)] => order,
+                _ => return Err(unsupported("this clause among a function's arguments")),
+            };
+        }
+        let (name, wrong_kind) = (&call.name, seamline_core::SqlState::WRONG_KIND);
+        match &function.over {
+            Some(over) if is_aggregate(name) || is_window_function(name) => self.window_function(&call, over),
+            None if name == "grouping" => self.grouping_bits(&call),
+            None if is_aggregate(name) => self.aggregate(&call),
+            None if is_window_function(name) => {
+                Err(wrong_kind.error(format!("window function {name} requires an OVER clause")))
+            }
+            over => {
+                let arguments = self.exprs(call.arguments)?;
+                let value = match self.set_in_list(name, &arguments)? {
+                    Some(column) => column,
+                    None => self.plain_function(name, arguments)?,
+                };
+                if over.is_some() || call.star || call.distinct || call.filter.is_some() || !call.order.is_empty() {
+                    return Err(wrong_kind.error(format!("{name} is not an aggregate function")));
+                }
+                Ok(value)
+            }
+        }
+    }
+
+    pub(in crate::bind) fn plain_function(&mut self, name: &str, mut arguments: Vec<Value>) -> Result<Scalar> {
+        if CHANGING.split_whitespace().any(|changing| changing == name) {
+            return self.changing(name, arguments);
+        }
+        if let Some(value) = self.array_function(name, &arguments)?.or(self.json_function(name, &arguments)?) {
+            return Ok(value);
+        }
+        let text = |text: &str| Scalar::literal(Type::Text, text);
+        match (name, arguments.as_slice()) {
+            ("coalesce" | "greatest" | "least", [_, ..]) => {
+                let values = self.unify(arguments, &name.to_ascii_uppercase())?;
+                let function = match name {
+                    "coalesce" => Function::Coalesce,
+                    "greatest" => Function::Greatest,
+                    _ => Function::Least,
+                };
+                let ty = values[0].ty;
+                Ok(Scalar::call(function, values, ty))
+            }
+            ("nullif", [value, other]) => {
+                let equal = self.compare(Comparison::Equal, value.clone(), other.clone())?;
+                // It is the first value as the comparison saw it, and integers and floats compare as they are.
+                let ty = match (value.ty(), other.ty()) {
+                    (Some(own), Some(other)) if other.is_float() && !own.is_float() => Type::Double,
+                    (Some(own), Some(other)) if own.is_integer() && !other.is_integer() => Type::Numeric,
+                    (Some(own), _) if !own.is_text() => own,
+                    (_, other) => other.filter(|ty| !ty.is_text()).map_or(Type::Text, Type::unbounded),
+                };
+                Ok(equal.choose(Scalar::null(ty), self.convert(value.clone(), ty)?))
+            }
+            ("concat" | "format", [_, ..]) | ("concat_ws", [_, _, ..]) => {
+                // Unlike a cast, these print a boolean as one letter.
+                let parts = arguments.into_iter().map(|part| match part.settle() {
+                    part if part.ty == Type::Boolean => {
+                        self.resolve("left", vec![part.cast(Type::Text).into(), Scalar::literal(Type::Int, 1).into()])
+                    }
+                    part => self.convert(part.into(), Type::Text),
+                });
+                let parts = (name == "concat").then(|| Ok(text(""))).into_iter().chain(parts).collect::<Result<_>>()?;
+                let function = if name == "format" {
+                    Function::Templates(Templates::Format)
+                } else {
+                    Function::Strings(Strings::Join)
+                };
+                Ok(Scalar::call(function, parts, Type::Text))
+            }
+            ("num_nulls" | "num_nonnulls", [_, ..]) => {
+                let counts = |value: Value| {
+                    value.settle().is_null().compare(Comparison::Equal, Scalar::boolean(name == "num_nulls"))
+                };
+                let ones = arguments.into_iter().map(|value| counts(value).cast(Type::Int));
+                Ok(ones.reduce(|sum, one| compute(Arithmetic::Add, sum, one)).expect("an argument"))
+            }
+            ("age", [then]) => {
+                let today = self.changing("current_date", Vec::new())?.cast(Type::Timestamp);
+                self.resolve(name, vec![today.into(), then.clone()])
+            }
+            ("to_regclass" | "to_regtype" | "to_regnamespace", [written]) => {
+                let (written, Type::Oid(kind)) = (self.convert(written.clone(), Type::Text)?, Type::named(&name[3..])?)
+                else {
+                    unreachable!("a kind of OID")
+                };
+                self.find_object(kind, written)
+            }
+            ("mod", [left, right]) => self.operator(name, left.clone(), right.clone()),
+            ("pi", []) => Ok(Scalar::literal(Type::Double, std::f64::consts::PI)),
+            ("pg_typeof", [value]) => Ok(text(&value.type_name())),
+            ("date_part", [field, value]) => {
+                let value = if value.ty() == Some(Type::Date) {
+                    value.clone().settle().cast(Type::Timestamp).into()
+                } else {
+                    value.clone()
+                };
+                Ok(self.resolve("extract", vec![value, field.clone()])?.cast(Type::Double))
+            }
+            ("date" | "text" | "bool" | "int2" | "int4" | "int8" | "float4" | "float8", [_]) => {
+                self.cast(arguments.remove(0), Type::named(name)?)
+            }
+            _ if signatures(name).is_empty() && is_missing(name) => Err(unsupported(format!("function {name}()"))),
+            _ => self.resolve(name, arguments),
+        }
+    }
+
+    /// Those that hold for a whole statement become literals.
+    fn changing(&mut self, name: &str, arguments: Vec<Value>) -> Result<Scalar> {
+        let text = |text: &str| Scalar::literal(Type::Text, text);
+        let literal = |time| {
+            let time = TimestampMicrosecondArray::from(vec![time::timestamp_of(time)]);
+            Scalar::literal(Type::TimestampTz, Type::TimestampTz.to_text(&time, 0).unwrap_or_default())
+        };
+        let now = |binder: &mut Self| if binder.in_view { binder.clock() } else { literal(binder.now) };
+        let setting = self.context.setting;
+        Ok(match (name, arguments.as_slice()) {
+            ("now" | "current_timestamp" | "transaction_timestamp", []) => now(self),
+            ("localtimestamp", []) => now(self).cast(Type::Timestamp),
+            ("current_date", []) => now(self).cast(Type::Date),
+            _ if self.in_view => return Err(unmaintainable(format!("the non-immutable function {name}()"))),
+            ("statement_timestamp" | "clock_timestamp", []) => literal(self.context.now),
+            ("random", []) => Scalar::call(Function::Random, Vec::new(), Type::Double),
+            ("gen_random_uuid", []) => Scalar::call(Function::Random, Vec::new(), Type::Uuid),
+            ("current_epoch", []) => Scalar::literal(Type::BigInt, self.context.epoch),
+            ("version", []) => text(concat!("PostgreSQL 15.0 (Seamline ", env!("CARGO_PKG_VERSION"), ")")),
+            ("current_database" | "current_catalog", []) => text("seamline"),
+            ("current_schema", []) => text("public"),
+            ("current_user" | "session_user" | "current_role" | "user", []) => {
+                text(setting("session_authorization").as_deref().unwrap_or("seamline"))
+            }
+            ("current_setting", [name, missing_ok @ ..]) => {
+                let name = self.convert(name.clone(), Type::Text)?;
+                let Some(name) = name.as_literal().ok_or_else(|| unsupported("current_setting of a computed name"))?
+                else {
+                    return Ok(name);
+                };
+                match setting(&name.to_ascii_lowercase()) {
+                    Some(value) => text(&value),
+                    None if matches!(missing_ok, [Value::Typed(ok)] if *ok == Scalar::boolean(true)) => {
+                        Scalar::null(Type::Text)
+                    }
+                    None => {
+                        return Err(UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\"")));
+                    }
+                }
+            }
+            _ if is_missing(name) => return Err(unsupported(format!("function {name}()"))),
+            _ => return Err(undefined(name, &arguments)),
+        })
+    }
+}
+
+fn is_missing(name: &str) -> bool {
+    MISSING
+        .split_whitespace()
+        .any(|entry| entry.strip_suffix('*').map_or(entry == name, |start| name.starts_with(start)))
+}

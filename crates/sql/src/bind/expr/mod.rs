@@ -1,0 +1,421 @@
+//! Expressions, by their syntax.
+
+pub mod aggregate;
+pub mod array;
+pub mod catalog;
+pub mod coerce;
+pub mod function;
+pub mod library;
+pub mod operator;
+pub mod resolve;
+pub mod signature;
+pub mod subquery;
+pub mod window;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Ident, TrimWhereField,
+    UnaryOperator,
+};
+use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::{Result, SqlState};
+
+use self::coerce::Value;
+use self::operator::as_comparison;
+use self::signature::undefined;
+use super::{Binder, Parameter, bounded_value};
+use crate::error::{AMBIGUOUS_COLUMN, SYNTAX_ERROR, UNDEFINED_COLUMN, UNDEFINED_PARAMETER, unsupported};
+use crate::parse::{fold, is_reserved};
+use crate::scalar::{Comparison, Function, Scalar};
+use crate::value::{Numeric, Type};
+
+pub fn sql_type(written: &DataType) -> Result<Type> {
+    Type::named(&written.to_string().to_ascii_lowercase())
+}
+
+pub fn unnest(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+fn negate_if(negated: bool, test: Scalar) -> Scalar {
+    if negated { test.not() } else { test }
+}
+
+/// A number has the first of `integer`, `bigint` and `numeric` that holds it.
+fn number(text: &str) -> Result<Scalar> {
+    if let Ok(value) = text.parse::<i64>() {
+        return Ok(Scalar::literal(if i32::try_from(value).is_ok() { Type::Int } else { Type::BigInt }, value));
+    }
+    let value = Numeric::parse(text)
+        .ok_or_else(|| SYNTAX_ERROR.error(format!("trailing junk after numeric literal \"{text}\"")))??;
+    let printed = value.to_string();
+    let digits = printed.bytes().filter(u8::is_ascii_digit).count();
+    let ty =
+        u8::try_from(digits).map_or(Type::Numeric, |digits| Type::inferred(digits, value.scale().unwrap_or(0) as u8));
+    Ok(Scalar::literal(ty, printed))
+}
+
+impl Binder<'_> {
+    pub(super) fn expr(&mut self, expr: &Expr) -> Result<Value> {
+        match unnest(expr) {
+            Expr::Value(literal) => self.literal(&literal.value, literal.span.start),
+            expr => self.deeper(|binder| binder.compound(expr).map(Value::from)).and_then(bounded_value),
+        }
+    }
+
+    pub(super) fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<Value>> {
+        exprs.into_iter().map(|expr| self.expr(expr)).collect()
+    }
+
+    /// An expression where nothing asks for a type.
+    pub(super) fn scalar(&mut self, expr: &Expr) -> Result<Scalar> {
+        Ok(self.expr(expr)?.settle())
+    }
+
+    fn literal(&mut self, literal: &ast::Value, at: Location) -> Result<Value> {
+        use ast::Value::*;
+        Ok(match literal {
+            Null => Value::Null,
+            Boolean(value) => Scalar::boolean(*value).into(),
+            Number(text, false) => number(text).map_err(|error| self.at(at, error))?.into(),
+            SingleQuotedString(text) | EscapedStringLiteral(text) | UnicodeStringLiteral(text) => {
+                Value::Quoted(text.clone(), at)
+            }
+            DollarQuotedString(quoted) => Value::Quoted(quoted.value.clone(), at),
+            Placeholder(_) if self.references.is_some() => return Err(unsupported("a parameter in a view")),
+            Placeholder(name) => {
+                let number = name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok()).map(usize::from);
+                let Some(number) =
+                    number.filter(|&number| number > 0 && (self.describing || number <= self.parameters.len()))
+                else {
+                    return Err(self.at(at, UNDEFINED_PARAMETER.error(format!("there is no parameter {name}"))));
+                };
+                self.parameters.resize_with(number.max(self.parameters.len()), || Parameter { ty: None, value: None });
+                match &self.parameters[number - 1] {
+                    Parameter { ty: None, .. } => Value::Parameter(number - 1),
+                    Parameter { ty: Some(ty), value: None } => Scalar::null(*ty).into(),
+                    Parameter { ty: Some(ty), value: Some(value) } => Scalar::literal(*ty, value).into(),
+                }
+            }
+            other => return Err(self.at(at, unsupported(format!("the literal {other}")))),
+        })
+    }
+
+    fn compound(&mut self, expr: &Expr) -> Result<Scalar> {
+        match expr {
+            Expr::Identifier(column) => self.column(None, column),
+            Expr::CompoundIdentifier(parts) if let [.., table, column] = parts.as_slice() => {
+                self.column(Some(table), column)
+            }
+            Expr::Function(call) => self.function(call),
+            Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.connective(expr, op),
+            Expr::BinaryOp { left, op, right } => match as_comparison(op) {
+                Some(comparison) => self.compare_exprs(comparison, left, right),
+                None => {
+                    let (left, right) = (self.expr(left)?, self.expr(right)?);
+                    let symbol = match op {
+                        BinaryOperator::PGCustomBinaryOperator(path) if path.len() == 1 || path[0] == "pg_catalog" => {
+                            path[path.len() - 1].clone()
+                        }
+                        _ => op.to_string(),
+                    };
+                    self.operator(&symbol, left, right)
+                }
+            },
+            Expr::UnaryOp { op, expr } => self.unary(op, expr),
+            Expr::IsNull(value) => Ok(self.scalar(value)?.is_null()),
+            Expr::IsNotNull(value) => Ok(self.scalar(value)?.is_null().not()),
+            Expr::IsTrue(test) | Expr::IsNotTrue(test) => {
+                let test = Scalar::test(Function::IsTrue, vec![self.condition(test, "IS TRUE")?]);
+                Ok(negate_if(matches!(expr, Expr::IsNotTrue(_)), test))
+            }
+            Expr::IsFalse(test) | Expr::IsNotFalse(test) => {
+                let test = Scalar::test(Function::IsTrue, vec![self.condition(test, "IS FALSE")?.not()]);
+                Ok(negate_if(matches!(expr, Expr::IsNotFalse(_)), test))
+            }
+            Expr::IsUnknown(test) => Ok(self.condition(test, "IS UNKNOWN")?.is_null()),
+            Expr::IsNotUnknown(test) => Ok(self.condition(test, "IS NOT UNKNOWN")?.is_null().not()),
+            Expr::IsNotDistinctFrom(left, right) => self.compare_exprs(Comparison::Same, left, right),
+            Expr::IsDistinctFrom(left, right) => Ok(self.compare_exprs(Comparison::Same, left, right)?.not()),
+            Expr::Between { expr, negated, low, high } => {
+                let bounds = vec![
+                    self.compare_exprs(Comparison::AtLeast, expr, low)?,
+                    self.compare_exprs(Comparison::AtMost, expr, high)?,
+                ];
+                Ok(negate_if(*negated, Scalar::test(Function::And, bounds)))
+            }
+            Expr::InList { expr, list, negated } => Ok(negate_if(*negated, self.in_list(expr, list)?)),
+            Expr::InSubquery { expr, subquery, negated } => {
+                Ok(negate_if(*negated, self.any(expr, Comparison::Equal, subquery)?))
+            }
+            Expr::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, right, false),
+            Expr::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),
+            Expr::Exists { subquery, negated } => Ok(negate_if(*negated, self.exists(subquery)?)),
+            Expr::Subquery(query) => self.scalar_subquery(query),
+            Expr::Like { negated, any: false, expr: text, pattern, escape_char }
+            | Expr::ILike { negated, any: false, expr: text, pattern, escape_char } => {
+                let (text, pattern, escape) =
+                    (self.expr(text)?, self.expr(pattern)?, self.exprs(escape_char.as_deref())?.pop());
+                Ok(negate_if(*negated, self.like(text, pattern, escape, matches!(expr, Expr::ILike { .. }))?))
+            }
+            Expr::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
+                let value = match (unnest(expr), sql_type(data_type)) {
+                    (Expr::Array(array), Ok(Type::Array(element))) => {
+                        self.array(&array.elem, Some(element.ty()))?.into()
+                    }
+                    _ => self.expr(expr)?,
+                };
+                self.cast(value, sql_type(data_type)?)
+            }
+            Expr::Array(array) if array.named => self.array(&array.elem, None),
+            Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
+            Expr::TypedString(typed) => {
+                let value = self.literal(&typed.value.value, typed.value.span.start)?;
+                self.cast(value, sql_type(&typed.data_type)?)
+            }
+            Expr::Interval(interval) => self.interval(interval),
+            Expr::AtTimeZone { timestamp, time_zone } => self.named("timezone", [&**time_zone, timestamp]),
+            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                self.named("overlay", [expr, overlay_what, overlay_from].into_iter().chain(overlay_for).map(|it| &**it))
+            }
+            Expr::Collate { expr, collation }
+                if matches!(
+                    collation.to_string().trim_start_matches("pg_catalog."),
+                    "\"C\"" | "\"POSIX\"" | "\"default\"" | "default"
+                ) =>
+            {
+                self.scalar(expr)
+            }
+            Expr::Extract { field, expr, .. } => {
+                let arguments =
+                    vec![self.expr(expr)?, Scalar::literal(Type::Text, field.to_string().trim_matches('\'')).into()];
+                self.resolve("extract", arguments)
+            }
+            Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
+                self.named("ceil", [&**expr])
+            }
+            Expr::Floor { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
+                self.named("floor", [&**expr])
+            }
+            Expr::Position { expr, r#in } => self.named("strpos", [&**r#in, expr]),
+            Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
+                let one = Expr::value(ast::Value::Number("1".into(), false));
+                let start = substring_from.as_deref().or(substring_for.is_some().then_some(&one));
+                self.named(
+                    if *shorthand { "substr" } else { "substring" },
+                    [&**expr].into_iter().chain(start).chain(substring_for.as_deref()),
+                )
+            }
+            Expr::Trim { expr, trim_where, trim_what, trim_characters } => {
+                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+                self.named(trim_function(trim_where), [&**expr].into_iter().chain(characters))
+            }
+            other => Err(unsupported(construct(other))),
+        }
+    }
+
+    fn named<'e>(&mut self, name: &str, arguments: impl IntoIterator<Item = &'e Expr>) -> Result<Scalar> {
+        let arguments = self.exprs(arguments)?;
+        self.resolve(name, arguments)
+    }
+
+    fn column(&mut self, table: Option<&Ident>, column: &Ident) -> Result<Scalar> {
+        let (at, table, name) = (table.unwrap_or(column).span.start, table.map(fold), fold(column));
+        let mut has_table = false;
+        for scope in self.scopes.iter().rev() {
+            let visible =
+                scope.names.iter().filter(|own| if table.is_some() { own.table == table } else { !own.merged });
+            let mut found = visible.inspect(|_| has_table = table.is_some()).filter(|own| own.column == name);
+            match (found.next(), found.next()) {
+                (Some(only), None) => return Ok(only.value.clone()),
+                (Some(_), Some(_)) => {
+                    return Err(
+                        self.at(at, AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous")))
+                    );
+                }
+                _ if has_table => break,
+                _ => {}
+            }
+        }
+        let own =
+            self.scopes.iter().rev().flat_map(|scope| &scope.names).filter(|own| own.table.as_ref() == Some(&name));
+        let own = Vec::from_iter(own.filter(|_| table.is_none()));
+        // The elements of a JSON array go by their alias too.
+        if let [only] = own[..]
+            && only.column == "value"
+            && matches!(only.value.ty, Type::Json | Type::Jsonb | Type::Text)
+        {
+            return Ok(only.value.clone());
+        }
+        let is_table = !own.is_empty();
+        let error = match (table, column.quote_style) {
+            (Some(table), _) if has_table => UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist")),
+            (Some(table), _) => {
+                SqlState::UNDEFINED_RELATION.error(format!("missing FROM-clause entry for table \"{table}\""))
+            }
+            (None, None) if matches!(name.as_str(), "current_schema" | "current_role") => {
+                return self.plain_function(&name, Vec::new());
+            }
+            _ if is_reserved(column) => SYNTAX_ERROR.error(format!("syntax error at or near \"{column}\"")),
+            (None, _) if is_table => unsupported("a whole row as a value"),
+            (None, _) => UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
+        };
+        Err(self.at(at, error))
+    }
+
+    /// A chain of `AND`s or of `OR`s, which may be very long.
+    fn connective(&mut self, mut expr: &Expr, connective: &BinaryOperator) -> Result<Scalar> {
+        let mut operands = Vec::new();
+        while let Expr::BinaryOp { left, op, right } = expr
+            && op == connective
+        {
+            operands.push(&**right);
+            expr = left;
+        }
+        operands.push(expr);
+        let (name, function) =
+            if *connective == BinaryOperator::And { ("AND", Function::And) } else { ("OR", Function::Or) };
+        let tests: Vec<_> =
+            operands.iter().rev().map(|operand| self.condition(operand, name)).collect::<Result<_>>()?;
+        let decisive = Scalar::boolean(function == Function::Or);
+        Ok(if tests.contains(&decisive) && tests.iter().any(Scalar::can_fail) {
+            decisive
+        } else {
+            Scalar::test(function, tests)
+        })
+    }
+
+    fn unary(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Scalar> {
+        match (operator, unnest(operand)) {
+            (UnaryOperator::Not, _) => Ok(self.condition(operand, "NOT")?.not()),
+            (UnaryOperator::Minus, Expr::Value(literal)) if let ast::Value::Number(text, false) = &literal.value => {
+                number(&format!("-{text}"))
+            }
+            // The parser binds `^` tighter than a sign, and PostgreSQL does not.
+            (UnaryOperator::Minus, _) if let Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } = operand => {
+                let (base, exponent) = (self.deeper(|binder| binder.unary(operator, left))?, self.expr(right)?);
+                self.operator("^", base.into(), exponent)
+            }
+            (UnaryOperator::Minus, _) => self.named("-", [operand]),
+            (UnaryOperator::Plus, _) => match self.expr(operand)? {
+                Value::Typed(number) if number.ty.is_number() => Ok(number),
+                other => Err(undefined("+", &[other])),
+            },
+            _ => Err(unsupported(format!("the operator {operator}"))),
+        }
+    }
+
+    /// Compares two values, or two rows of them from left to right.
+    fn compare_exprs(&mut self, comparison: Comparison, left: &Expr, right: &Expr) -> Result<Scalar> {
+        let (Expr::Tuple(left), Expr::Tuple(right)) = (unnest(left), unnest(right)) else {
+            let (left, right) = (self.expr(left)?, self.expr(right)?);
+            return self.compare(comparison, left, right);
+        };
+        if left.len() != right.len() {
+            return Err(SYNTAX_ERROR.error("unequal number of entries in row expressions"));
+        }
+        let pairs = self.exprs(left)?.into_iter().zip(self.exprs(right)?);
+        let pairs: Vec<_> =
+            pairs.map(|(left, right)| self.comparable(comparison, left, right)).collect::<Result<_>>()?;
+        let test = |(left, right): &(Scalar, Scalar), comparison| left.clone().compare(comparison, right.clone());
+        let each = || pairs.iter().map(|pair| test(pair, comparison)).collect();
+        Ok(match comparison {
+            Comparison::Equal | Comparison::Same => Scalar::test(Function::And, each()),
+            Comparison::NotEqual => Scalar::test(Function::Or, each()),
+            _ => {
+                // The first pair that is not equal decides.
+                let (last, others) = pairs.split_last().expect("a row has values");
+                let differs = |pair| Scalar::test(Function::IsTrue, vec![test(pair, Comparison::Equal)]).not();
+                let branches = others.iter().flat_map(|pair| [differs(pair), test(pair, comparison)]);
+                Scalar::test(Function::Case, branches.chain([test(last, comparison)]).collect())
+            }
+        })
+    }
+
+    fn in_list(&mut self, expr: &Expr, list: &[Expr]) -> Result<Scalar> {
+        if list.is_empty() {
+            return Ok(Scalar::boolean(false));
+        } else if let Expr::Tuple(_) = unnest(expr) {
+            let choices = list.iter().map(|item| self.compare_exprs(Comparison::Equal, expr, item));
+            return Ok(Scalar::test(Function::Or, choices.collect::<Result<_>>()?));
+        }
+        let (value, list) = (self.expr(expr)?, self.exprs(list)?);
+        self.is_in(value, list)
+    }
+
+    /// `ANY` or `ALL`, of a subquery or of an array. All pass just when none fails.
+    fn quantified(&mut self, left: &Expr, operator: &BinaryOperator, right: &Expr, all: bool) -> Result<Scalar> {
+        let comparison = as_comparison(operator).ok_or_else(|| unsupported(format!("{operator} with ANY or ALL")))?;
+        let comparison = if all { comparison.opposite() } else { comparison };
+        let any = match unnest(right) {
+            Expr::Subquery(query) => self.any(left, comparison, query)?,
+            Expr::Array(array) if comparison == Comparison::Equal || array.elem.is_empty() => {
+                self.in_list(left, &array.elem)?
+            }
+            Expr::Array(array) => {
+                let choices = array.elem.iter().map(|item| self.compare_exprs(comparison, left, item));
+                Scalar::test(Function::Or, choices.collect::<Result<_>>()?)
+            }
+            array => {
+                let (value, array) = (self.expr(left)?, self.expr(array)?);
+                self.any_element(value, comparison, array)?
+            }
+        };
+        Ok(negate_if(all, any))
+    }
+
+    fn case(&mut self, operand: Option<&Expr>, branches: &[CaseWhen], otherwise: Option<&Expr>) -> Result<Scalar> {
+        let operand = operand.map(|operand| self.scalar(operand)).transpose()?;
+        // The ELSE goes first, as it has the first say in the type.
+        let (mut tests, mut results) = (Vec::new(), vec![self.exprs(otherwise)?.pop().unwrap_or(Value::Null)]);
+        for branch in branches {
+            tests.push(match &operand {
+                None => self.condition(&branch.condition, "CASE/WHEN")?,
+                Some(operand) => {
+                    let value = self.expr(&branch.condition)?;
+                    self.compare(Comparison::Equal, operand.clone().into(), value)?
+                }
+            });
+            results.push(self.expr(&branch.result)?);
+        }
+        let mut results = self.unify(results, "CASE")?;
+        let otherwise = results.remove(0);
+        let is_possible = |(test, _): &(Scalar, Scalar)| test.as_literal().is_none() || *test == Scalar::boolean(true);
+        let (ty, branches) = (otherwise.ty, tests.into_iter().zip(results).filter(is_possible));
+        Ok(Scalar::call(Function::Case, branches.flat_map(<[Scalar; 2]>::from).chain([otherwise]).collect(), ty))
+    }
+
+    fn interval(&mut self, interval: &ast::Interval) -> Result<Scalar> {
+        let text = match (self.expr(&interval.value)?, &interval.leading_field, &interval.last_field) {
+            (text @ Value::Quoted(..), None, None) => text,
+            (Value::Quoted(text, at), Some(unit), None) if text.parse::<i32>().is_ok() => {
+                Value::Quoted(format!("{text} {unit}"), at)
+            }
+            _ => return Err(unsupported("this form of interval literal")),
+        };
+        self.convert(text, Type::Interval)
+    }
+}
+
+pub fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
+    match side {
+        Some(TrimWhereField::Leading) => "ltrim",
+        Some(TrimWhereField::Trailing) => "rtrim",
+        _ => "btrim",
+    }
+}
+
+/// What to call an expression that we lack.
+fn construct(expr: &Expr) -> &'static str {
+    match expr {
+        Expr::SimilarTo { .. } => "SIMILAR TO",
+        Expr::Collate { .. } => "COLLATE other than \"C\"",
+        Expr::Tuple(_) => "a row as a value",
+        _ => "this kind of expression",
+    }
+}

@@ -1,0 +1,239 @@
+//! Operators: comparisons, arithmetic, and the rest.
+
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+use seamline_core::Result;
+
+use super::array::{array_of, is_array};
+use super::coerce::{Value, wider};
+use super::library::signatures;
+use super::signature::{describe, undefined};
+use crate::bind::Binder;
+use crate::error::{AMBIGUOUS_FUNCTION, unsupported};
+use crate::scalar::{Arithmetic, Calendar, Comparison, Function, Node, Scalar, Strings};
+use crate::value::Type;
+
+const COMPARISONS: [(&str, Comparison); 6] = [
+    ("=", Comparison::Equal),
+    ("<>", Comparison::NotEqual),
+    ("<", Comparison::Less),
+    ("<=", Comparison::AtMost),
+    (">", Comparison::Greater),
+    (">=", Comparison::AtLeast),
+];
+
+pub fn as_comparison(operator: &BinaryOperator) -> Option<Comparison> {
+    let symbol = operator.to_string();
+    COMPARISONS.iter().find(|entry| entry.0 == symbol).map(|entry| entry.1)
+}
+
+/// The type in which values of two types meet, if they do. It has room for both, but keeps the look of neither.
+fn meeting(a: Type, b: Type) -> Option<Type> {
+    Some(match (wider(a, b)?, a.digits(), b.digits()) {
+        (Type::Real, ..) if a != b => Type::Double,
+        (Type::Varchar(_), ..) => Type::Text,
+        (ty, Some(a), Some(b)) if !ty.is_integer() => {
+            Type::inferred((a.0 - a.1).max(b.0 - b.1) + a.1.max(b.1), a.1.max(b.1))
+        }
+        (ty, ..) => ty,
+    })
+}
+
+/// A literal in the type of what it is compared with, if that loses nothing. The other side can then stay a plain
+/// column, which is quicker and may be a key.
+fn narrow(literal: &Scalar, to: Type, meeting: Type) -> Option<Scalar> {
+    (literal.as_literal().is_some() && to != meeting && to.digits().is_some() && !meeting.is_float()).then_some(())?;
+    let narrowed = literal.clone().cast(to);
+    let same = narrowed.clone().cast(meeting).key().compare(Comparison::Same, literal.clone().cast(meeting).key());
+    (same == Scalar::boolean(true)).then_some(narrowed)
+}
+
+/// Addition, subtraction or multiplication of scaled integers, if the result is sure to fit one.
+fn scaled(operation: Arithmetic, a: &Scalar, b: &Scalar) -> Option<Scalar> {
+    let (a_digits, b_digits) = (a.ty.digits()?, b.ty.digits()?);
+    let (result, operands) = match operation {
+        Arithmetic::Add | Arithmetic::Subtract => {
+            let scale = a_digits.1.max(b_digits.1);
+            let result = Type::inferred((a_digits.0 - a_digits.1).max(b_digits.0 - b_digits.1) + 1 + scale, scale);
+            (result, [result, result])
+        }
+        Arithmetic::Multiply => {
+            let result = Type::inferred(a_digits.0 + b_digits.0, a_digits.1 + b_digits.1);
+            (result, [a_digits, b_digits].map(|(precision, scale)| Type::inferred(precision, scale)))
+        }
+        Arithmetic::Divide | Arithmetic::Remainder => return None,
+    };
+    let operands = vec![a.clone().cast(operands[0]), b.clone().cast(operands[1])];
+    (result != Type::Numeric).then(|| Scalar::call(Function::Arithmetic(operation), operands, result))
+}
+
+/// Arithmetic on two numbers.
+pub fn compute(operation: Arithmetic, a: Scalar, b: Scalar) -> Scalar {
+    let ty = meeting(a.ty, b.ty).expect("two numbers").unbounded();
+    let exact = (ty == Type::Numeric).then(|| scaled(operation, &a, &b)).flatten();
+    exact.unwrap_or_else(|| Scalar::call(Function::Arithmetic(operation), vec![a.cast(ty), b.cast(ty)], ty))
+}
+
+impl Binder<'_> {
+    pub(in crate::bind) fn operator(&mut self, symbol: &str, left: Value, right: Value) -> Result<Scalar> {
+        if let Some(&(_, comparison)) = COMPARISONS.iter().find(|entry| entry.0 == symbol) {
+            return self.compare(comparison, left, right);
+        }
+        let types = [left.ty(), right.ty()];
+        match symbol {
+            "-" if types[0] == Some(Type::Jsonb) && types[1].is_none_or(Type::is_text) => {
+                let keys = array_of(vec![self.convert(right, Type::Text)?], Type::Text)?;
+                self.resolve(symbol, vec![left, keys.into()])
+            }
+            _ if is_array(&left) || is_array(&right) => self.array_operator(symbol, left, right),
+            "<@" => self.resolve("@>", vec![right, left]),
+            "||" if types.into_iter().flatten().map(|ty| matches!(ty, Type::Jsonb | Type::Bytea)).min()
+                == Some(true) =>
+            {
+                self.resolve(symbol, vec![left, right])
+            }
+            "+" => self.arithmetic(symbol, Arithmetic::Add, left, right),
+            "-" => self.arithmetic(symbol, Arithmetic::Subtract, left, right),
+            "*" => self.arithmetic(symbol, Arithmetic::Multiply, left, right),
+            "/" => self.arithmetic(symbol, Arithmetic::Divide, left, right),
+            "%" | "mod" => self.arithmetic(symbol, Arithmetic::Remainder, left, right),
+            "||" if [&left, &right].iter().any(|side| side.ty().is_none_or(Type::is_text)) => {
+                let sides = vec![self.convert(left, Type::Text)?, self.convert(right, Type::Text)?];
+                Ok(Scalar::call(Function::Strings(Strings::Append), sides, Type::Text))
+            }
+            "~~" | "~~*" => self.like(left, right, None, symbol == "~~*"),
+            "!~" | "!~*" | "!~~" | "!~~*" => Ok(self.operator(&symbol[1..], left, right)?.not()),
+            _ if signatures(symbol).is_empty() => Err(unsupported(format!("the operator {symbol}"))),
+            _ => self.resolve(symbol, vec![left, right]),
+        }
+    }
+
+    pub(in crate::bind) fn compare(&mut self, comparison: Comparison, left: Value, right: Value) -> Result<Scalar> {
+        for (age, comparison, limit) in [(&left, comparison, &right), (&right, comparison.flip(), &left)] {
+            if let Some((later, earlier)) = self.age_as_times(age, limit)? {
+                return self.compare(comparison, later, earlier);
+            }
+        }
+        let (left, right) = self.comparable(comparison, left, right)?;
+        Ok(self.compare_keys(left, comparison, right))
+    }
+
+    /// In a view, `now() - at` compares with a `limit` as `now() - limit` does with `at`, where only one side moves.
+    fn age_as_times(&mut self, age: &Value, limit: &Value) -> Result<Option<(Value, Value)>> {
+        let Value::Typed(Scalar { ty, node: Node::Call(Function::Calendar(Calendar::Difference), times) }) = age else {
+            return Ok(None);
+        };
+        let Some(moving) = times.iter().position(|time| self.is_of_clock(time)) else { return Ok(None) };
+        if limit.ty().is_some_and(|own| own != *ty) {
+            return Ok(None);
+        }
+        let limit = self.convert(limit.clone(), *ty)?;
+        // Intervals are compared as if each month had 30 days.
+        if limit.as_literal().flatten().is_none_or(|text| text.contains("mon") || text.contains("year")) {
+            return Ok(None);
+        }
+        let mut times = [0, 1].map(|index| Value::from(times[index].clone()));
+        times[moving] = self.operator(["-", "+"][moving], times[moving].clone(), limit.into())?.into();
+        Ok(Some(times.into()))
+    }
+
+    /// The keys by which two values are compared.
+    pub(in crate::bind) fn comparable(
+        &mut self,
+        comparison: Comparison,
+        left: Value,
+        right: Value,
+    ) -> Result<(Scalar, Scalar)> {
+        let known = left.ty().or(right.ty()).filter(|ty| !ty.is_text()).map_or(Type::Text, Type::unbounded);
+        let Some(ty) = meeting(left.ty().unwrap_or(known), right.ty().unwrap_or(known)).filter(|&ty| ty != Type::Json)
+        else {
+            let symbol = COMPARISONS.iter().find(|entry| entry.1 == comparison).map_or("=", |entry| entry.0);
+            return Err(undefined(symbol, &[left, right]));
+        };
+        let [left, right] =
+            [left, right].map(|side| if let Value::Typed(side) = side { Ok(side) } else { self.convert(side, known) });
+        let (left, right) = (left?, right?);
+        Ok(if let Some(right) = narrow(&right, left.ty, ty) {
+            (left, right)
+        } else if let Some(left) = narrow(&left, right.ty, ty) {
+            (left, right)
+        } else {
+            (left.cast(ty).key(), right.cast(ty).key())
+        })
+    }
+
+    /// `IN`. The literals are gathered into one test.
+    pub(in crate::bind) fn is_in(&mut self, value: Value, mut list: Vec<Value>) -> Result<Scalar> {
+        if value.ty() == Some(Type::Real) && list.len() > 1 {
+            // A list takes the common type of all, where a lone comparison would take double precision.
+            for item in list.iter_mut().filter(|item| item.ty().is_some_and(|ty| ty.is_number() && !ty.is_float())) {
+                *item = item.clone().settle().cast(Type::Real).into();
+            }
+        }
+        let (mut literals, mut choices) = (Vec::<Scalar>::new(), Vec::new());
+        for item in list {
+            match self.comparable(Comparison::Equal, value.clone(), item)? {
+                (value, item)
+                    if matches!(item.node, Node::Literal(Some(_)))
+                        && literals.first().is_none_or(|first| *first == value) =>
+                {
+                    literals.extend(literals.is_empty().then_some(value).into_iter().chain([item]));
+                }
+                (value, item) => choices.push(self.compare_keys(value, Comparison::Equal, item)),
+            }
+        }
+        choices.extend((!literals.is_empty()).then(|| Scalar::test(Function::In, literals)));
+        Ok(if choices.len() == 1 { choices.remove(0) } else { Scalar::test(Function::Or, choices) })
+    }
+
+    pub(in crate::bind) fn like(
+        &mut self,
+        text: Value,
+        pattern: Value,
+        escape: Option<Value>,
+        any_case: bool,
+    ) -> Result<Scalar> {
+        if [&text, &pattern].iter().any(|side| side.ty().is_some_and(|ty| !ty.is_text())) {
+            return Err(undefined(if any_case { "~~*" } else { "~~" }, &[text, pattern]));
+        }
+        let strings = |function, arguments| Scalar::call(Function::Strings(function), arguments, Type::Text);
+        let escape = escape.map_or(Ok(Scalar::literal(Type::Text, "\\")), |escape| self.convert(escape, Type::Text))?;
+        let sides = [
+            self.convert(text, Type::Text)?,
+            strings(Strings::Escape, vec![self.convert(pattern, Type::Text)?, escape]),
+        ];
+        let sides = sides.map(|side| if any_case { strings(Strings::Lower, vec![side]) } else { side });
+        Ok(Scalar::test(Function::Strings(Strings::Like), sides.into()))
+    }
+
+    fn arithmetic(&mut self, symbol: &str, operation: Arithmetic, left: Value, right: Value) -> Result<Scalar> {
+        use Type::{Date, Interval, Timestamp, TimestampTz};
+        let types = (left.ty(), right.ty());
+        let is_number = |ty: Type| ty.is_number() && !(ty.is_float() && operation == Arithmetic::Remainder);
+        let known = types.0.or(types.1).map(Type::unbounded);
+        match (operation, known, types) {
+            (_, None, _) | (Arithmetic::Add, Some(Date), (None, _) | (_, None)) => {
+                Err(AMBIGUOUS_FUNCTION.error(format!("{} is not unique", describe(symbol, &[left, right]))))
+            }
+            (_, Some(known), (a, b)) if a.into_iter().chain(b).all(is_number) => {
+                let (a, b) = (self.convert(left, a.unwrap_or(known))?, self.convert(right, b.unwrap_or(known))?);
+                Ok(compute(operation, a, b))
+            }
+            // A literal is first taken to be of the other side's type.
+            (Arithmetic::Subtract, Some(known), (None, _) | (_, None)) => {
+                let sides = vec![self.convert(left, known)?.into(), self.convert(right, known)?.into()];
+                self.resolve(symbol, sides)
+            }
+            (Arithmetic::Add | Arithmetic::Subtract, _, (Some(Date), Some(Interval))) => {
+                self.resolve(symbol, vec![left.settle().cast(Timestamp).into(), right])
+            }
+            (Arithmetic::Add, _, (a, Some(Date | Timestamp | TimestampTz)))
+                if !matches!(a, Some(Date | Timestamp | TimestampTz)) =>
+            {
+                self.arithmetic(symbol, operation, right, left)
+            }
+            (Arithmetic::Add, Some(Interval), (None, _)) => self.arithmetic(symbol, operation, right, left),
+            (Arithmetic::Multiply, _, (_, Some(Interval))) => self.resolve(symbol, vec![right, left]),
+            _ => self.resolve(symbol, vec![left, right]),
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! PostgreSQL's way of choosing among the functions of one name.
+
+use seamline_core::{Result, SqlState};
+
+use super::coerce::{Family, Value, is_implicit, rank};
+use super::library::signatures;
+use super::signature::{Body, Signature, describe, undefined};
+use crate::bind::{Binder, Name};
+use crate::error::{AMBIGUOUS_FUNCTION, refuse, unsupported};
+use crate::parse::reparse;
+use crate::scalar::{Calendar, Function, Math, Scalar};
+use crate::value::Type;
+
+/// Enough for any field of a time, the longest interval's microseconds included.
+const MAX_FIELD_DIGITS: u8 = 24;
+
+impl Signature {
+    /// The result of a call with sample values in place of its columns. Some functions lack some patterns, units or
+    /// powers, and this finds that out when a view is created instead of when it is read.
+    fn try_out(&self, function: Function, arguments: &[Value]) -> Result<Option<String>> {
+        let samples = arguments.iter().zip(&self.takes).map(|(value, &ty)| match value {
+            Value::Typed(scalar) if scalar.as_literal().flatten().is_none() => Scalar::literal(
+                ty,
+                match rank(ty).0 {
+                    Family::Time => "epoch",
+                    Family::Number if scalar.ty.digits().is_none_or(|digits| digits.1 > 0) => "1.5",
+                    Family::Text if function == Function::Calendar(Calendar::Zone) => "UTC",
+                    _ => "1",
+                },
+            ),
+            other => other.clone().settle().cast(ty),
+        });
+        let call = Scalar::call(function, samples.chain(self.implied.clone()).collect(), self.gives);
+        Ok(self.gives.to_text(&call.constant()?, 0))
+    }
+}
+
+impl Binder<'_> {
+    /// Calls the function or operator of this name that fits best: the one with the most arguments of just the right
+    /// type, and then with the most of their family's preferred type.
+    pub(in crate::bind) fn resolve(&mut self, name: &str, arguments: Vec<Value>) -> Result<Scalar> {
+        let score = |signature: &Signature| {
+            let mut pairs = arguments.iter().map(Value::ty).zip(&signature.takes);
+            (arguments.len() == signature.takes.len()).then_some(())?;
+            pairs.try_fold((0, 0, 0), |(exact, textual, preferred), (given, &wanted)| match given {
+                Some(given) if !is_implicit(given, wanted) => None,
+                Some(given) if given.unbounded() == wanted => Some((exact + 1, textual, preferred)),
+                None if wanted == Type::Text => Some((exact, textual + 1, preferred)),
+                _ => Some((exact, textual, preferred + u8::from(matches!(wanted, Type::Double | Type::TimestampTz)))),
+            })
+        };
+        let mut candidates = signatures(name);
+        let best = candidates.iter().filter_map(score).max().ok_or_else(|| undefined(name, &arguments))?;
+        candidates.retain(|signature| score(signature) == Some(best));
+        let Ok([signature]) = <[Signature; 1]>::try_from(candidates) else {
+            return Err(AMBIGUOUS_FUNCTION.error(format!("{} is not unique", describe(name, &arguments))));
+        };
+        let function = match signature.body {
+            Body::Kernel(function) => function,
+            Body::Missing => return Err(unsupported(describe(name, &arguments))),
+            Body::Sql(text) => return self.converted(arguments, &signature).and_then(|it| self.substitute(text, it)),
+            Body::Lookup(entries) => {
+                let arguments = self.converted(arguments, &signature)?;
+                return Ok(self.lookup(arguments, entries)?.cast(signature.gives));
+            }
+        };
+        if let (Function::Math(Math::Negate | Math::Abs), [Value::Typed(number)]) = (function, arguments.as_slice())
+            && let Type::Decimal { precision, scale, .. } = number.ty
+        {
+            return Ok(Scalar::call(function, vec![number.clone()], Type::inferred(precision, scale)));
+        }
+        let is_needed = self.in_view || name == "extract";
+        let gives = match if is_needed { signature.try_out(function, &arguments) } else { Ok(None) } {
+            Err(error) if self.in_view && error.state == SqlState::NOT_SUPPORTED => return Err(error),
+            // One field always has one scale. A decimal is far quicker, and is its own key.
+            Ok(Some(sample))
+                if name == "extract"
+                    && matches!(&arguments[1], Value::Typed(field) if field.as_literal().is_some()) =>
+            {
+                Type::inferred(MAX_FIELD_DIGITS, sample.split_once('.').map_or(0, |(_, fraction)| fraction.len() as u8))
+            }
+            _ => signature.gives,
+        };
+        Ok(Scalar::call(function, self.converted(arguments, &signature)?, gives))
+    }
+
+    fn converted(&mut self, arguments: Vec<Value>, signature: &Signature) -> Result<Vec<Scalar>> {
+        let converted = arguments.into_iter().zip(&signature.takes).map(|(value, &ty)| self.convert(value, ty));
+        converted.chain(signature.implied.clone().map(Ok)).collect()
+    }
+
+    /// The expression in `text`, of these arguments. It may use one twice.
+    pub(in crate::bind) fn substitute(&mut self, text: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
+        refuse([(arguments.iter().any(Scalar::is_volatile), "a random argument of this function")])?;
+        let name = |(value, letter): (Scalar, char)| Name { table: None, column: letter.into(), value, merged: false };
+        let expr = reparse(text, |parser| parser.parse_expr())?;
+        self.apart(text, |binder| {
+            binder.scope().names = arguments.into_iter().zip('a'..).map(name).collect();
+            binder.scalar(&expr)
+        })
+    }
+}

@@ -1,0 +1,358 @@
+//! Subqueries in expressions. Each becomes a relation with at most one match for a row, and a join to it.
+//!
+//! A view's `now()` is such a subquery too, with one row. Joined to all rows, a value that keeps changing would change
+//! them all. So a view asks only how each row compares with it: see [`JoinKind::Compare`].
+
+use std::collections::BTreeSet;
+
+use datafusion::sql::sqlparser::ast::{Expr, Query};
+use seamline_core::Result;
+
+use super::aggregate::{Folds, Operands, expand};
+use super::unnest;
+use crate::bind::query::Table;
+use crate::bind::{Binder, bounded};
+use crate::error::{SYNTAX_ERROR, refuse, unsupported};
+use crate::rel::{Aggregate, JoinKind, Rel, Sort, Source};
+use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
+use crate::value::Type;
+
+#[derive(Clone)]
+pub struct Subquery {
+    pub rel: Rel,
+    /// It is `Inner` for those that always have just one row.
+    pub kind: JoinKind,
+    /// What a match needs, beside whatever `rel` reads of the row.
+    pub tests: Vec<Scalar>,
+}
+
+impl Subquery {
+    /// The columns that it adds to a row.
+    pub fn ids(&self) -> BTreeSet<Id> {
+        self.kind.columns(&self.rel).iter().map(|var| var.id).collect()
+    }
+
+    pub fn reads(&self) -> BTreeSet<Id> {
+        self.tests.iter().flat_map(Scalar::columns).chain(self.rel.free()).collect()
+    }
+}
+
+fn count_of<const N: usize>(values: [Scalar; N]) -> Aggregate {
+    Aggregate::of(Fold::Count, values.into())
+}
+
+fn number(value: i64) -> Scalar {
+    Scalar::literal(Type::BigInt, value)
+}
+
+/// What lies below the projections at the top of `rel`, and `value` in its terms.
+fn unprojected(rel: &Rel, mut value: Scalar) -> (&Rel, Scalar) {
+    match rel {
+        Rel::Project(input, columns) if !columns.iter().any(|column| column.1.is_volatile()) && value.size() < 100 => {
+            value.inline(columns);
+            unprojected(input, value)
+        }
+        _ => (rel, value),
+    }
+}
+
+/// Where only truth counts, `x IN (...)` needn't tell false from NULL.
+fn whether_true(test: Scalar) -> Scalar {
+    let unknown_or_false = [Scalar::null(Type::Boolean), Scalar::boolean(false)];
+    match (&test.node, test.arguments()) {
+        (Node::Call(Function::Or, _), [found, Scalar { node: Node::Call(Function::Case, branches), .. }])
+            if branches[1..] == unknown_or_false =>
+        {
+            found.clone()
+        }
+        _ => test,
+    }
+}
+
+impl Binder<'_> {
+    /// The time of the epoch that a view is at.
+    pub(in crate::bind) fn clock(&mut self) -> Scalar {
+        if let Some(known) = self.known_clock() {
+            return known.into();
+        }
+        let now = self.ids.var(Type::TimestampTz);
+        self.set_aside(Rel::Scan(Source::Clock, vec![(now, 0)]), JoinKind::Inner, Vec::new());
+        now.into()
+    }
+
+    fn known_clock(&mut self) -> Option<Var> {
+        self.scope().subqueries.iter().find_map(|subquery| match &subquery.rel {
+            Rel::Scan(Source::Clock, columns) => Some(columns[0].0),
+            _ => None,
+        })
+    }
+
+    /// Whether a value is computed from that time alone.
+    pub(in crate::bind) fn is_of_clock(&mut self, value: &Scalar) -> bool {
+        self.known_clock().is_some_and(|now| value.columns() == BTreeSet::from([now.id]))
+    }
+
+    /// Any rows would do for a `LIMIT` without an order, but a view needs the same ones each time.
+    fn subquery(&mut self, query: &Query) -> Result<Table> {
+        let mut table = self.query(query)?;
+        if let Rel::Sort { order, .. } = &mut table.rel
+            && self.in_view
+            && order.is_empty()
+        {
+            order.extend(table.columns.iter().map(|column| Sort::ascending(column.var.into())));
+        }
+        Ok(table)
+    }
+
+    fn set_aside(&mut self, rel: Rel, kind: JoinKind, tests: Vec<Scalar>) {
+        self.scope().subqueries.push(Subquery { rel, kind, tests });
+    }
+
+    /// A comparison of two keys, of which one may come from a subquery with just one row.
+    pub(in crate::bind) fn compare_keys(&mut self, left: Scalar, comparison: Comparison, right: Scalar) -> Scalar {
+        if self.in_view && comparison != Comparison::Same {
+            for (value, comparison, bound) in [(&left, comparison, &right), (&right, comparison.flip(), &left)] {
+                if let Some(sign) = self.sign(value, bound) {
+                    let test = Scalar::from(sign).compare(comparison, number(0));
+                    // The sign is computed for all rows and ignores errors. They are raised here, where SQL would.
+                    return if value.can_fail() { value.is_null().choose(Scalar::null(test.ty), test) } else { test };
+                }
+            }
+        }
+        left.compare(comparison, right)
+    }
+
+    /// A column that says how `value` compares with `bound`, if that comes from one row alone.
+    fn sign(&mut self, value: &Scalar, bound: &Scalar) -> Option<Var> {
+        let (read, subqueries) = (bound.columns(), &self.scopes.last()?.subqueries);
+        let source = subqueries.iter().find(|it| it.kind == JoinKind::Inner && read.is_subset(&it.ids()));
+        let source = source.filter(|source| !read.is_empty() && value.columns().is_disjoint(&source.ids()))?;
+        let value = value.clone().or_null();
+        let known = subqueries.iter().find_map(|known| match (known.kind, &known.rel) {
+            (JoinKind::Compare(sign), Rel::Project(_, own)) if own[0].1 == *bound => {
+                (known.tests[0].arguments()[0] == value).then_some(sign)
+            }
+            _ => None,
+        });
+        if known.is_some() {
+            return known;
+        }
+        let (sign, bound) = (self.ids.var(Type::BigInt), self.ids.define(bound.clone()));
+        let test = value.compare(Comparison::Equal, bound.0.into());
+        self.set_aside(source.rel.clone().project(vec![bound]), JoinKind::Compare(sign), vec![test]);
+        Some(sign)
+    }
+
+    /// Values computed from aggregates over all rows of `rel`. `compute` is given a way to get each.
+    fn summarize<T>(&mut self, rel: Rel, compute: impl FnOnce(&mut dyn FnMut(Aggregate) -> Scalar) -> T) -> T {
+        let mut aggregates = Vec::new();
+        let columns = compute(&mut |aggregate| {
+            let var = self.ids.var(aggregate.ty());
+            let column = aggregate.or_of_nothing(var);
+            aggregates.push((var, aggregate));
+            column
+        });
+        let whole = self.summary(rel.clone(), Vec::new(), aggregates.clone());
+        if whole.free().is_empty() {
+            self.set_aside(whole, JoinKind::Inner, Vec::new());
+        } else {
+            // With a key, it needs no rows for the outer values that have none.
+            let key = self.ids.define(Scalar::boolean(true));
+            let keyed = self.summary(rel, vec![key], aggregates);
+            self.set_aside(keyed, JoinKind::Left, Vec::new());
+        }
+        columns
+    }
+
+    fn summary(&mut self, rel: Rel, keys: Vec<(Var, Scalar)>, aggregates: Vec<(Var, Aggregate)>) -> Rel {
+        match aggregates.iter().any(|(_, call)| call.function == Fold::Concatenate) {
+            true => self.group_once(rel, keys, aggregates),
+            false => rel.aggregate(keys, aggregates),
+        }
+    }
+
+    /// Whether `rel` has a row for which the second of each pair equals the first.
+    fn has_match(&mut self, rel: Rel, pairs: Vec<(Scalar, Scalar)>) -> Scalar {
+        if pairs.is_empty() && rel.free().is_empty() {
+            let count = self.summarize(rel, |column| column(count_of([])));
+            return self.compare_keys(count, Comparison::Greater, number(0));
+        }
+        let (outer, mut keys): (Vec<_>, Vec<_>) =
+            pairs.into_iter().map(|(outer, own)| (outer, self.ids.define(own))).unzip();
+        let tests =
+            outer.into_iter().zip(&keys).map(|(outer, key)| outer.compare(Comparison::Equal, key.0.into())).collect();
+        let (mark, always) = self.ids.define(Scalar::boolean(true));
+        if self.in_view {
+            self.set_aside(rel.project(keys), JoinKind::Mark(mark), tests);
+            return mark.into();
+        }
+        // A read holds the subquery's rows in memory, so it keeps each once.
+        keys.push((mark, always));
+        self.set_aside(rel.aggregate(keys, Vec::new()), JoinKind::Left, tests);
+        Scalar::from(mark).is_null().not()
+    }
+
+    pub(in crate::bind) fn exists(&mut self, query: &Query) -> Result<Scalar> {
+        let table = self.subquery(query)?;
+        Ok(self.has_match(table.rel, Vec::new()))
+    }
+
+    /// `ARRAY(...)`.
+    pub(in crate::bind) fn array_subquery(&mut self, query: &Query) -> Result<Scalar> {
+        let mut table = self.query(query)?;
+        let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
+        let (ty, order) = (var.ty.array()?, table.rel.expose_order(&mut self.ids));
+        let element = Scalar::call(Function::Arrays(Arrays::Quote), vec![var.into()], Type::Text);
+        let operands = Operands { values: vec![element], order, list: Some(ty) };
+        let array =
+            self.summarize(table.rel, |column| expand("array_agg", operands, Folds { distinct: false, column }));
+        Ok(array?.or_else(Scalar::literal(ty, "{}")))
+    }
+
+    pub(in crate::bind) fn scalar_subquery(&mut self, query: &Query) -> Result<Scalar> {
+        let table = self.subquery(query)?;
+        let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
+        if let (Rel::Aggregate { input, keys, aggregates }, mut value) = unprojected(&table.rel, var.into())
+            && keys.is_empty()
+            && aggregates.iter().any(|(var, _)| value.columns().contains(&var.id))
+        {
+            let columns = self.summarize((**input).clone(), |column| {
+                Vec::from_iter(aggregates.iter().map(|(var, call)| (*var, column(call.clone()))))
+            });
+            value.inline(&columns);
+            return Ok(value);
+        }
+        Ok(self.summarize(table.rel, |column| {
+            let is_alone = Scalar::test(Function::AtMostOne, vec![column(count_of([]))]);
+            is_alone.choose(Aggregate::extreme(Fold::Min, var.into(), column), Scalar::null(var.ty))
+        }))
+    }
+
+    /// True if the comparison is true for some row; if not, NULL if it is NULL for some row; if not, false.
+    pub(in crate::bind) fn any(&mut self, left: &Expr, comparison: Comparison, query: &Query) -> Result<Scalar> {
+        let left = if let Expr::Tuple(row) = unnest(left) { self.exprs(row)? } else { vec![self.expr(left)?] };
+        let table = self.subquery(query)?;
+        if left.len() != table.columns.len() {
+            return Err(SYNTAX_ERROR.error(format!(
+                "subquery has too {} columns",
+                if left.len() < table.columns.len() { "many" } else { "few" }
+            )));
+        }
+        refuse([
+            (left.len() > 1 && comparison != Comparison::Equal, "a row with ANY or ALL"),
+            (table.rel.is_volatile(), "random() in a subquery of IN, ANY or ALL"),
+        ])?;
+        let pairs = left
+            .into_iter()
+            .zip(table.vars())
+            .map(|(left, own)| self.comparable(comparison, left, Scalar::from(own).into()));
+        let pairs: Vec<_> = pairs.collect::<Result<_>>()?;
+        let matched = (comparison == Comparison::Equal).then(|| self.has_match(table.rel.clone(), pairs.clone()));
+        let (found, unknown) = if let [(outer, own)] = pairs.as_slice() {
+            // An inequality holds for some row if it holds for the least or the greatest.
+            let folds: &[Fold] = match comparison {
+                Comparison::Equal | Comparison::Same => &[],
+                Comparison::Less | Comparison::AtMost => &[Fold::Max],
+                Comparison::Greater | Comparison::AtLeast => &[Fold::Min],
+                Comparison::NotEqual => &[Fold::Min, Fold::Max],
+            };
+            let (rows, values, extremes) = self.summarize(table.rel, |column| {
+                let extremes =
+                    Vec::from_iter(folds.iter().map(|&fold| Aggregate::extreme(fold, own.clone(), &mut *column)));
+                (column(count_of([])), column(count_of([own.clone()])), extremes)
+            });
+            let beats = extremes.into_iter().map(|extreme| self.compare_keys(outer.clone(), comparison, extreme));
+            let beats = Vec::from_iter(beats);
+            let found =
+                matched.unwrap_or_else(|| Scalar::test(Function::IsTrue, vec![Scalar::test(Function::Or, beats)]));
+            // 2 with a NULL, 1 with any other row, or else 0: unlike the counts, that seldom changes.
+            let exceeds = |other| rows.clone().compare(Comparison::Greater, other);
+            let doubt = exceeds(values).choose(number(2), exceeds(number(0)).choose(number(1), number(0)));
+            (found, self.compare_keys(outer.is_null().choose(number(0), number(1)), Comparison::Less, doubt))
+        } else {
+            let tests = pairs.into_iter().map(|(outer, own)| outer.compare(comparison, own)).collect();
+            let unknown =
+                self.has_match(table.rel.filter(vec![Scalar::test(Function::And, tests).is_null()]), Vec::new());
+            (matched.expect("rows are compared only by ="), unknown)
+        };
+        Ok(Scalar::test(Function::Or, vec![found, unknown.choose(Scalar::null(Type::Boolean), Scalar::boolean(false))]))
+    }
+
+    /// The subqueries that are needed to compute these expressions from the columns `present`, in order.
+    fn needed<'s>(&mut self, present: &BTreeSet<Id>, scalars: impl IntoIterator<Item = &'s Scalar>) -> Vec<Subquery> {
+        let (mut read, mut needed) = (BTreeSet::from_iter(scalars.into_iter().flat_map(Scalar::columns)), Vec::new());
+        // One may read those that were met before it.
+        for subquery in self.scope().subqueries.iter().rev() {
+            let own = subquery.ids();
+            if !own.is_disjoint(&read) && own.is_disjoint(present) {
+                read.extend(subquery.reads());
+                needed.insert(0, subquery.clone());
+            }
+        }
+        needed
+    }
+
+    /// `rel`, joined to the subqueries that these expressions read.
+    pub(in crate::bind) fn attach<'s>(
+        &mut self,
+        rel: Rel,
+        scalars: impl IntoIterator<Item = &'s Scalar>,
+    ) -> Result<Rel> {
+        if self.scope().subqueries.is_empty() {
+            return Ok(rel);
+        }
+        let (present, mut joined) = (rel.ids(), rel.clone());
+        for Subquery { rel: subquery, kind, tests } in self.needed(&present, scalars) {
+            let reads_others = !subquery.free().is_disjoint(&(&joined.ids() - &present));
+            let (subquery, same) = self.decorrelate(subquery, if reads_others { &joined } else { &rel })?;
+            joined = bounded(joined.join(kind, subquery, [tests, same].concat()))?;
+        }
+        Ok(joined)
+    }
+
+    /// A subquery for all rows of `outer` at once, and the tests that match its rows to theirs. A read often wants it
+    /// for few rows, which is what the domain is good at.
+    pub(in crate::bind) fn decorrelate(&mut self, subquery: Rel, outer: &Rel) -> Result<(Rel, Vec<Scalar>)> {
+        match self.in_view.then(|| subquery.clone().lift(&outer.ids(), &mut self.ids)).flatten() {
+            Some(lifted) => Ok(lifted),
+            None => subquery.decorrelate(outer, &mut self.ids),
+        }
+    }
+
+    /// The rows of `rel` that pass. The tests without subqueries go first, so that those have less to do.
+    pub(in crate::bind) fn filter(&mut self, rel: Rel, test: Scalar) -> Result<Rel> {
+        let of_subqueries: BTreeSet<Id> = self.scope().subqueries.iter().flat_map(Subquery::ids).collect();
+        let tests = test.conjuncts().into_iter().map(whether_true);
+        let (plain, others): (Vec<_>, Vec<_>) = tests.partition(|test| test.columns().is_disjoint(&of_subqueries));
+        let rel = self.attach(rel.filter(plain), &others)?;
+        Ok(self.settled(rel).filter(others))
+    }
+
+    /// Forgets the subqueries that `rel` has. No later expression may share their columns, which a join can pad with
+    /// NULLs and a grouping drops.
+    fn settled(&mut self, rel: Rel) -> Rel {
+        let present = rel.ids();
+        self.scope().subqueries.retain(|subquery| subquery.ids().is_disjoint(&present));
+        rel
+    }
+
+    /// A join whose tests may have subqueries. An outer join's are computed beforehand, each beside the side that it reads.
+    pub(in crate::bind) fn join_on(&mut self, mut sides: [Rel; 2], kind: JoinKind, tests: Vec<Scalar>) -> Result<Rel> {
+        let (tests, own) = (Vec::from_iter(tests.into_iter().map(whether_true)), sides.each_ref().map(Rel::ids));
+        let needed = self.needed(&(&own[0] | &own[1]), &tests);
+        if kind == JoinKind::Inner && !needed.is_empty() {
+            let [left, right] = sides;
+            return self.filter(left.join(kind, right, Vec::new()), Scalar::test(Function::And, tests));
+        }
+        for subquery in needed {
+            let (reads, present) = (subquery.reads(), sides.each_ref().map(Rel::ids));
+            let side = [1, 0].into_iter().find(|side| reads.is_disjoint(&present[1 - side]));
+            let side =
+                side.ok_or_else(|| unsupported("in the condition of an outer join, a subquery that reads both sides"))?;
+            let columns = Vec::from_iter(subquery.kind.columns(&subquery.rel).into_iter().map(Scalar::from));
+            sides[side] = self.attach(std::mem::replace(&mut sides[side], Rel::unit()), &columns)?;
+        }
+        let [left, right] = sides;
+        Ok(self.settled(left.join(kind, right, tests)))
+    }
+}

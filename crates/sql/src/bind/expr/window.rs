@@ -1,0 +1,218 @@
+//! Window functions.
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, NamedWindowExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
+};
+use seamline_core::plan::Ranking;
+use seamline_core::{Result, SqlState};
+
+use super::aggregate::{Folds, expand, is_aggregate};
+use super::coerce::{Value, wider};
+use super::function::Call;
+use super::signature::undefined;
+use crate::bind::{Binder, Clause};
+use crate::error::{INVALID_FRAME_SIZE, INVALID_NTILE, UNDEFINED_OBJECT, WINDOWING_ERROR, refuse, unsupported};
+use crate::parse::fold;
+use crate::rel::{Aggregate, Sort, Window};
+use crate::scalar::{Comparison, Frame, Function, Node, Scalar, Unit, WindowFunction};
+use crate::value::Type;
+
+const CLAUSE: Clause = Clause::Grouped("a window function or definition");
+
+pub fn is_window_function(name: &str) -> bool {
+    ranking(name).is_some()
+        || "percent_rank cume_dist ntile lag lead first_value last_value nth_value".split(' ').any(|own| own == name)
+}
+
+fn ranking(name: &str) -> Option<Ranking> {
+    match name {
+        "row_number" => Some(Ranking::RowNumber),
+        "rank" => Some(Ranking::Rank),
+        "dense_rank" => Some(Ranking::DenseRank),
+        _ => None,
+    }
+}
+
+impl Binder<'_> {
+    pub(in crate::bind) fn window_function(&mut self, call: &Call, over: &WindowType) -> Result<Scalar> {
+        let name = call.name.as_str();
+        if let Clause::Row(clause) | Clause::Grouped(clause) = self.scope().clause {
+            return Err(WINDOWING_ERROR.error(format!("window functions are not allowed in {clause}")));
+        }
+        refuse([
+            (call.distinct, "DISTINCT in a window function"),
+            (!call.order.is_empty(), "ORDER BY among a window function's arguments"),
+            (call.filter.is_some() && !is_aggregate(name), "FILTER for a window function that is no aggregate"),
+        ])?;
+        let over = self.within(CLAUSE, |binder| match over {
+            WindowType::WindowSpec(spec) => binder.window(spec),
+            WindowType::NamedWindow(name) => binder.named_window(name),
+        })?;
+        if is_aggregate(name) {
+            let operands = self.within(CLAUSE, |binder| binder.operands(call))?;
+            let mut column = |fold: Aggregate| {
+                self.window_column(&over, WindowFunction::Fold(fold.function), fold.ty(), fold.arguments)
+            };
+            return expand(name, operands, Folds { distinct: false, column: &mut column });
+        }
+        let arguments = self.within(CLAUSE, |binder| binder.exprs(call.arguments.iter().copied()))?;
+        let (function, ty) = match (name, arguments.as_slice()) {
+            (_, []) if let Some(ranking) = ranking(name) => (WindowFunction::Rank(ranking), Type::BigInt),
+            ("percent_rank", []) => (WindowFunction::PercentRank, Type::Double),
+            ("cume_dist", []) => (WindowFunction::CumeDist, Type::Double),
+            ("ntile", [buckets]) => match self.count_of(buckets.clone(), Type::Int, name)?.unwrap_or(1) {
+                ..=0 => return Err(INVALID_NTILE.error("argument of ntile must be greater than zero")),
+                buckets => (WindowFunction::Ntile(buckets), Type::Int),
+            },
+            _ => return self.value_of_row(name, arguments, &over),
+        };
+        Ok(self.window_column(&over, function, ty, Vec::new()))
+    }
+
+    /// The functions that give a value of some other row.
+    fn value_of_row(&mut self, name: &str, mut arguments: Vec<Value>, over: &Window) -> Result<Scalar> {
+        let count = match arguments.get(1) {
+            Some(count) => self.count_of(count.clone(), Type::Int, name)?,
+            None => Some(1),
+        };
+        let function = match (name, arguments.len(), count.unwrap_or(1)) {
+            ("lag", 1..=3, rows) => WindowFunction::Lag(rows),
+            ("lead", 1..=3, rows) => WindowFunction::Lag(-rows),
+            ("last_value", 1, _) => WindowFunction::Last,
+            ("first_value", 1, row) | ("nth_value", 2, row @ 1..) => WindowFunction::Nth(row),
+            ("nth_value", 2, _) => {
+                return Err(SqlState::new("22016").error("argument of nth_value must be greater than zero"));
+            }
+            _ => return Err(undefined(name, &arguments)),
+        };
+        arguments.drain(1..arguments.len().min(2));
+        let mut values = self.unify(arguments, name)?;
+        let ty = values[0].ty.unbounded();
+        let (value, otherwise) = (values.remove(0).cast(ty), values.pop());
+        let found = self.window_column(over, function, ty, vec![value]);
+        Ok(match otherwise {
+            _ if count.is_none() => Scalar::null(ty),
+            None => found,
+            Some(otherwise) => self
+                .window_column(over, function, Type::Boolean, vec![Scalar::boolean(true)])
+                .choose(found, otherwise.cast(ty)),
+        })
+    }
+
+    fn window_column(&mut self, over: &Window, function: WindowFunction, ty: Type, arguments: Vec<Scalar>) -> Scalar {
+        let window = Window { function, arguments, ..over.clone() };
+        if let Some((known, _)) = self.scope().windows.iter().find(|known| known.1 == window) {
+            return (*known).into();
+        }
+        let var = self.ids.var(ty);
+        self.scope().windows.push((var, window));
+        var.into()
+    }
+
+    fn named_window(&mut self, name: &Ident) -> Result<Window> {
+        let definition =
+            self.scope().named_windows.iter().find(|known| fold(&known.0) == fold(name)).map(|known| known.1.clone());
+        self.deeper(|binder| match definition {
+            Some(NamedWindowExpr::WindowSpec(spec)) => binder.window(&spec),
+            Some(NamedWindowExpr::NamedWindow(other)) => binder.named_window(&other),
+            None => Err(UNDEFINED_OBJECT.error(format!("window \"{}\" does not exist", fold(name)))),
+        })
+    }
+
+    /// A window, as yet without its function.
+    fn window(&mut self, spec: &WindowSpec) -> Result<Window> {
+        let mut window = match &spec.window_name {
+            Some(name) => self.named_window(name)?,
+            None => Window::rank(Ranking::RowNumber, Vec::new(), Vec::new()),
+        };
+        if spec.window_name.is_some() && !spec.partition_by.is_empty()
+            || !window.order.is_empty() && !spec.order_by.is_empty()
+        {
+            return Err(WINDOWING_ERROR.error("cannot override the PARTITION BY or ORDER BY of a window"));
+        }
+        for key in &spec.partition_by {
+            window.partition.push(self.scalar(key)?.key());
+        }
+        for item in &spec.order_by {
+            window.order.push(self.sort(item)?);
+        }
+        let default = WindowFrame::default();
+        (window.frame, window.ends) = self.frame(spec.window_frame.as_ref().unwrap_or(&default), &window.order)?;
+        if window.frame.unit == Unit::Peers && window.order.is_empty() {
+            window.frame = Frame { unit: Unit::Rows, start: None, end: None };
+        }
+        Ok(window)
+    }
+
+    fn frame(&mut self, frame: &WindowFrame, order: &[Sort]) -> Result<(Frame, Vec<Scalar>)> {
+        use WindowFrameBound::{CurrentRow, Following, Preceding};
+        let bounds = (&frame.start_bound, frame.end_bound.as_ref().unwrap_or(&CurrentRow));
+        if matches!(
+            bounds,
+            (Following(None), _)
+                | (_, Preceding(None))
+                | (Following(_), CurrentRow)
+                | (Following(_) | CurrentRow, Preceding(_))
+        ) {
+            return Err(WINDOWING_ERROR.error("a frame cannot end before it starts"));
+        } else if frame.units == WindowFrameUnits::Groups && order.is_empty() {
+            return Err(WINDOWING_ERROR.error("GROUPS mode requires an ORDER BY clause"));
+        }
+        let has_offset = |bound| matches!(bound, &Preceding(Some(_)) | &Following(Some(_)));
+        if frame.units == WindowFrameUnits::Range && (has_offset(bounds.0) || has_offset(bounds.1)) {
+            return self.frame_of_values([bounds.0, bounds.1], order);
+        }
+        let mut distance = |expr: &Expr| {
+            let value = self.expr(expr)?;
+            match self.count_of(value, Type::BigInt, "a frame")? {
+                None => Err(SqlState::new("22004").error("frame offset must not be null")),
+                Some(..0) => Err(INVALID_FRAME_SIZE.error("frame offset must not be negative")),
+                Some(distance) => Ok(distance.min(i32::MAX.into())),
+            }
+        };
+        let mut end = |bound: &WindowFrameBound| match bound {
+            CurrentRow => Ok(Some(0)),
+            Preceding(rows) => rows.as_deref().map(|rows| Ok(-distance(rows)?)).transpose(),
+            Following(rows) => rows.as_deref().map(&mut distance).transpose(),
+        };
+        let unit = if frame.units == WindowFrameUnits::Rows { Unit::Rows } else { Unit::Peers };
+        Ok((Frame { unit, start: end(bounds.0)?, end: end(bounds.1)? }, Vec::new()))
+    }
+
+    /// `RANGE` with an offset, and each row's value with those at the ends of its frame.
+    fn frame_of_values(&mut self, bounds: [&WindowFrameBound; 2], order: &[Sort]) -> Result<(Frame, Vec<Scalar>)> {
+        use WindowFrameBound::{Following, Preceding};
+        let &[Sort { ref key, descending, nulls_first }] = order else {
+            return Err(WINDOWING_ERROR.error("RANGE with an offset requires exactly one ORDER BY column"));
+        };
+        let value = if let Node::Call(Function::Key, of) = &key.node { of[0].clone() } else { key.clone() };
+        // The values are widened, so that no end overflows.
+        let (wide, offset_type) = match value.ty {
+            ty if ty.is_integer() => (Type::inferred(19, 0), Type::BigInt),
+            ty if ty.is_float() => (Type::Double, Type::Double),
+            ty if ty.is_number() => (ty, Type::Numeric),
+            Type::Date => (Type::Timestamp, Type::Interval),
+            ty @ (Type::Timestamp | Type::TimestampTz | Type::Interval) => (ty, Type::Interval),
+            ty => return Err(unsupported(format!("RANGE with an offset, for type {ty},"))),
+        };
+        let mut ends = vec![Value::from(value.clone().cast(wide)); 3];
+        for (bound, end) in bounds.into_iter().zip(&mut ends[1..]) {
+            let (Preceding(Some(offset)) | Following(Some(offset))) = bound else { continue };
+            let offset = self.expr(offset)?;
+            let is_misfit = |ty: Type| wider(ty, offset_type) != Some(offset_type);
+            refuse([(offset.ty().is_some_and(is_misfit), "RANGE with an offset of this type")])?;
+            let offset = self.convert(offset, offset_type)?;
+            refuse([(offset.as_literal().flatten().is_none(), "RANGE with an offset that is NULL or no constant")])?;
+            if offset.clone().key().compare(Comparison::Less, Scalar::literal(offset_type, 0).key())
+                == Scalar::boolean(true)
+            {
+                return Err(INVALID_FRAME_SIZE.error("invalid preceding or following size in window function"));
+            }
+            let operator = if matches!(bound, Preceding(_)) == descending { "+" } else { "-" };
+            *end = self.operator(operator, end.clone(), offset.into())?.into();
+        }
+        let [start, end] = bounds.map(|bound| (!matches!(bound, Preceding(None) | Following(None))).then_some(0));
+        let ends = self.unify(ends, "RANGE")?.into_iter().map(Scalar::key).collect();
+        Ok((Frame { unit: Unit::Values { descending, nulls_first }, start, end }, ends))
+    }
+}

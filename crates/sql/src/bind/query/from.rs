@@ -1,0 +1,273 @@
+//! `FROM`: tables, subqueries and joins, and the names that they bring into scope.
+
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
+};
+use seamline_core::catalog::Kind;
+use seamline_core::{Result, SqlState};
+
+use super::{Output, Table};
+use crate::bind::expr::coerce::Value;
+use crate::bind::expr::function::arguments;
+use crate::bind::{Binder, Clause, Name, bounded};
+use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, SYNTAX_ERROR, UNDEFINED_COLUMN, refuse, unsupported};
+use crate::introspect::pg_catalog::{self, CatalogTable};
+use crate::introspect::system::SystemView;
+use crate::parse::fold;
+use crate::rel::{JoinKind, Rel, Source};
+use crate::scalar::{Comparison, Function, Scalar};
+use crate::value::Type;
+
+/// Some of a `FROM` clause.
+struct Joined {
+    rel: Rel,
+    names: Vec<Name>,
+}
+
+fn check_aliases(left: &[Name], right: &[Name]) -> Result<()> {
+    let mut tables: Vec<_> = right.iter().filter_map(|name| name.table.as_ref()).collect();
+    tables.dedup();
+    match tables.into_iter().find(|table| left.iter().any(|name| name.table.as_ref() == Some(table))) {
+        Some(table) => Err(DUPLICATE_ALIAS.error(format!("table name \"{table}\" specified more than once"))),
+        None => Ok(()),
+    }
+}
+
+impl Binder<'_> {
+    /// The rows of a `FROM` clause, whose names are then in scope.
+    pub(in crate::bind) fn from(&mut self, items: &[TableWithJoins]) -> Result<Rel> {
+        let mut all = Joined { rel: Rel::unit(), names: Vec::new() };
+        for item in items {
+            let next = self.joins(item, &all.names)?;
+            all = self.join(all, JoinKind::Inner, next, &JoinConstraint::None, false)?;
+        }
+        self.scope().names = all.names;
+        Ok(all.rel)
+    }
+
+    /// `earlier` is what `LATERAL` can see.
+    fn joins(&mut self, item: &TableWithJoins, earlier: &[Name]) -> Result<Joined> {
+        use JoinOperator::*;
+        let mut left = self.deeper(|binder| binder.factor(&item.relation, earlier))?;
+        for ast::Join { relation, join_operator, .. } in &item.joins {
+            let right = self.deeper(|binder| binder.factor(relation, &[earlier, &left.names].concat()))?;
+            let (kind, constraint) = match join_operator {
+                Join(constraint) | Inner(constraint) | CrossJoin(constraint) => (JoinKind::Inner, constraint),
+                Left(constraint) | LeftOuter(constraint) | Right(constraint) | RightOuter(constraint) => {
+                    (JoinKind::Left, constraint)
+                }
+                FullOuter(constraint) => (JoinKind::Full, constraint),
+                _ => return Err(unsupported("this kind of join")),
+            };
+            if matches!(constraint, JoinConstraint::None) != matches!(join_operator, CrossJoin(_)) {
+                return Err(SYNTAX_ERROR.error("syntax error: a join takes ON or USING, unless it is a CROSS JOIN"));
+            }
+            left = self.join(left, kind, right, constraint, matches!(join_operator, Right(_) | RightOuter(_)))?;
+        }
+        Ok(left)
+    }
+
+    /// A right join is a left join that is `swapped`.
+    fn join(
+        &mut self,
+        mut left: Joined,
+        kind: JoinKind,
+        mut right: Joined,
+        constraint: &JoinConstraint,
+        swapped: bool,
+    ) -> Result<Joined> {
+        check_aliases(&left.names, &right.names)?;
+        let shared: Vec<String> = match constraint {
+            JoinConstraint::Using(columns) => {
+                columns.iter().map(|column| Ok(self.qualified(column)?.1)).collect::<Result<_>>()?
+            }
+            JoinConstraint::Natural => {
+                let is_shared = |name: &&Name| {
+                    !name.merged && right.names.iter().any(|other| !other.merged && other.column == name.column)
+                };
+                left.names.iter().filter(is_shared).map(|name| name.column.clone()).collect()
+            }
+            _ => Vec::new(),
+        };
+        let (mut names, mut tests, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        for column in shared {
+            let sides = vec![merge(&mut left.names, &column, "left")?, merge(&mut right.names, &column, "right")?];
+            let mut values = self.unify(sides.clone(), "JOIN/USING")?;
+            tests.push(self.compare(Comparison::Equal, sides[0].clone(), sides[1].clone())?);
+            let ty = values[0].ty;
+            let mut value = if kind == JoinKind::Full {
+                Scalar::call(Function::Coalesce, values, ty)
+            } else {
+                values.remove(swapped.into())
+            };
+            if value.as_var().is_none() {
+                computed.push(self.ids.define(value));
+                value = computed[computed.len() - 1].0.into();
+            }
+            names.push(Name { table: None, column, value, merged: false });
+        }
+        names.extend(left.names.into_iter().chain(right.names));
+        if let JoinConstraint::On(test) = constraint {
+            let outer = std::mem::replace(&mut self.scope().names, names.clone());
+            tests =
+                self.within(Clause::Row("JOIN conditions"), |binder| binder.condition(test, "JOIN/ON"))?.conjuncts();
+            self.scope().names = outer;
+        }
+        // A function of each row needs no join.
+        if let (JoinKind::Inner, Rel::Project(set, columns)) = (kind, &right.rel)
+            && let Rel::Unnest(unit, _, arrays) = &**set
+            && unit.is_unit()
+            && !right.rel.is_volatile()
+        {
+            let rel = left.rel.unnest(arrays.clone()).extend(columns.clone());
+            let rel = self.filter(rel, Scalar::all(tests).unwrap_or(Scalar::boolean(true)))?;
+            return Ok(Joined { rel: bounded(rel.extend(computed))?, names });
+        }
+        let (right, same) = self.decorrelate(right.rel, &left.rel)?;
+        refuse([(!same.is_empty() && (swapped || kind == JoinKind::Full), "LATERAL with RIGHT or FULL JOIN")])?;
+        let (left, right) = if swapped { (right, left.rel) } else { (left.rel, right) };
+        let rel = self.join_on([left, right], kind, [tests, same].concat())?;
+        Ok(Joined { rel: bounded(if computed.is_empty() { rel } else { rel.extend(computed) })?, names })
+    }
+
+    fn factor(&mut self, factor: &TableFactor, earlier: &[Name]) -> Result<Joined> {
+        let (table, name, alias) = match factor {
+            TableFactor::Table { name, alias, args, with_hints, sample, with_ordinality, partitions, .. } => {
+                refuse([
+                    (sample.is_some(), "TABLESAMPLE"),
+                    (!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table"),
+                ])?;
+                let table = match args {
+                    Some(args) => {
+                        self.called(&self.qualified(name)?.1, arguments(&args.args)?, alias, *with_ordinality, earlier)?
+                    }
+                    None => self.relation(name, alias.is_some())?,
+                };
+                (table, Some(self.qualified(name)?.1), alias)
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                let names = if *lateral { earlier.to_vec() } else { Vec::new() };
+                let outer = std::mem::replace(&mut self.scope().names, names);
+                let table = self.query(subquery)?;
+                self.scope().names = outer;
+                (table, None, alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let Joined { rel, names } = self.joins(table_with_joins, earlier)?;
+                if alias.is_none() {
+                    return Ok(Joined { rel, names });
+                }
+                let columns =
+                    names.into_iter().filter(|name| !name.merged).map(|name| (name.column, name.value.into()));
+                (self.table(rel, columns.collect())?, None, alias)
+            }
+            TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                let name = self.qualified(name)?.1;
+                (self.called(&name, arguments(args)?, alias, *with_ordinality, earlier)?, Some(name), alias)
+            }
+            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => (
+                self.called("unnest", array_exprs.iter().collect(), alias, *with_ordinality, earlier)?,
+                Some("unnest".into()),
+                alias,
+            ),
+            _ => return Err(unsupported("this kind of item in FROM")),
+        };
+        let name = alias.as_ref().map(|alias| fold(&alias.name)).or(name);
+        let Table { rel, columns } =
+            table.renamed(alias.iter().flat_map(|alias| &alias.columns).map(|column| &column.name))?;
+        let names = columns.into_iter().map(|column| Name {
+            table: name.clone(),
+            column: column.name,
+            value: column.var.into(),
+            merged: false,
+        });
+        Ok(Joined { rel, names: names.collect() })
+    }
+
+    fn relation(&mut self, written: &ObjectName, has_alias: bool) -> Result<Table> {
+        let (schema, name, at) = self.qualified(written)?;
+        if let Some(cte) = self.ctes.iter_mut().rev().find(|cte| written.0.len() == 1 && cte.name == name) {
+            // Each reference computes it anew.
+            let is_reread = std::mem::replace(&mut cte.is_read, true);
+            refuse([(is_reread && cte.table.rel.is_volatile(), "random() in a WITH query that is read twice")])?;
+            let Table { rel, columns } = cte.table.clone();
+            return self.table(
+                rel,
+                columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into())).collect(),
+            );
+        }
+        // The catalog comes first, so that no new relation changes what a stored query means.
+        let is_catalogs = || CatalogTable::named(&name).is_some() || pg_catalog::view("pg_catalog", &name).is_some();
+        match (schema.as_deref(), self.context.catalog.find(&name).filter(|_| written.0.len() > 1 || !is_catalogs())) {
+            (None, Some((_, relation))) if relation.index().is_some() => {
+                Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
+            }
+            (None, Some((id, relation))) => {
+                self.refer(id, relation, written, has_alias);
+                if let Kind::PlainView(sql) = &relation.kind {
+                    return self.expand(relation, sql);
+                }
+                let columns = relation.columns.iter().map(|column| (column.name.as_str(), Type::of(column)));
+                let table = self.scan(Source::Relation(id, relation.clone()), columns);
+                if let Kind::Table { key } = &relation.kind
+                    && !key.is_empty()
+                {
+                    let vars = table.vars();
+                    self.scope().keys.push((key.iter().map(|&index| vars[index].id).collect(), vars));
+                }
+                Ok(table)
+            }
+            (None | Some("pg_catalog"), _) if let Some(table) = CatalogTable::named(&name) => {
+                Ok(self.scan(Source::Catalog(table), table.columns.iter().copied()))
+            }
+            _ if let Some(view) = pg_catalog::view(schema.as_deref().unwrap_or("pg_catalog"), &name) => {
+                self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)
+            }
+            (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {
+                Ok(self.scan(Source::System(view), view.columns().iter().copied()))
+            }
+            _ => {
+                let name = schema.map_or(name.clone(), |schema| format!("{schema}.{name}"));
+                Err(self.at(at, SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"))))
+            }
+        }
+    }
+
+    fn scan<'n>(&mut self, source: Source, columns: impl Iterator<Item = (&'n str, Type)>) -> Table {
+        let columns: Vec<_> =
+            columns.map(|(name, ty)| Output { name: name.into(), var: self.ids.var(ty), untyped: None }).collect();
+        Table { rel: Rel::Scan(source, columns.iter().map(|column| column.var).zip(0..).collect()), columns }
+    }
+
+    /// A function, whose arguments see the `earlier` items.
+    fn called(
+        &mut self,
+        name: &str,
+        list: Vec<&Expr>,
+        alias: &Option<TableAlias>,
+        is_numbered: bool,
+        earlier: &[Name],
+    ) -> Result<Table> {
+        self.scoped(Clause::Row("functions in FROM"), |binder| {
+            binder.scope().names = earlier.to_vec();
+            binder.table_function(name, list, alias, is_numbered)
+        })
+    }
+}
+
+/// One side's column of a `USING` list, which from now on needs its table's name.
+fn merge(names: &mut [Name], column: &str, side: &str) -> Result<Value> {
+    let mut found = names.iter_mut().filter(|name| !name.merged && name.column == column);
+    match (found.next(), found.next()) {
+        (Some(name), None) => {
+            name.merged = true;
+            Ok(name.value.clone().into())
+        }
+        (None, _) => Err(UNDEFINED_COLUMN
+            .error(format!("column \"{column}\" specified in USING clause does not exist in {side} table"))),
+        _ => {
+            Err(AMBIGUOUS_COLUMN
+                .error(format!("common column name \"{column}\" appears more than once in {side} table")))
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! Whole queries: `WITH`, `VALUES`, set operations, `ORDER BY` and `LIMIT`.
+
+pub mod from;
+pub mod group;
+pub mod select;
+pub mod sets;
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort, SetExpr, SetOperator, SetQuantifier,
+};
+use seamline_core::Result;
+use seamline_core::plan::Ranking;
+
+use super::expr::coerce::{Value, common_type};
+use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, bounded};
+use crate::error::{
+    DUPLICATE_ALIAS, INVALID_COLUMN_REFERENCE, INVALID_LIMIT, INVALID_OFFSET, SYNTAX_ERROR, TOO_MANY_COLUMNS, refuse,
+    unsupported,
+};
+use crate::parse::fold;
+use crate::rel::{Aggregate, Rel, Sort, Window, keep};
+use crate::scalar::{Comparison, Fold, Scalar, Var};
+use crate::value::Type;
+
+/// A bound query.
+#[derive(Clone)]
+pub struct Table {
+    /// It has at least `columns`.
+    pub rel: Rel,
+    pub columns: Vec<Output>,
+}
+
+#[derive(Clone)]
+pub struct Output {
+    pub name: String,
+    pub var: Var,
+    /// What it is, if that is a bare literal or parameter. A `UNION` or an `INSERT` may yet give it a type.
+    pub untyped: Option<Value>,
+}
+
+impl Output {
+    pub fn value(&self) -> Value {
+        self.untyped.clone().unwrap_or_else(|| Scalar::from(self.var).into())
+    }
+}
+
+impl Table {
+    pub fn vars(&self) -> Vec<Var> {
+        self.columns.iter().map(|column| column.var).collect()
+    }
+
+    /// With new names for its first columns.
+    pub fn renamed<'a>(mut self, names: impl IntoIterator<Item = &'a Ident>) -> Result<Self> {
+        let mut columns = self.columns.iter_mut();
+        for name in names {
+            columns
+                .next()
+                .ok_or_else(|| INVALID_COLUMN_REFERENCE.error("more column names are given than there are columns"))?
+                .name = fold(name);
+        }
+        Ok(self)
+    }
+}
+
+pub fn sorted_by(value: Scalar, item: &OrderByExpr) -> Result<Sort> {
+    refuse([(
+        matches!(item.options.sort, Some(OrderBySort::Using(_))) || item.with_fill.is_some(),
+        "ORDER BY ... USING",
+    )])?;
+    let descending = item.options.sort == Some(OrderBySort::Desc);
+    Ok(Sort { key: value.key(), descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
+}
+
+impl Binder<'_> {
+    pub(super) fn query(&mut self, query: &ast::Query) -> Result<Table> {
+        let outer = self.ctes.len();
+        let Table { rel, columns } = self.deeper(|binder| binder.query_with_ctes(query))?;
+        self.ctes.truncate(outer);
+        Ok(Table { rel: bounded(rel)?, columns })
+    }
+
+    fn query_with_ctes(&mut self, query: &ast::Query) -> Result<Table> {
+        refuse([
+            (query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE"),
+            (!query.locks.is_empty() || query.for_clause.is_some(), "FOR UPDATE or FOR SHARE"),
+            (query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties || fetch.percent), "FETCH ... WITH TIES"),
+        ])?;
+        let outer = self.ctes.len();
+        for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
+            let name = fold(&cte.alias.name);
+            if self.ctes[outer..].iter().any(|other| other.name == name) {
+                return Err(DUPLICATE_ALIAS.error(format!("WITH query name \"{name}\" specified more than once")));
+            }
+            let table = self.query(&cte.query)?.renamed(cte.alias.columns.iter().map(|column| &column.name))?;
+            self.ctes.push(Cte { name, table, is_read: false });
+        }
+        let order = match query.order_by.as_ref().map(|order| &order.kind) {
+            None => &[],
+            Some(OrderByKind::Expressions(items)) => items.as_slice(),
+            Some(OrderByKind::All(_)) => return Err(unsupported("ORDER BY ALL")),
+        };
+        let (mut table, mut order) = match &*query.body {
+            SetExpr::Select(select) => self.select(select, order)?,
+            body => {
+                let table = self.body(body)?;
+                let order = self.scoped(Clause::Row("ORDER BY"), |binder| binder.order_of(&table, order))?;
+                (table, order)
+            }
+        };
+        let (offset, limit) = self.scoped(Clause::Row("LIMIT"), |binder| binder.limits(query))?;
+        if order.is_empty() && offset == 0 && limit.is_none() {
+            return Ok(table);
+        } else if order.is_empty() {
+            order = table.rel.expose_order(&mut self.ids);
+        }
+        Ok(Table { rel: Rel::Sort { input: Box::new(table.rel), order, offset, limit }, ..table })
+    }
+
+    pub(super) fn sort(&mut self, item: &OrderByExpr) -> Result<Sort> {
+        sorted_by(self.scalar(&item.expr)?, item)
+    }
+
+    /// An `ORDER BY` that sees only the result's columns.
+    fn order_of(&mut self, table: &Table, items: &[OrderByExpr]) -> Result<Vec<Sort>> {
+        let outputs: Vec<_> =
+            table.columns.iter().map(|column| (column.name.clone(), Scalar::from(column.var).into())).collect();
+        let name = |column: &Output| Name {
+            table: None,
+            column: column.name.clone(),
+            value: column.var.into(),
+            merged: false,
+        };
+        self.scope().names = table.columns.iter().map(name).collect();
+        let order =
+            items.iter().map(|item| sorted_by(self.output_or_expr(&item.expr, &outputs, "ORDER BY")?, item)).collect();
+        refuse([(!self.scope().subqueries.is_empty(), "a subquery in the ORDER BY of a set operation")])?;
+        order
+    }
+
+    fn limits(&mut self, query: &ast::Query) -> Result<(u64, Option<u64>)> {
+        let one = Expr::value(ast::Value::Number("1".into(), false));
+        let (limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref())
+            }
+            Some(_) => return Err(SYNTAX_ERROR.error("LIMIT #,# syntax is not supported")),
+        };
+        let limit = limit.or(query.fetch.as_ref().map(|fetch| fetch.quantity.as_ref().unwrap_or(&one)));
+        let mut count = |expr: Option<&Expr>, clause, state: seamline_core::SqlState| {
+            let value = self.exprs(expr)?.pop().unwrap_or(Value::Null);
+            let count = self.count_of(value, Type::BigInt, clause)?.map(u64::try_from);
+            count.transpose().map_err(|_| state.error(format!("{clause} must not be negative")))
+        };
+        let limit = count(limit, "LIMIT", INVALID_LIMIT)?;
+        Ok((count(offset.map(|offset| &offset.value), "OFFSET", INVALID_OFFSET)?.unwrap_or(0), limit))
+    }
+
+    /// The value of an integer that must be known before any row is.
+    pub(super) fn count_of(&mut self, value: Value, ty: Type, construct: &str) -> Result<Option<i64>> {
+        let value =
+            self.assign(value, ty, |given| format!("argument of {construct} must be type {ty}, not type {given}"))?;
+        refuse([(!value.columns().is_empty(), &format!("a column or a subquery as the argument of {construct}"))])?;
+        Ok(value.cast(Type::BigInt).constant()?.as_primitive::<Int64Type>().iter().next().flatten())
+    }
+
+    /// `rel`, with just these columns.
+    pub(super) fn table(&mut self, rel: Rel, values: Vec<(String, Value)>) -> Result<Table> {
+        if values.len() > MAX_COLUMNS {
+            return Err(TOO_MANY_COLUMNS.error(format!("target lists can have at most {MAX_COLUMNS} entries")));
+        }
+        let (columns, definitions): (_, Vec<_>) = values
+            .into_iter()
+            .map(|(name, value)| {
+                let (var, scalar) = self.ids.define(value.clone().settle());
+                (Output { name, var, untyped: value.ty().is_none().then_some(value) }, (var, scalar))
+            })
+            .unzip();
+        let rel = self.attach(rel, definitions.iter().map(|definition| &definition.1))?;
+        Ok(Table { rel: rel.project(definitions), columns })
+    }
+
+    fn body(&mut self, body: &SetExpr) -> Result<Table> {
+        // A chain of set operations leans left, and may be very long.
+        let (mut first, mut steps) = (body, Vec::new());
+        while let SetExpr::SetOperation { left, op, set_quantifier, right } = first {
+            steps.push((op, set_quantifier, right));
+            first = left;
+        }
+        let mut table = match first {
+            SetExpr::Select(select) => self.select(select, &[])?.0,
+            SetExpr::Query(query) => self.query(query)?,
+            SetExpr::Values(values) => self.values(values, |binder, _, column| {
+                binder.exprs(column).and_then(|column| binder.unify(column, "VALUES"))
+            })?,
+            _ => return Err(unsupported("a statement that changes rows, within or after WITH,")),
+        };
+        for (operator, quantifier, right) in steps.into_iter().rev() {
+            let right = self.deeper(|binder| binder.body(right))?;
+            refuse([(
+                !matches!(quantifier, SetQuantifier::All | SetQuantifier::Distinct | SetQuantifier::None),
+                "BY NAME",
+            )])?;
+            table = self.set_operation(table, operator, *quantifier == SetQuantifier::All, right)?;
+        }
+        Ok(table)
+    }
+
+    /// `convert` is given each column's index and expressions.
+    pub(super) fn values(
+        &mut self,
+        values: &ast::Values,
+        convert: impl Fn(&mut Self, usize, Vec<&Expr>) -> Result<Vec<Scalar>>,
+    ) -> Result<Table> {
+        let width = values.rows[0].len();
+        if width == 0 || values.rows.iter().any(|row| row.len() != width) {
+            return Err(SYNTAX_ERROR.error("VALUES lists must all be the same length"));
+        }
+        self.scoped(Clause::Row("VALUES"), |binder| {
+            let (mut columns, mut rows) = (Vec::new(), vec![Vec::new(); values.rows.len()]);
+            for index in 0..width {
+                let column = convert(binder, index, values.rows.iter().map(|row| &row[index]).collect())?;
+                columns.push(Output {
+                    name: format!("column{}", index + 1),
+                    var: binder.ids.var(column[0].ty),
+                    untyped: None,
+                });
+                rows.iter_mut().zip(column).for_each(|(row, value)| row.push(value));
+            }
+            let vars: Vec<_> = columns.iter().map(|column| column.var).collect();
+            if rows.iter().flatten().all(|value| value.columns().is_empty()) {
+                return Ok(Table { rel: Rel::Values(vars, rows), columns });
+            }
+            let rows = rows
+                .into_iter()
+                .map(|row| Ok(binder.attach(Rel::unit(), &row)?.project(vars.iter().copied().zip(row).collect())));
+            let mut rows: Vec<_> = rows.collect::<Result<_>>()?;
+            Ok(Table { rel: if rows.len() == 1 { rows.remove(0) } else { Rel::Union(vars, rows) }, columns })
+        })
+    }
+
+    fn set_operation(&mut self, left: Table, operator: &SetOperator, all: bool, right: Table) -> Result<Table> {
+        let name = operator.to_string();
+        if left.columns.len() != right.columns.len() {
+            return Err(SYNTAX_ERROR.error(format!("each {name} query must have the same number of columns")));
+        }
+        refuse([(left.columns.is_empty(), "a set operation without columns")])?;
+        let mut columns = Vec::new();
+        for (left, right) in left.columns.iter().zip(&right.columns) {
+            let var = self.ids.var(common_type(&[left.value(), right.value()], &name)?);
+            columns.push(Output { name: left.name.clone(), var, untyped: None });
+        }
+        let vars: Vec<_> = columns.iter().map(|column| column.var).collect();
+        let [left, right] = [left, right].map(|side| -> Result<Rel> {
+            let values = side.columns.iter().zip(&vars).map(|(own, var)| self.convert(own.value(), var.ty));
+            let values: Vec<_> = values.collect::<Result<_>>()?;
+            let is_unchanged = keep(side.rel.columns()).iter().map(|column| &column.1).eq(&values);
+            Ok(if is_unchanged {
+                side.rel
+            } else {
+                side.rel.project(values.into_iter().map(|value| self.ids.define(value)).collect())
+            })
+        });
+        let rel = match (operator, left?, right?) {
+            (SetOperator::Union, left, right) => {
+                let mut inputs = if let Rel::Union(_, inputs) = left { inputs } else { vec![left] };
+                inputs.push(right);
+                let union = Rel::Union(vars.clone(), inputs);
+                if all { union } else { union.group(&mut self.ids, keep(vars), Vec::new()) }
+            }
+            (operator, left, right) => self.compare_sets(vars, [left, right], *operator == SetOperator::Intersect, all),
+        };
+        Ok(Table { rel: bounded(rel)?, columns })
+    }
+
+    /// `INTERSECT` or `EXCEPT`: groups both sides' rows together, and sees which sides each group has. With `all`,
+    /// equal rows are numbered first, which makes them distinct.
+    fn compare_sets(&mut self, mut keys: Vec<Var>, sides: [Rel; 2], intersect: bool, all: bool) -> Rel {
+        let tagged = sides.into_iter().zip(0..).map(|(mut rel, side)| {
+            if all {
+                let partition = rel.columns().into_iter().map(|var| Scalar::from(var).key()).collect();
+                rel = rel.windows(vec![(
+                    self.ids.var(Type::BigInt),
+                    Window::rank(Ranking::RowNumber, partition, Vec::new()),
+                )]);
+            }
+            rel.extend(vec![self.ids.define(Scalar::literal(Type::Int, side))])
+        });
+        let inputs = tagged.collect();
+        keys.extend(all.then(|| self.ids.var(Type::BigInt)));
+        let [side, first, last] = [(); 3].map(|()| self.ids.var(Type::Int));
+        let ends = vec![
+            (first, Aggregate::of(Fold::Min, vec![side.into()])),
+            (last, Aggregate::of(Fold::Max, vec![side.into()])),
+        ];
+        let is = |end: Var, side: bool| {
+            Scalar::from(end).compare(Comparison::Equal, Scalar::literal(Type::Int, u8::from(side)))
+        };
+        let union = Rel::Union([keys.clone(), vec![side]].concat(), inputs);
+        union.group(&mut self.ids, keep(keys), ends).filter(vec![is(first, false), is(last, intersect)])
+    }
+}

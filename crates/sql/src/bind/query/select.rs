@@ -1,0 +1,260 @@
+//! One `SELECT`, its clauses in the order of their meaning: `FROM`, `WHERE`, groups, `HAVING`, windows, the list,
+//! `DISTINCT`.
+
+use std::mem;
+
+use datafusion::sql::sqlparser::ast::{
+    self, Distinct, Expr, OrderByExpr, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+};
+use seamline_core::plan::Ranking;
+use seamline_core::{Result, SqlState};
+
+use super::{Table, sorted_by};
+use crate::bind::expr::coerce::Value;
+use crate::bind::expr::function::arguments;
+use crate::bind::expr::{sql_type, trim_function, unnest};
+use crate::bind::{Binder, Clause, bounded};
+use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, refuse, unsupported};
+use crate::parse::fold;
+use crate::rel::{JoinKind, Rel, Sort, Window, keep};
+use crate::scalar::Scalar;
+
+pub type Outputs = Vec<(String, Value)>;
+
+impl Binder<'_> {
+    /// Also binds the query's `ORDER BY`, which sees what the list sees. The result has the columns that it needs.
+    pub(in crate::bind) fn select(&mut self, select: &Select, order: &[OrderByExpr]) -> Result<(Table, Vec<Sort>)> {
+        refuse([(select.into.is_some(), "SELECT INTO"), (!select.lateral_views.is_empty(), "LATERAL VIEW")])?;
+        self.scoped(Clause::Select, |binder| binder.clauses(select, order))
+    }
+
+    fn clauses(&mut self, select: &Select, order: &[OrderByExpr]) -> Result<(Table, Vec<Sort>)> {
+        let mut rel = self.from(&select.from)?;
+        if let Some(test) = &select.selection {
+            let test = self.within(Clause::Row("WHERE"), |binder| binder.condition(test, "WHERE"))?;
+            rel = self.filter(rel, test)?;
+        }
+        self.scope().named_windows = select.named_window.clone();
+        let (mut outputs, mut series) = (Vec::new(), None);
+        for item in &select.projection {
+            self.select_item(item, &mut outputs, &mut series)?;
+        }
+        let having = select
+            .having
+            .as_ref()
+            .map(|test| self.within(Clause::Grouped("HAVING"), |binder| binder.condition(test, "HAVING")));
+        let mut having = having.transpose()?;
+        let order = order.iter().map(|item| sorted_by(self.output_or_expr(&item.expr, &outputs, "ORDER BY")?, item));
+        let mut order: Vec<_> = order.collect::<Result<_>>()?;
+        let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
+        let distinct_on = distinct_on.iter().map(|key| Ok(self.output_or_expr(key, &outputs, "DISTINCT ON")?.key()));
+        let mut distinct_on: Vec<_> = distinct_on.collect::<Result<_>>()?;
+
+        let (grouping, scope) = (self.grouping(&select.group_by, &outputs)?, self.scope());
+        let is_grouped =
+            grouping.is_some() || having.is_some() || !scope.aggregates.is_empty() || !scope.groupings.is_empty();
+        refuse([
+            (series.is_some() && grouping.is_some(), "generate_series in the list of a query with GROUP BY"),
+            (!scope.sets.is_empty() && is_grouped, "a set-returning function in the list of a grouped query"),
+            (!scope.sets.is_empty() && series.is_some(), "generate_series beside another set-returning function"),
+            (outputs.is_empty() && select.distinct.is_some(), "DISTINCT without columns"),
+        ])?;
+        if is_grouped {
+            let typed = outputs
+                .iter_mut()
+                .filter_map(|(_, value)| if let Value::Typed(scalar) = value { Some(scalar) } else { None });
+            let above =
+                typed.chain(&mut having).chain(order.iter_mut().map(|sort| &mut sort.key)).chain(&mut distinct_on);
+            rel = self.group(rel, grouping, above.collect())?;
+        }
+        if let Some(test) = having {
+            rel = self.filter(rel, test)?;
+        }
+        let (mut windows, mut inner_order) = (mem::take(&mut self.scope().windows), None);
+        for (_, window) in windows.iter_mut().filter(|(_, window)| window.order.is_empty() && window.goes_row_by_row())
+        {
+            window.order = inner_order.get_or_insert_with(|| rel.expose_order(&mut self.ids)).clone();
+        }
+        let operands = windows.iter_mut().flat_map(|(_, window)| window.operands()).map(|operand| &*operand);
+        rel = bounded(self.attach(rel, operands)?.windows(windows))?;
+        if let sets @ [_, ..] = mem::take(&mut self.scope().sets).as_slice() {
+            rel = self.attach(rel, sets.iter().map(|set| &set.1))?.unnest(sets.to_vec());
+        }
+        if let Some(series) = series {
+            rel = rel.join(JoinKind::Inner, series, Vec::new());
+        }
+        let is_distinct = matches!(select.distinct, Some(Distinct::Distinct));
+        self.project(rel, outputs, order, is_distinct, distinct_on)
+    }
+
+    /// Computes the list and the keys of the order, and drops duplicates.
+    fn project(
+        &mut self,
+        rel: Rel,
+        mut outputs: Outputs,
+        mut order: Vec<Sort>,
+        is_distinct: bool,
+        mut distinct_on: Vec<Scalar>,
+    ) -> Result<(Table, Vec<Sort>)> {
+        let leading = order.iter().take_while(|sort| distinct_on.contains(&sort.key)).count();
+        if leading < order.len() && distinct_on.iter().any(|key| order[..leading].iter().all(|sort| sort.key != *key)) {
+            return Err(INVALID_COLUMN_REFERENCE
+                .error("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
+        }
+        let (width, mut places) = (outputs.len(), Vec::new());
+        for key in order.iter().map(|sort| &sort.key).chain(&distinct_on) {
+            places.push(outputs.iter().position(|(_, value)| value.clone().settle().key() == *key).unwrap_or_else(
+                || {
+                    outputs.push((String::new(), key.clone().into()));
+                    outputs.len() - 1
+                },
+            ));
+        }
+        if is_distinct && outputs.len() > width {
+            return Err(
+                INVALID_COLUMN_REFERENCE.error("for SELECT DISTINCT, ORDER BY expressions must appear in select list")
+            );
+        }
+        let mut table = self.table(rel, outputs)?;
+        let vars = table.vars();
+        for (key, place) in order.iter_mut().map(|sort| &mut sort.key).chain(&mut distinct_on).zip(places) {
+            *key = Scalar::from(vars[place]).key();
+        }
+        table.columns.truncate(width);
+        if is_distinct {
+            table.rel = table.rel.group(&mut self.ids, keep(vars), Vec::new());
+        } else if !distinct_on.is_empty() {
+            let window = Window::rank(Ranking::RowNumber, distinct_on, order[leading..].to_vec());
+            table.rel = table.rel.ranked(&mut self.ids, window, 0, Some(1));
+        }
+        Ok((table, order))
+    }
+
+    fn select_item(&mut self, item: &SelectItem, outputs: &mut Outputs, series: &mut Option<Rel>) -> Result<()> {
+        let (expr, name) = match item {
+            SelectItem::UnnamedExpr(expr) => (expr, None),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, Some(fold(alias))),
+            SelectItem::Wildcard(_) => {
+                let names = &self.scope().names;
+                if names.is_empty() {
+                    return Err(SYNTAX_ERROR.error("SELECT * with no tables specified is not valid"));
+                }
+                outputs.extend(
+                    names
+                        .iter()
+                        .filter(|name| !name.merged)
+                        .map(|name| (name.column.clone(), name.value.clone().into())),
+                );
+                return Ok(());
+            }
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                let ((_, table, at), before) = (self.qualified(table)?, outputs.len());
+                for scope in self.scopes.iter().rev() {
+                    let names = scope.names.iter().filter(|name| name.table.as_ref() == Some(&table));
+                    outputs.extend(names.map(|name| (name.column.clone(), name.value.clone().into())));
+                    if outputs.len() > before {
+                        return Ok(());
+                    }
+                }
+                return Err(self.at(
+                    at,
+                    SqlState::UNDEFINED_RELATION.error(format!("missing FROM-clause entry for table \"{table}\"")),
+                ));
+            }
+            _ => return Err(unsupported("this kind of item in a select list")),
+        };
+        let value = match expr {
+            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), over: None, .. })
+                if series.is_none()
+                    && self.qualified(name)?.1 == "generate_series"
+                    && let ends = self.exprs(arguments(&list.args)?)?
+                    && let Some((rel, value)) = self.series(ends)? =>
+            {
+                *series = Some(rel);
+                value.into()
+            }
+            _ => self.expr(expr)?,
+        };
+        outputs.push((name.or_else(|| column_name(expr).map(|name| name.0)).unwrap_or("?column?".into()), value));
+        Ok(())
+    }
+
+    /// An item of a `clause` that may refer to the list, by number or by name.
+    pub(in crate::bind) fn output_or_expr(&mut self, expr: &Expr, outputs: &Outputs, clause: &str) -> Result<Scalar> {
+        match unnest(expr) {
+            Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_) | ast::Value::Boolean(_)) => {
+                let position = literal.value.to_string().parse::<usize>();
+                let position = position.map_err(|_| {
+                    self.at(literal.span.start, SYNTAX_ERROR.error(format!("non-integer constant in {clause}")))
+                })?;
+                let missing = || {
+                    self.at(
+                        literal.span.start,
+                        INVALID_COLUMN_REFERENCE.error(format!("{clause} position {position} is not in select list")),
+                    )
+                };
+                Ok(outputs.get(position.wrapping_sub(1)).ok_or_else(missing)?.1.clone().settle())
+            }
+            Expr::Identifier(name) => {
+                let mut found =
+                    outputs.iter().filter(|output| output.0 == fold(name)).map(|output| output.1.clone().settle());
+                match found.next() {
+                    None => self.scalar(expr),
+                    Some(first) if found.all(|other| other == first) => Ok(first),
+                    Some(_) => Err(self.at(
+                        name.span.start,
+                        AMBIGUOUS_COLUMN.error(format!("{clause} \"{}\" is ambiguous", fold(name))),
+                    )),
+                }
+            }
+            _ => self.scalar(expr),
+        }
+    }
+}
+
+/// The name that PostgreSQL gives an expression's column, and whether a cast or a `CASE` around it would keep it.
+fn column_name(expr: &Expr) -> Option<(String, bool)> {
+    let firm = |name: &str| Some((name.to_owned(), true));
+    let weak = |inner: Option<&Expr>, name: &str| {
+        inner.and_then(column_name).filter(|inner| inner.1).or(Some((name.into(), false)))
+    };
+    match unnest(expr) {
+        Expr::Identifier(name) => firm(&fold(name)),
+        Expr::CompoundIdentifier(parts) => firm(&fold(parts.last()?)),
+        Expr::Function(function) => firm(&fold(function.name.0.last()?.as_ident()?)),
+        Expr::Cast { expr, data_type, .. } => weak(Some(expr), sql_type(data_type).ok()?.short_name()),
+        Expr::TypedString(typed) => weak(None, sql_type(&typed.data_type).ok()?.short_name()),
+        Expr::Array(_) => firm("array"),
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let field = access_chain
+                .iter()
+                .rev()
+                .find_map(|step| if let ast::AccessExpr::Dot(field) = step { Some(field) } else { None });
+            column_name(field.unwrap_or(root))
+        }
+        Expr::Interval(_) => weak(None, "interval"),
+        Expr::Case { else_result, .. } => weak(else_result.as_deref(), "case"),
+        Expr::Collate { expr, .. } => column_name(expr),
+        Expr::Exists { negated: false, .. } => firm("exists"),
+        Expr::Extract { .. } => firm("extract"),
+        Expr::Ceil { .. } => firm("ceil"),
+        Expr::Floor { .. } => firm("floor"),
+        Expr::Overlay { .. } => firm("overlay"),
+        Expr::Position { .. } => firm("position"),
+        Expr::AtTimeZone { .. } => firm("timezone"),
+        Expr::Substring { shorthand, .. } => firm(if *shorthand { "substr" } else { "substring" }),
+        Expr::Trim { trim_where, .. } => firm(trim_function(trim_where)),
+        Expr::Subquery(query) => {
+            let mut body = &*query.body;
+            while let SetExpr::SetOperation { left, .. } = body {
+                body = left;
+            }
+            match body.as_select()?.projection.first()? {
+                SelectItem::ExprWithAlias { alias, .. } => firm(&fold(alias)),
+                SelectItem::UnnamedExpr(expr) => firm(&column_name(expr).map_or("?column?".into(), |name| name.0)),
+                _ => None,
+            }
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,208 @@
+//! Tables and views, as they are defined and shown. A constraint that would not be enforced is refused.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{
+    self, ColumnDef, ColumnOption, Expr, ObjectName, PrimaryKeyConstraint, TableConstraint,
+};
+use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql, View};
+use seamline_core::cluster::Command;
+use seamline_core::index::Index;
+use seamline_core::{RelationId, Result, SqlState};
+
+use crate::bind::expr::sql_type;
+use crate::bind::query::Table;
+use crate::bind::{Binder, MAX_COLUMNS};
+use crate::error::{
+    DUPLICATE_COLUMN, INVALID_TABLE_DEFINITION, SYNTAX_ERROR, TOO_MANY_COLUMNS, UNDEFINED_COLUMN, refuse, unsupported,
+};
+use crate::introspect::definition;
+use crate::parse::{NewIndex, NewView, fold, offset, reparse};
+use crate::read::Query;
+use crate::rel::Rel;
+use crate::scalar::Scalar;
+use crate::statement::Statement;
+use crate::value::Type;
+
+fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> {
+    let mut columns: Vec<Column> = Vec::new();
+    for (name, ty) in fields {
+        if columns.iter().any(|other| other.name == name) {
+            return Err(DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")));
+        } else if columns.len() == MAX_COLUMNS {
+            return Err(TOO_MANY_COLUMNS.error(format!("tables can have at most {MAX_COLUMNS} columns")));
+        }
+        columns.push(ty.column_named(name));
+    }
+    refuse([(columns.is_empty(), "a relation without columns")])?;
+    Ok(columns)
+}
+
+fn check_plain(key: &PrimaryKeyConstraint) -> Result<()> {
+    refuse([
+        (key.characteristics.is_some(), "a DEFERRABLE primary key"),
+        (
+            !key.include.is_empty() || !key.index_options.is_empty() || key.index_type.is_some(),
+            "an option of a primary key's index",
+        ),
+    ])
+}
+
+fn key_column(key: &ast::IndexColumn, columns: &[Column]) -> Result<usize> {
+    let Expr::Identifier(name) = &key.column.expr else {
+        return Err(SYNTAX_ERROR.error("a primary key is a list of columns"));
+    };
+    let index = columns.iter().position(|column| column.name == fold(name));
+    index.ok_or_else(|| UNDEFINED_COLUMN.error(format!("column \"{}\" named in key does not exist", fold(name))))
+}
+
+impl Binder<'_> {
+    pub(in crate::bind) fn create_table(
+        &mut self,
+        name: &ObjectName,
+        definitions: &[ColumnDef],
+        constraints: &[TableConstraint],
+    ) -> Result<Relation> {
+        let name = self.own_name(name)?;
+        let types = definitions.iter().map(|column| sql_type(&column.data_type)).collect::<Result<Vec<_>>>()?;
+        let (mut columns, mut keys) =
+            (columns(definitions.iter().map(|column| fold(&column.name)).zip(types.clone()))?, Vec::new());
+        for (index, definition) in definitions.iter().enumerate() {
+            for option in &definition.options {
+                match &option.option {
+                    ColumnOption::Null => {}
+                    ColumnOption::NotNull => columns[index].not_null = true,
+                    ColumnOption::PrimaryKey(key) => keys.push(check_plain(key).map(|()| vec![index])?),
+                    ColumnOption::Default(Expr::Value(literal)) if literal.value == ast::Value::Null => {}
+                    ColumnOption::Default(default) => {
+                        columns[index].default = Some(default.to_string());
+                        self.default(&columns[index])?;
+                    }
+                    ColumnOption::ForeignKey(_) => return Err(unsupported("REFERENCES (a FOREIGN KEY)")),
+                    ColumnOption::Check(_) => return Err(unsupported("CHECK")),
+                    ColumnOption::Generated { .. } => return Err(unsupported("GENERATED")),
+                    ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
+                    other => return Err(unsupported(other)),
+                }
+            }
+        }
+        for constraint in constraints {
+            let key = match constraint {
+                TableConstraint::PrimaryKey(key) => check_plain(key).map(|()| key)?,
+                TableConstraint::Check(_) => return Err(unsupported("CHECK")),
+                other => return Err(unsupported(other)),
+            };
+            keys.push(key.columns.iter().map(|column| key_column(column, &columns)).collect::<Result<_>>()?);
+        }
+        if keys.len() > 1 {
+            return Err(
+                INVALID_TABLE_DEFINITION.error(format!("multiple primary keys for table \"{name}\" are not allowed"))
+            );
+        }
+        let key = keys.pop().unwrap_or_default();
+        for (place, &index) in key.iter().enumerate() {
+            if key[..place].contains(&index) {
+                return Err(DUPLICATE_COLUMN
+                    .error(format!("column \"{}\" appears twice in primary key constraint", columns[index].name)));
+            }
+            refuse([
+                (types[index] == Type::Numeric, "a primary key of type numeric without a precision and scale"),
+                (!types[index].can_be_key(), &format!("a primary key of type {}", types[index])),
+            ])?;
+            columns[index].not_null = true;
+        }
+        Ok(Relation { name, columns, kind: Kind::Table { key }, source: None })
+    }
+
+    pub(in crate::bind) fn create_view(&mut self, view: &NewView) -> Result<Statement> {
+        (self.in_view, self.references) = (view.noun == Noun::MaterializedView, Some(Vec::new()));
+        let (name, table) = (self.own_name(&view.name)?, self.query(&view.query)?);
+        let table =
+            table.renamed(&view.columns).map_err(|_| SYNTAX_ERROR.error("too many column names were specified"))?;
+        let (query, mut references) = (self.finish(table), self.references.take().unwrap_or_default());
+        references.iter_mut().for_each(|it| it.at = it.at.start - view.at.start..it.at.end - view.at.start);
+        // Some expressions are bound twice.
+        references.sort_by_key(|reference| reference.at.start);
+        references.dedup();
+        let sql = Sql { text: self.text[view.at.clone()].into(), references };
+        let kind = if self.in_view { Kind::View(View::new(sql, query.rel.to_plan()?)) } else { Kind::PlainView(sql) };
+        let columns = columns(query.fields.into_iter().map(|field| (field.name, field.ty)))?;
+        let (relation, if_not_exists) = (Relation { name, columns, kind, source: None }, view.if_not_exists);
+        let command =
+            if view.replace { Command::Replace(relation) } else { Command::Create { relation, if_not_exists } };
+        Ok(if self.in_view { Statement::CreateView(command) } else { Statement::Command(command) })
+    }
+
+    /// Notes that the view being defined, if any, names a relation here.
+    pub(in crate::bind) fn refer(
+        &mut self,
+        id: RelationId,
+        relation: &Relation,
+        written: &ObjectName,
+        has_alias: bool,
+    ) {
+        let parts = Vec::from_iter(written.0.iter().filter_map(|part| part.as_ident()));
+        if let Some((references, (first, last))) = self.references.as_mut().zip(parts.first().zip(parts.last())) {
+            let at = offset(self.text, first.span.start)..offset(self.text, last.span.end);
+            references.push(Reference { relation: id, name: fold(last), at, has_alias, heading: relation.heading() });
+        }
+    }
+
+    /// The query of a plain view, with the view's names for its columns.
+    pub(in crate::bind) fn expand(&mut self, view: &Relation, sql: &Sql) -> Result<Table> {
+        let text = definition::query(sql, self.context.catalog);
+        let query = reparse(&text, |parser| parser.parse_query())?;
+        let mut table = self.apart(&text, |binder| binder.query(&query))?;
+        for (output, column) in table.columns.iter_mut().zip(&view.columns) {
+            (output.name, output.untyped) = (column.name.clone(), None);
+        }
+        Ok(table)
+    }
+
+    pub(in crate::bind) fn create_index(&mut self, new: &NewIndex) -> Result<Statement> {
+        let (id, on) = self.existing(&new.on)?;
+        if !matches!(on.noun(), Noun::Table | Noun::MaterializedView) {
+            return Err(SqlState::WRONG_KIND.error(format!("cannot create index on relation \"{}\"", on.name)));
+        }
+        let column = |name: &String| {
+            let place = on.columns.iter().position(|column| column.name == *name);
+            place.ok_or_else(|| UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
+        };
+        let columns = |names: &Vec<String>| names.iter().map(column).collect::<Result<Vec<_>>>();
+        let rest = new.include.as_ref().map_or_else(|| Ok((0..on.columns.len()).collect()), columns)?;
+        let index = Index::new(id, columns(&new.key)?, &[], rest);
+
+        let stem = format!("{}_{}", on.name, new.key.join("_"));
+        let suffixes = (0..).map(|taken| if taken == 0 { "idx".into() } else { format!("idx{taken}") });
+        // A name has at most 63 bytes.
+        let names = suffixes.map(|suffix| format!("{}_{suffix}", &stem[..stem.floor_char_boundary(62 - suffix.len())]));
+        let name = new.name.clone().or_else(|| { names }.find(|name| self.context.catalog.find(name).is_none()));
+        let relation = Relation::of_index(name.expect("endless names"), index, on);
+        Ok(Statement::CreateView(Command::Create { relation, if_not_exists: new.if_not_exists }))
+    }
+
+    pub(in crate::bind) fn existing(&self, name: &ObjectName) -> Result<(RelationId, &Arc<Relation>)> {
+        let name = self.own_name(name)?;
+        let missing = || SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"));
+        self.context.catalog.find(&name).ok_or_else(missing)
+    }
+
+    pub(in crate::bind) fn show_create(&mut self, name: &ObjectName) -> Result<Query> {
+        let statement =
+            Scalar::literal(Type::Text, definition::statement(self.existing(name)?.1, self.context.catalog));
+        let table = self.table(Rel::unit(), vec![("create_statement".into(), statement.into())])?;
+        Ok(self.finish(table))
+    }
+
+    /// A view is never stale, so all that is left to do is to commit what has arrived.
+    pub(in crate::bind) fn refresh(&self, name: &ObjectName) -> Result<Command> {
+        self.materialized(name).map(|_| Command::Flush)
+    }
+
+    pub(in crate::bind) fn materialized(&self, name: &ObjectName) -> Result<&Relation> {
+        match self.existing(name)?.1 {
+            view if view.view().is_some() => Ok(view),
+            other => Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a materialized view", other.name))),
+        }
+    }
+}

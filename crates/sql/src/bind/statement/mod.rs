@@ -1,0 +1,6 @@
+//! The statements that are not queries.
+
+pub mod copy;
+pub mod define;
+pub mod edit;
+pub mod watch;

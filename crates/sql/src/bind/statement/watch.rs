@@ -1,0 +1,72 @@
+//! `SUBSCRIBE` and `VERIFY`, which each look at one stored relation as a whole.
+
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
+use seamline_core::catalog::{Noun, Relation};
+use seamline_core::{Epoch, Result, SqlState};
+
+use crate::bind::{Binder, Clause};
+use crate::error::refuse;
+use crate::introspect::definition;
+use crate::parse::reparse;
+use crate::read::Query;
+use crate::statement::verify::Verification;
+use crate::statement::{Field, Subscription};
+use crate::value::Type;
+
+/// These, and then the relation's columns.
+fn fields<const N: usize>(first: [(&str, Type); N], relation: &Relation) -> Vec<Field> {
+    let own = relation.columns.iter().map(|column| (&*column.name, Type::of(column)));
+    first.into_iter().chain(own).map(|(name, ty)| Field { name: name.into(), ty }).collect()
+}
+
+impl Binder<'_> {
+    pub(in crate::bind) fn subscribe(&mut self, name: &ObjectName, since: Option<&Expr>) -> Result<Subscription> {
+        let since = since.map(|since| self.scoped(Clause::Row("SINCE"), |binder| binder.epoch(since))).transpose()?;
+        let (id, relation) = self.existing(name)?;
+        if !matches!(relation.noun(), Noun::Table | Noun::MaterializedView) {
+            let message = format!("\"{}\" is not a table or a materialized view", relation.name);
+            return Err(SqlState::WRONG_KIND.error(message));
+        }
+        let fields = fields([("_epoch", Type::BigInt), ("_weight", Type::BigInt)], relation);
+        Ok(Subscription { relation: id, since, fields })
+    }
+
+    fn epoch(&mut self, expr: &Expr) -> Result<Epoch> {
+        let value = self.exprs([expr])?.remove(0);
+        refuse([(!self.scope().subqueries.is_empty(), "a subquery as the argument of SINCE")])?;
+        let epoch = self.count_of(value, Type::BigInt, "SINCE")?.or(self.describing.then_some(0));
+        let invalid = || SqlState::INVALID_ARGUMENT.error("SINCE must be neither NULL nor negative");
+        epoch.and_then(|epoch| epoch.try_into().ok()).map(Epoch).ok_or_else(invalid)
+    }
+
+    /// The view's text is bound anew, as a read's is, so that not even its plan is taken on trust.
+    pub(in crate::bind) fn verify(&mut self, name: &ObjectName) -> Result<Verification> {
+        let (id, view) = self.existing(name).map(|(id, view)| (id, view.clone()))?;
+        let Some(sql) = view.sql().filter(|_| view.noun() == Noun::MaterializedView) else {
+            return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a materialized view", view.name)));
+        };
+        let query = definition::query(sql, self.context.catalog);
+        let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..view.columns.len()).map(item)).join(", ");
+        let names = list(&|at| format!("c{at}"));
+        // A `json` has no equality but that of its text.
+        let is_json = |at: usize| Type::of(&view.columns[at]) == Type::Json;
+        let keys = list(&|at| format!("c{at}{}", if is_json(at) { "::text" } else { "" }));
+        let values = list(&|at| format!("c{at}{}", if is_json(at) { "::json" } else { "" }));
+        let differences = format!(
+            "SELECT sum(stored), sum(computed), NULL::text, {values} FROM (
+                SELECT 1, 0, {keys} FROM public.{} AS s ({names}) UNION ALL SELECT 0, 1, {keys} FROM ({query}) AS q ({names})
+            ) AS u (stored, computed, {names}) GROUP BY {names} HAVING sum(stored) <> sum(computed)",
+            definition::quote(&view.name)
+        );
+        let fields = fields([("_in_view", Type::BigInt), ("_in_query", Type::BigInt), ("_error", Type::Text)], &view);
+        let differences = Query { fields, ..self.read_of(&differences)? };
+        Ok(Verification { view: id, query: self.read_of(&query)?, differences })
+    }
+
+    fn read_of(&mut self, text: &str) -> Result<Query> {
+        self.now = self.context.epoch_time;
+        let query = reparse(text, |parser| parser.parse_query())?;
+        let table = self.apart(text, |binder| binder.query(&query))?;
+        Ok(self.finish(table))
+    }
+}

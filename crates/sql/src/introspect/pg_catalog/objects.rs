@@ -1,0 +1,119 @@
+//! What the catalog lists, each with an OID that lasts as long as it does.
+
+use std::iter::once;
+
+use seamline_core::catalog::{Kind, Relation};
+use seamline_core::user::Role;
+use seamline_core::{Catalog, RelationId};
+
+use super::TABLES;
+use crate::introspect::system::SystemView;
+use crate::value::Type;
+
+pub const PG_CATALOG: u32 = 11;
+pub const PUBLIC: u32 = 2200;
+pub const SEAMLINE: u32 = 13_001;
+pub const SCHEMAS: [(u32, &str); 4] =
+    [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema"), (SEAMLINE, "seamline")];
+pub const PG_CLASS: u32 = 1259;
+pub const PG_REWRITE: u32 = 2618;
+pub const ARRAY_IN: u32 = 750;
+
+const OWNER: u32 = 10;
+const FIRST_OF_SYSTEM: u32 = 12_000;
+const FIRST_OF_USERS: u32 = 16_384;
+
+/// The OID of a user's relation. The next three are for its primary key's index, that constraint, and a view's rule.
+pub fn oid(id: RelationId) -> u32 {
+    FIRST_OF_USERS + 4 * id.0
+}
+
+/// A row of `pg_class`.
+pub struct Class<'a> {
+    pub oid: u32,
+    pub schema: u32,
+    pub name: String,
+    /// Its `relkind`.
+    pub kind: char,
+    pub columns: Vec<(&'a str, Type)>,
+    /// What it is, unless it is an index or the system's.
+    pub relation: Option<&'a Relation>,
+}
+
+impl Class<'_> {
+    /// Whether its name needs no schema.
+    pub fn is_visible(&self) -> bool {
+        matches!(self.schema, PG_CATALOG | PUBLIC)
+    }
+}
+
+pub struct Index<'a> {
+    pub oid: u32,
+    pub name: String,
+    pub table: (u32, &'a Relation),
+    pub key: &'a [usize],
+    pub is_primary: bool,
+    pub is_ready: bool,
+}
+
+pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
+    catalog.iter().filter_map(|(id, relation)| match &relation.kind {
+        Kind::Table { key } if !key.is_empty() => {
+            let (name, table) = (format!("{}_pkey", relation.name), (oid(id), &**relation));
+            Some(Index { oid: oid(id) + 1, name, table, key, is_primary: true, is_ready: true })
+        }
+        _ => {
+            let index = relation.index().filter(|_| relation.is_named())?;
+            let (name, table) = (relation.name.clone(), (oid(index.on), &**catalog.get(index.on)?));
+            Some(Index { oid: oid(id), name, table, key: &index.key, is_primary: false, is_ready: relation.is_ready() })
+        }
+    })
+}
+
+/// The tables and views.
+pub fn relations(catalog: &Catalog) -> impl Iterator<Item = (u32, &Relation)> {
+    catalog.iter().filter(|(_, relation)| relation.index().is_none()).map(|(id, relation)| (oid(id), &**relation))
+}
+
+fn columns(relation: &Relation, indices: impl Iterator<Item = usize>) -> Vec<(&str, Type)> {
+    indices.map(|index| &relation.columns[index]).map(|column| (column.name.as_str(), Type::of(column))).collect()
+}
+
+/// The users' relations come first, as their names hide the system's.
+pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
+    let relations = relations(catalog).map(|(oid, relation)| {
+        let kind = match relation.kind {
+            Kind::Table { .. } => 'r',
+            Kind::View(_) => 'm',
+            Kind::PlainView(_) => 'v',
+        };
+        let (name, columns) = (relation.name.clone(), columns(relation, 0..relation.columns.len()));
+        Class { oid, schema: PUBLIC, name, kind, columns, relation: Some(relation) }
+    });
+    let indexes = indexes(catalog).map(|Index { oid, name, table, key, .. }| Class {
+        oid,
+        schema: PUBLIC,
+        name,
+        kind: 'i',
+        columns: columns(table.1, key.iter().copied()),
+        relation: None,
+    });
+    let tables = TABLES.iter().map(|table| (PG_CATALOG, 'r', table.name.as_str(), table.columns.as_slice()));
+    let views = SystemView::ALL.iter().map(|view| (SEAMLINE, 'v', view.name(), view.columns()));
+    let system = tables.chain(views).zip(FIRST_OF_SYSTEM..).map(|((schema, kind, name, columns), oid)| {
+        let oid = match name {
+            "pg_class" => PG_CLASS,
+            "pg_rewrite" => PG_REWRITE,
+            _ => oid,
+        };
+        Class { oid, schema, name: name.into(), kind, columns: columns.to_vec(), relation: None }
+    });
+    relations.chain(indexes).chain(system).collect()
+}
+
+/// Each role's OID and name, and whether it is an administrator. The first owns everything.
+pub fn roles(catalog: &Catalog) -> impl Iterator<Item = (u32, &str, bool)> {
+    let users = catalog.users().iter().filter(|(name, _)| *name != "seamline");
+    let users = users.map(|(name, user)| (user.id as u32 | 1 << 30, name.as_str(), user.role == Role::Admin));
+    once((OWNER, "seamline", true)).chain(users)
+}

@@ -1,0 +1,155 @@
+//! The rows of `pg_catalog`'s tables, as text.
+
+use std::collections::BTreeSet;
+use std::iter::repeat;
+
+use arrow::array::ArrayRef;
+use seamline_core::{Catalog, Result};
+
+use super::CatalogTable;
+use super::objects::{ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SCHEMAS, classes, indexes, oid, relations, roles};
+use crate::introspect::system::parse_rows;
+use crate::value::{Type, array};
+
+const HEAP: u32 = 2;
+const BTREE: u32 = 403;
+
+/// The values of those columns that don't have their default.
+type Row = Vec<(&'static str, String)>;
+
+macro_rules! row {
+    ($($column:ident: $value:expr),* $(,)?) => { vec![$((stringify!($column), $value.to_string())),*] };
+}
+
+impl CatalogTable {
+    /// All its columns.
+    pub fn read(&self, catalog: &Catalog) -> Result<Vec<ArrayRef>> {
+        let complete = |given: Row| {
+            let mut row = self.defaults.clone();
+            for (name, value) in given {
+                row[self.columns.iter().position(|column| column.0 == name).expect("a declared column")] = Some(value);
+            }
+            row
+        };
+        parse_rows(&self.columns, &Vec::from_iter(rows(&self.name, catalog).into_iter().map(complete)))
+    }
+}
+
+fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
+    let views = || relations(catalog).filter_map(|(oid, view)| Some((oid, view.sql()?)));
+    match table {
+        "pg_namespace" => SCHEMAS.map(|(oid, name)| row![oid: oid, nspname: name]).into(),
+        "pg_class" => {
+            let indexed = indexes(catalog).map(|index| index.table.0).collect();
+            classes(catalog).iter().map(|it| class(it, &indexed)).collect()
+        }
+        "pg_attribute" => classes(catalog).iter().flat_map(attributes).collect(),
+        "pg_attrdef" => {
+            let columns = relations(catalog).flat_map(|(oid, it)| repeat(oid).zip(it.columns.iter().zip(1..)));
+            Vec::from_iter(
+                columns.filter_map(|(oid, (it, number))| {
+                    Some(row![adrelid: oid, adnum: number, adbin: it.default.as_ref()?])
+                }),
+            )
+        }
+        // Drivers read the length of `name` to learn how long a name may be.
+        "pg_type" => {
+            Type::all().map(type_row).chain([row![oid: 19, typname: "name", typlen: 64, typcategory: 'S']]).collect()
+        }
+        "pg_index" => indexes(catalog).map(index).collect(),
+        "pg_constraint" => {
+            let constraint = |Index { oid, name, table, key, .. }| {
+                let key = array::join(key.iter().map(|index| Some((index + 1).to_string())));
+                row![oid: oid + 1, conname: name, conrelid: table.0, conindid: oid, conkey: key]
+            };
+            indexes(catalog).filter(|index| index.is_primary).map(constraint).collect()
+        }
+        "pg_rewrite" => views().map(|(view, _)| row![oid: view + 3, ev_class: view]).collect(),
+        "pg_depend" => {
+            let edges = views().flat_map(|(view, sql)| {
+                let named = sql.references.iter().map(move |reference| (view, oid(reference.relation), 'n'));
+                named.chain([(view, view, 'i')])
+            });
+            let edge = |(view, on, kind): (u32, u32, char)| row![classid: PG_REWRITE, objid: view + 3, refclassid: PG_CLASS, refobjid: on, deptype: kind];
+            BTreeSet::from_iter(edges).into_iter().map(edge).collect()
+        }
+        "pg_am" => vec![row![oid: HEAP, amname: "heap", amtype: 't'], row![oid: BTREE, amname: "btree", amtype: 'i']],
+        "pg_database" => vec![Row::new()],
+        "pg_roles" => {
+            let role = |(oid, name, admin): (u32, &str, bool)| row![oid: oid, rolname: name, rolsuper: admin, rolcreaterole: admin];
+            roles(catalog).map(role).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn class(class: &Class, indexed: &BTreeSet<u32>) -> Row {
+    row![
+        oid: class.oid,
+        relname: class.name,
+        relnamespace: class.schema,
+        relkind: class.kind,
+        relam: match class.kind { 'i' => BTREE, 'v' => 0, _ => HEAP },
+        relnatts: class.columns.len(),
+        relhasindex: indexed.contains(&class.oid),
+        relhasrules: matches!(class.kind, 'v' | 'm'),
+        relispopulated: class.relation.is_none_or(|relation| relation.is_ready()),
+    ]
+}
+
+fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
+    class.columns.iter().enumerate().map(|(index, &(name, ty))| {
+        let column = class.relation.map(|relation| &relation.columns[index]);
+        row![
+            attrelid: class.oid,
+            attname: name,
+            attnum: index + 1,
+            atttypid: ty.oid(),
+            attlen: ty.size(),
+            atttypmod: ty.modifier(),
+            attndims: u8::from(ty.element().is_some()),
+            attstorage: if ty.size() > 0 { 'p' } else if ty.is_number() { 'm' } else { 'x' },
+            attnotnull: column.is_some_and(|column| column.not_null),
+            atthasdef: column.is_some_and(|column| column.default.is_some()),
+        ]
+    })
+}
+
+fn type_row(ty: Type) -> Row {
+    let is_array = matches!(ty, Type::Array(_));
+    let category = match ty {
+        Type::Boolean => 'B',
+        Type::Date | Type::Timestamp | Type::TimestampTz => 'D',
+        Type::Interval => 'T',
+        Type::Array(_) | Type::Vector(_) => 'A',
+        _ if ty.is_number() || matches!(ty, Type::Oid(_)) => 'N',
+        _ if ty.is_text() => 'S',
+        _ => 'U',
+    };
+    row![
+        oid: ty.oid(),
+        typname: format!("{}{}", if is_array { "_" } else { "" }, ty.short_name()),
+        typlen: ty.size(),
+        typcategory: category,
+        typelem: ty.element().map_or(0, Type::oid),
+        typarray: ty.array().map_or(0, Type::oid),
+        typinput: if is_array { ARRAY_IN } else { 0 },
+    ]
+}
+
+fn index(index: Index) -> Row {
+    let zeros = "0 ".repeat(index.key.len());
+    row![
+        indexrelid: index.oid,
+        indrelid: index.table.0,
+        indnatts: index.key.len(),
+        indnkeyatts: index.key.len(),
+        indisunique: index.is_primary,
+        indisprimary: index.is_primary,
+        indisvalid: index.is_ready,
+        indkey: String::from_iter(index.key.iter().map(|column| format!("{} ", column + 1))),
+        indcollation: zeros,
+        indclass: zeros,
+        indoption: zeros,
+    ]
+}

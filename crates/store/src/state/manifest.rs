@@ -1,0 +1,151 @@
+//! A worker's durable state at one epoch.
+//!
+//! A manifest is written at every commit, so its size must not follow the data's. It spells out only the runs of a few
+//! blocks. A longer run is spelt out once, in a *listing* written with the first manifest that has it, and from then on
+//! is only pointed to. As runs never change, that stays true for as long as the run lives, and holds its listing.
+//!
+//! Nor must a commit that changes one view cost what all views do. If few arrangements have changed since the last whole
+//! manifest, only those are written, with a pointer to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::{Epoch, Extent, ObjectName, RelationId, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use crate::state::history::History;
+use crate::trace::run::{FETCHES_AT_ONCE, Hold, Listed, Run};
+use crate::{Bucket, Trace, persevere};
+
+/// The most blocks of a run that is spelt out.
+const FEW_BLOCKS: usize = 8;
+/// A whole manifest is written once more than one arrangement in this many has changed.
+const FEW_CHANGED: usize = 4;
+
+/// Names an arrangement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArrangementId {
+    /// The table or view that it belongs to.
+    pub relation: RelationId,
+    /// Which of that relation's arrangements it is.
+    pub index: u32,
+}
+
+/// Lists the stored runs of each of a worker's arrangements, all as of one epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The arrangements that have any runs.
+    pub traces: BTreeMap<ArrangementId, Trace>,
+    /// The changes of each epoch that unfinished views have yet to see, or that are retained for subscribers.
+    pub backlogs: BTreeMap<ArrangementId, Vec<(Epoch, Trace)>>,
+    /// For those that have subscribers, the commits that their backlogs fall into.
+    pub histories: BTreeMap<ArrangementId, History>,
+    /// The worker's scan positions. They are stored here so that they can't commit apart from what they describe.
+    pub scans: Bytes,
+    /// The whole one that it was read on top of, if it was.
+    #[serde(skip)]
+    pub base: Option<ObjectName>,
+}
+
+/// A manifest as it is stored.
+#[derive(Serialize, Deserialize)]
+struct Abridged {
+    /// Without its long runs, and without what the base has.
+    short: Manifest,
+    long: Vec<(ArrangementId, Listed)>,
+    /// A whole manifest, and those of its arrangements that have changed or gone.
+    base: Option<(Extent, BTreeSet<ArrangementId>)>,
+}
+
+/// Writes one worker's manifests.
+#[derive(Default)]
+pub(crate) struct Scribe {
+    last_whole: Option<(Extent, Hold)>,
+    /// The runs of that. They are only told apart here, and not kept from the collector.
+    runs: BTreeMap<ArrangementId, Vec<Weak<Run>>>,
+}
+
+impl Scribe {
+    /// The last object that it takes a name for is the manifest's own.
+    pub async fn write(
+        &mut self,
+        manifest: &Manifest,
+        bucket: &Bucket,
+        next_name: impl Fn() -> Hold,
+    ) -> Result<Extent> {
+        let is_same = |id: &ArrangementId| match (self.runs.get(id), manifest.traces.get(id)) {
+            (Some(then), Some(now)) => then.iter().map(Weak::as_ptr).eq(now.runs.iter().map(Arc::as_ptr)),
+            _ => false,
+        };
+        let changed: BTreeSet<_> =
+            self.runs.keys().chain(manifest.traces.keys()).copied().filter(|id| !is_same(id)).collect();
+        let base = self.last_whole.as_ref().filter(|_| changed.len() * FEW_CHANGED <= manifest.traces.len());
+        let written = manifest.traces.iter().filter(|(id, _)| base.is_none() || changed.contains(id));
+        let (mut traces, mut long): (BTreeMap<_, _>, _) =
+            (written.map(|(id, it)| (*id, it.clone())).collect(), Vec::new());
+        for (id, trace) in &mut traces {
+            long.extend(trace.runs.extract_if(.., |run| run.entries.len() > FEW_BLOCKS).map(|run| (*id, run)));
+        }
+
+        let unlisted: Vec<_> = long.iter().map(|(_, run)| run).filter(|run| run.listed.get().is_none()).collect();
+        if !unlisted.is_empty() {
+            let name = next_name();
+            let listing = persevere(|| bucket.put_document(*name, &unlisted)).await?;
+            for (index, run) in unlisted.iter().enumerate() {
+                run.listed.get_or_init(|| (Listed { listing, index }, name.clone()));
+            }
+        }
+        let abridged = Abridged {
+            short: Manifest {
+                traces,
+                backlogs: manifest.backlogs.clone(),
+                histories: manifest.histories.clone(),
+                scans: manifest.scans.clone(),
+                base: None,
+            },
+            long: long.iter().map(|(id, run)| (*id, run.listed.get().expect("just listed").0)).collect(),
+            base: base.map(|(extent, _)| (*extent, changed)),
+        };
+        let name = next_name();
+        let extent = persevere(|| bucket.put_document(*name, &abridged)).await?;
+        if abridged.base.is_none() {
+            let runs = manifest.traces.iter().map(|(id, trace)| (*id, trace.runs.iter().map(Arc::downgrade).collect()));
+            *self = Self { last_whole: Some((extent, name)), runs: runs.collect() };
+        }
+        Ok(extent)
+    }
+}
+
+impl Manifest {
+    /// What the commits later than `after` and through `through` did to an arrangement with a history, if anything.
+    pub fn changes(&self, id: ArrangementId, after: Epoch, through: Epoch) -> Option<Trace> {
+        let (after, backlog) = (self.histories.get(&id)?.last_through(after), self.backlogs.get(&id)?);
+        let [first, end] = [after, through].map(|bound| backlog.partition_point(|(epoch, _)| *epoch <= bound));
+        let runs = backlog.get(first..end)?.iter().flat_map(|(_, trace)| trace.runs.clone());
+        Some(Trace { runs: runs.collect(), ..backlog.first()?.1.blank() })
+    }
+
+    pub(crate) async fn read(bucket: &Bucket, extent: Extent) -> Result<Self> {
+        let Abridged { short: mut manifest, mut long, base } = bucket.get_document(extent).await?;
+        if let Some((base, changed)) = base {
+            let whole: Abridged = bucket.get_document(base).await?;
+            manifest.traces.extend(whole.short.traces.into_iter().filter(|(id, _)| !changed.contains(id)));
+            long.extend(whole.long.into_iter().filter(|(id, _)| !changed.contains(id)));
+            manifest.base = Some(base.object);
+        }
+        let listings: BTreeSet<_> = long.iter().map(|(_, listed)| listed.listing).collect();
+        let fetch = |listing| async move { bucket.get_document(listing).await.map(|runs| (listing, runs)) };
+        let listings: BTreeMap<_, Vec<Arc<Run>>> =
+            stream::iter(listings).map(fetch).buffered(FETCHES_AT_ONCE).try_collect().await?;
+        for (id, listed) in long {
+            let found = manifest.traces.get_mut(&id).zip(listings[&listed.listing].get(listed.index));
+            let (trace, run) =
+                found.ok_or_else(|| SqlState::CORRUPT.error("a manifest names a run that isn't there"))?;
+            run.listed.get_or_init(|| (listed, Arc::new(listed.listing.object)));
+            trace.runs.push(run.clone());
+        }
+        Ok(manifest)
+    }
+}

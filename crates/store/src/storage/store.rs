@@ -1,0 +1,99 @@
+//! The bucket behind the local cache.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use seamline_core::{Extent, Result, SqlState};
+use tokio::sync::OnceCell;
+
+use crate::storage::cache::Cache;
+use crate::trace::run::{Entry, FETCHES_AT_ONCE};
+use crate::{Block, Bucket, Manifest};
+
+/// Enough for the commit in flight, the latest, and reads that began just before that.
+const OWN_MANIFESTS_KEPT: usize = 3;
+/// Those of older commits that are being read, and of workers that are gone.
+const FETCHED_MANIFESTS_KEPT: usize = 8;
+
+/// A worker's way to stored data. It outlives generations, and clones share one cache.
+#[derive(Clone)]
+pub struct Store {
+    bucket: Bucket,
+    pub(crate) cache: Arc<Cache>,
+    manifests: Arc<Mutex<RecentManifests>>,
+    fetch_bytes: u64,
+}
+
+/// The newest first.
+#[derive(Default)]
+struct RecentManifests {
+    own: VecDeque<(Extent, Arc<Manifest>)>,
+    /// All who want one at the same time share one fetch.
+    fetched: VecDeque<(Extent, Arc<OnceCell<Arc<Manifest>>>)>,
+}
+
+impl Store {
+    /// `cache` is the folder for local copies and the most bytes that it may hold. Without, they are kept in memory.
+    pub fn new(bucket: Bucket, cache: Option<(PathBuf, u64)>) -> Result<Self> {
+        let (folder, capacity_bytes) = cache.unzip();
+        let cache = Cache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
+            .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
+        Ok(Self { bucket, cache: Arc::new(cache), manifests: Arc::default(), fetch_bytes: u64::MAX })
+    }
+
+    /// Keeps the blocks that one lookup or scan has on their way from the bucket to about `bytes`.
+    pub fn fetching_at_most(self, bytes: u64) -> Self {
+        Self { fetch_bytes: bytes, ..self }
+    }
+
+    /// How many of these blocks to fetch at a time.
+    pub(crate) fn fetches_at_once<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> usize {
+        let largest = entries.filter_map(Entry::extent).map(|extent| extent.len).max().unwrap_or(1);
+        (self.fetch_bytes / largest).clamp(1, FETCHES_AT_ONCE as u64) as usize
+    }
+
+    /// The bucket itself.
+    pub fn bucket(&self) -> &Bucket {
+        &self.bucket
+    }
+
+    /// The manifest stored at `extent`.
+    pub async fn manifest(&self, extent: Extent) -> Result<Arc<Manifest>> {
+        let cell = {
+            let RecentManifests { own, fetched } = &mut *self.manifests.lock();
+            if let Some((_, manifest)) = own.iter().find(|(kept, _)| *kept == extent) {
+                return Ok(manifest.clone());
+            }
+            let known = fetched.iter().position(|(kept, _)| *kept == extent).and_then(|at| fetched.remove(at));
+            fetched.truncate(FETCHED_MANIFESTS_KEPT - 1);
+            fetched.push_front(known.unwrap_or((extent, Arc::default())));
+            fetched[0].1.clone()
+        };
+        cell.get_or_try_init(|| async { Manifest::read(&self.bucket, extent).await.map(Arc::new) }).await.cloned()
+    }
+
+    /// Keeps a manifest that this worker has just written, as reads of its partitions will come here.
+    pub(crate) fn keep_own(&self, extent: Extent, mut manifest: Manifest) {
+        // It must no more keep objects from the collector than one that was fetched.
+        let backlogs = manifest.backlogs.values_mut().flatten().map(|(_, trace)| trace);
+        for run in manifest.traces.values_mut().chain(backlogs).flat_map(|trace| &mut trace.runs) {
+            *run = run.unheld();
+        }
+        let own = &mut self.manifests.lock().own;
+        own.truncate(OWN_MANIFESTS_KEPT - 1);
+        own.push_front((extent, Arc::new(manifest)));
+    }
+
+    pub(crate) async fn block(&self, extent: Extent) -> Result<Block> {
+        match self.cache.get(extent) {
+            Some(block) => Ok(block),
+            None => {
+                let bytes = self.bucket.get(extent).await?;
+                Block::open(bytes.clone())?.check_strings()?;
+                self.cache.put_block(extent, bytes)
+            }
+        }
+    }
+}

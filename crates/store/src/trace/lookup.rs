@@ -1,0 +1,230 @@
+//! Finding the rows of many keys at once. Keys are first located, by searching each run's blocks in place, and
+//! then as many of their rows are unpacked as their reader needs.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, new_null_array};
+use arrow::datatypes::DataType;
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::{Changes, Partition, Result};
+
+use crate::batch::consolidate::{add_sums, add_up, matters};
+use crate::block::{Pick, expect, may_fault, unpack};
+use crate::order;
+use crate::trace::approach::{Search, approach};
+use crate::trace::probes::Probes;
+use crate::trace::run::Place;
+use crate::{Block, Layout, Sorted, Store, Trace};
+
+/// The rows of some keys, added up, in the order of the keys and then in their own.
+pub struct Found {
+    /// The rows.
+    pub changes: Changes,
+    /// For each row, the index of its key.
+    pub keys: Vec<u32>,
+}
+
+impl Found {
+    /// The keys of `sorted`, and its rows as if they had been looked up by them.
+    pub fn of(layout: &Layout, sorted: &Sorted) -> (Sorted, Self) {
+        let (firsts, mut keys) = (sorted.rows_by_key(layout).firsts(), vec![0; sorted.len()]);
+        firsts.iter().skip(1).for_each(|&first| keys[first as usize] = 1);
+        (1..keys.len()).for_each(|row| keys[row] += keys[row - 1]);
+        (sorted.keys_at(layout, &firsts.into()), Self { changes: sorted.changes().clone(), keys })
+    }
+
+    /// The partition of each row, given the keys that were looked up.
+    pub fn partitions(&self, keys: &Sorted) -> Vec<Partition> {
+        self.keys.iter().map(|&key| keys.partitions()[key as usize]).collect()
+    }
+
+    /// For each of `key_count` keys in turn, its rows.
+    pub fn by_key(&self, key_count: usize) -> impl Iterator<Item = Range<usize>> {
+        let mut ends = vec![0; key_count];
+        (1..)
+            .zip(&self.keys)
+            .filter(|(_, key)| (**key as usize) < key_count)
+            .for_each(|(end, &key)| ends[key as usize] = end);
+        ends.into_iter().scan(0, |start, end: usize| Some(std::mem::replace(start, end.max(*start))..*start))
+    }
+
+    /// The rows for which `keep` is true.
+    pub fn filter(self, keep: &BooleanArray) -> Self {
+        if keep.true_count() == self.keys.len() {
+            return self;
+        }
+        Self {
+            changes: self.changes.filter(keep),
+            keys: keep.values().set_indices().map(|row| self.keys[row]).collect(),
+        }
+    }
+}
+
+/// Where the rows of some keys lie.
+#[derive(Clone)]
+pub struct Located {
+    pub(crate) layout: Arc<Layout>,
+    pub(crate) key_count: usize,
+    /// Each range is led by the index of its key.
+    pub(crate) picks: Vec<Pick<u32>>,
+}
+
+impl Trace {
+    /// All rows of `keys`, which have the layout [`Layout::of_key`].
+    pub async fn lookup(&self, store: &Store, keys: &Sorted) -> Result<Found> {
+        Ok(self.locate(store, keys).await?.all(None))
+    }
+
+    /// Where those rows lie.
+    pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
+        let mut located = Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new() };
+        let (places, probes) = (keys.rows(&self.layout.of_key()), Probes::new(keys));
+        let (mut searches, mut missing) = (Vec::new(), Vec::new());
+        for run in self.runs.iter().filter(|_| !keys.is_empty()) {
+            let (mut wanted, mut entries) = (0..keys.len(), &run.entries[..]);
+            while let Some(entry) = entries.split_off_first() {
+                let mut within = wanted.clone();
+                if let Place::Stored(_) = entry.place {
+                    within = places.within(&entry.bounds);
+                    // A key's rows lie between it and its successor, so a block can start in the midst of them.
+                    let before =
+                        within.start.checked_sub(1).filter(|&key| places.key(key).successor() > entry.bounds.start);
+                    within.start = before.unwrap_or(within.start);
+                    wanted.start = within.start;
+                }
+                if !within.is_empty() {
+                    match entry.at_hand(store) {
+                        Some(block) => searches.push(Search::new(block, Some(entry), &probes, within)),
+                        None => missing.push((entry, within)),
+                    }
+                } else if let Some(next) = wanted.clone().next().map(|key| places.key(key)) {
+                    entries = &entries[entries.partition_point(|entry| entry.bounds.end <= next)..];
+                } else {
+                    break;
+                }
+            }
+        }
+        if may_fault(searches.iter().map(|search| &search.block)) {
+            approach(&self.layout, &probes, &mut searches);
+        }
+        searches.into_iter().for_each(|search| located.finish(search, &probes));
+        let (at_once, mut fetches) = (store.fetches_at_once(missing.iter().map(|(entry, _)| *entry)), Vec::new());
+        for (entry, within) in missing {
+            fetches.push(async move { entry.load(store).await.map(|block| (block, entry, within)) });
+        }
+        let mut fetched = stream::iter(fetches).buffered(at_once);
+        while let Some((block, entry, within)) = fetched.try_next().await? {
+            located.finish(Search::new(block, Some(entry), &probes, within), &probes);
+        }
+        Ok(located)
+    }
+}
+
+impl Located {
+    /// The keys of `sorted`, and where its rows lie.
+    pub(crate) fn of(layout: &Arc<Layout>, sorted: &Sorted) -> (Sorted, Self) {
+        let firsts = sorted.rows_by_key(layout).firsts();
+        let ends = firsts.iter().skip(1).copied().chain([sorted.len() as u32]);
+        let ranges = (0..).zip(firsts.iter().zip(ends).map(|(&first, end)| first..end)).collect();
+        let picks = vec![Pick { block: Block::pack(sorted), ranges }];
+        let located = Self { layout: layout.clone(), key_count: firsts.len(), picks };
+        (sorted.keys_at(layout, &firsts.into()), located)
+    }
+
+    /// Where the same `keys` lie after these changes.
+    pub fn with(&self, keys: &Sorted, changes: &Sorted) -> Self {
+        let (mut located, probes) = (self.clone(), Probes::new(keys));
+        located.finish(Search::new(Block::pack(changes), None, &probes, 0..keys.len()), &probes);
+        located
+    }
+
+    /// How many rows there are, before they are added up.
+    pub fn rows(&self) -> usize {
+        self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum()
+    }
+
+    /// About what one of them takes in memory.
+    pub fn row_bytes(&self) -> usize {
+        let bytes = |pick: &Pick<u32>| {
+            let rows: usize = pick.rows().map(|rows| rows.len()).sum();
+            rows * pick.block.size().unpacked_bytes as usize / pick.block.rows().max(1)
+        };
+        self.picks.iter().map(bytes).sum::<usize>() / self.rows().max(1)
+    }
+
+    /// The sum of the weights of each key's rows.
+    pub fn weights(&self) -> Vec<i64> {
+        if may_fault(self.picks.iter().map(|pick| &pick.block)) {
+            expect(&self.picks, std::iter::empty());
+        }
+        let mut weights = vec![0; self.key_count];
+        for pick in &self.picks {
+            for ((key, _), rows) in pick.ranges.iter().zip(pick.rows()) {
+                weights[*key as usize] += pick.block.weight_of(rows);
+            }
+        }
+        weights
+    }
+
+    /// The sums of each key's rows, by their columns. The others have the type `Null`.
+    pub fn sums(&self) -> Vec<ArrayRef> {
+        let sums = Vec::from_iter(self.layout.first_sum()..self.layout.types().len());
+        let (keys, changes) = unpack(&self.layout, &self.picks, Some(&sums));
+        let others = std::iter::repeat_n(new_null_array(&DataType::Null, self.key_count), self.layout.first_sum());
+        others.chain(sums.iter().map(|&sum| add_sums(&changes.columns[sum], &keys, self.key_count))).collect()
+    }
+
+    /// All rows of each key, added up as if they had no columns but those `wanted`.
+    pub fn all(&self, wanted: Option<&[usize]>) -> Found {
+        self.add_up(&self.picks, wanted, false)
+    }
+
+    /// The first `count` rows of each key, at a cost that doesn't grow with the rows after them.
+    pub fn first(&self, count: usize) -> Found {
+        // The first `depth` rows of the sum lie among the first `depth` of each block, so their weights are whole. With
+        // no retractions that is enough. Otherwise too many may have cancelled, and such keys are read again, deeper.
+        let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
+        let depth = u32::try_from(count).unwrap_or(u32::MAX).saturating_add(if may_cancel { 3 } else { 0 });
+        let mut depths = vec![depth; self.key_count];
+        loop {
+            let head = |(key, rows): &(u32, Range<u32>)| {
+                (*key, rows.start..rows.end.min(rows.start.saturating_add(depths[*key as usize])))
+            };
+            let heads =
+                |pick: &Pick<u32>| Pick { block: pick.block.clone(), ranges: pick.ranges.iter().map(head).collect() };
+            let found = self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None, true);
+            if self.picks.len() == 1 && !may_cancel {
+                return found;
+            }
+            let matters = matters(&found.changes.columns[self.layout.first_sum()..], &found.changes.weights);
+            let (mut keep, mut is_settled) = (vec![false; found.keys.len()], true);
+            for (rows, depth) in found.by_key(self.key_count).zip(&mut depths) {
+                let live = rows.clone().take(*depth as usize).filter(|&row| matters.value(row)).take(count);
+                if live.map(|row| keep[row] = true).count() < count && rows.len() >= *depth as usize {
+                    (*depth, is_settled) = (depth.saturating_mul(8), false);
+                }
+            }
+            if is_settled {
+                return found.filter(&keep.into());
+            }
+        }
+    }
+
+    /// The sum of `picks`. The rows that come to nothing are left out, unless `keep_all`.
+    fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>, keep_all: bool) -> Found {
+        let (mut keys, mut changes) = unpack(&self.layout, picks, wanted);
+        if picks.len() > 1 || wanted.is_some() {
+            let sorting = order::sort(&keys, &changes.columns, &[], self.layout.rest());
+            (keys, changes) = add_up(&self.layout, &keys, &changes, sorting, keep_all);
+        }
+        Found { changes, keys }
+    }
+
+    fn finish(&mut self, Search { block, stretches }: Search, probes: &Probes) {
+        let ranges = probes.search(&self.layout, &block, stretches);
+        if !ranges.is_empty() {
+            self.picks.push(Pick { block, ranges });
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! An arrangement as of one moment: a list of immutable runs, whose sum it is.
+//!
+//! A trace never changes, is cheap to copy, and can be sent to another worker. It is read in two ways: a range at a
+//! time ([`Trace::page`]), or by keys ([`Trace::locate`]).
+
+pub mod lookup;
+pub mod matches;
+pub mod page;
+pub mod probes;
+pub mod run;
+
+mod approach;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use seamline_core::ObjectName;
+use serde::{Deserialize, Serialize};
+
+use crate::trace::page::Page;
+use crate::trace::run::{Entry, Place, Run};
+use crate::{Block, Key, Layout, Sorted};
+
+/// One worker's part of an arrangement, as of one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trace {
+    pub(crate) layout: Arc<Layout>,
+    pub(crate) runs: Vec<Arc<Run>>,
+}
+
+impl Trace {
+    /// The shape of its rows.
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// The trace after these changes.
+    pub fn with(&self, changes: &Sorted) -> Self {
+        let added = (!changes.is_empty()).then(|| Arc::new(Run::in_memory(Block::pack(changes))));
+        Self { layout: self.layout.clone(), runs: self.runs.iter().cloned().chain(added).collect() }
+    }
+
+    /// A trace of the same layout, without runs.
+    pub fn blank(&self) -> Self {
+        Self { layout: self.layout.clone(), runs: Vec::new() }
+    }
+
+    /// Whether it has no runs. It may also hold nothing because its runs cancel.
+    pub fn is_blank(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Its one block, if that is all of it and is in memory.
+    pub(crate) fn as_block(&self) -> Option<&Block> {
+        let [run] = &self.runs[..] else { return None };
+        if let [Entry { place: Place::Memory(block), .. }] = &run.entries[..] { Some(block) } else { None }
+    }
+
+    /// The objects that its stored rows lie in, or are listed in.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectName> {
+        let blocks = self.runs.iter().flat_map(|run| &run.entries).filter_map(Entry::extent);
+        blocks.chain(self.runs.iter().filter_map(|run| Some(run.listed.get()?.0.listing))).map(|extent| extent.object)
+    }
+
+    /// About how many rows its runs hold, whatever their weights.
+    pub fn stored_rows(&self) -> u64 {
+        self.runs.iter().map(|run| run.size.rows).sum()
+    }
+
+    /// What its stored runs take up in the bucket.
+    pub fn bytes_in_bucket(&self) -> u64 {
+        self.runs.iter().flat_map(|run| &run.entries).filter_map(|entry| entry.extent()).map(|extent| extent.len).sum()
+    }
+
+    /// About what its weights add up to.
+    pub fn net_rows(&self) -> u64 {
+        self.runs.iter().map(|run| run.size.net_rows).sum::<i64>().max(0) as u64
+    }
+
+    /// About what its rows would take in memory.
+    pub fn unpacked_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.size.unpacked_bytes).sum()
+    }
+
+    /// About how many of its rows make up `bytes`; one at least.
+    pub fn rows_in(&self, bytes: usize) -> usize {
+        (bytes / self.unpacked_bytes().div_ceil(self.stored_rows().max(1)).max(1) as usize).max(1)
+    }
+
+    /// A key that none is above, in any partition; or none if it is blank. No stored rows are read.
+    pub fn highest_key(&self) -> Option<Key> {
+        self.runs.iter().filter_map(|run| run.highest(&self.layout)).max()
+    }
+
+    /// All that another worker needs to read `range`: where its stored blocks lie, and a copy of its rows that are
+    /// still in memory. Committed or not, nothing is left out.
+    pub fn replica(&self, range: &Range<Key>) -> Self {
+        let narrow_entry = |entry: &Entry| match &entry.place {
+            Place::Memory(block) => {
+                let rows = Page::of_block(&self.layout, block, range).sorted(None);
+                Entry { place: Place::Memory(Block::pack(&rows)), ..entry.clone() }
+            }
+            Place::Stored(_) => entry.clone(),
+        };
+        let narrow = |run: &Arc<Run>| {
+            let entries = run.entries_within(range).iter().map(narrow_entry).collect();
+            Arc::new(Run { entries, size: run.size, ..Run::default() })
+        };
+        Self { layout: self.layout.clone(), runs: self.runs.iter().map(narrow).collect() }
+    }
+}

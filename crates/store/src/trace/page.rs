@@ -1,0 +1,195 @@
+//! Reading a trace in order, a page at a time. A page is first found, by searching blocks in place, and then unpacked
+//! as far as its reader needs.
+
+use std::cell::LazyCell;
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::{Changes, Partition, Result};
+
+use crate::block::{Pick, may_fault, unpack, unpack_sorted};
+use crate::trace::run::Entry;
+use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
+
+/// All the rows from the start of a range to some place in it.
+pub struct Page {
+    layout: Arc<Layout>,
+    picks: Vec<Pick<Partition>>,
+    cut: Cut,
+    start: Key,
+    /// Where the page ends.
+    pub end: Key,
+}
+
+/// Where a page may end.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cut {
+    /// Between any two rows.
+    Anywhere,
+    /// Only between keys. A page is then either small enough, or just one key.
+    BetweenKeys,
+}
+
+impl Trace {
+    /// Brings about the first `rows` of `range` into the cache, many blocks at a time, ahead of reading them in pages.
+    pub async fn prefetch(&self, store: &Store, range: &Range<Key>, rows: usize) -> Result<()> {
+        let (share, mut fetches) = (rows as f64 / self.stored_rows().max(1) as f64, Vec::new());
+        for run in &self.runs {
+            let entries = run.entries_within(range).iter().take((run.entries.len() as f64 * share).ceil() as usize);
+            fetches.extend(entries.filter(|entry| entry.at_hand(store).is_none()));
+        }
+        let at_once = store.fetches_at_once(fetches.iter().copied());
+        let fetches: Vec<_> = fetches.into_iter().map(|entry| entry.load(store)).collect();
+        stream::iter(fetches).buffered(at_once).try_for_each(async |_| Ok(())).await
+    }
+
+    /// Finds the rows from the start of `range`, until its end or until about `max_rows`. It always gets somewhere.
+    pub async fn page(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {
+        let mut page = Page::new(&self.layout, range, cut);
+        let runs = self.runs.iter().map(|run| (run.entries_within(range), run.density()));
+        let mut runs: Vec<_> = runs.filter(|(entries, _)| !entries.is_empty()).collect();
+        let starts_in = |entries: &[Entry]| entries[0].bounds.start.partition().max(range.start.partition());
+        let first = runs.iter().map(|(entries, _)| starts_in(entries)).min();
+        runs.iter_mut().filter(|(entries, _)| Some(starts_in(entries)) > first).for_each(|(_, density)| *density = 0.0);
+        runs.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+        // Most rows are shared out among the runs that have begun. The densest sets the end, and the rest are kept for
+        // any that is dense just here: without them, the page would be cut short by whichever of many runs is.
+        let total = runs.iter().map(|(_, density)| density).sum::<f64>().max(f64::MIN_POSITIVE);
+        let (mut allowed, mut spare) = (0, max_rows / 5);
+        for (entries, density) in runs {
+            allowed = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed);
+            for entry in entries {
+                if entry.bounds.start >= page.end || page.add(entry.load(store).await?, &entry.gone, &mut allowed) {
+                    break;
+                }
+            }
+            allowed = allowed.saturating_add(std::mem::take(&mut spare));
+        }
+        if page.end < range.end {
+            page.end_at(page.end.clone());
+        }
+        // Each run gave a row at least, which is too many for a tight rate limit.
+        if page.rows() > max_rows && cut == Cut::Anywhere {
+            let rows = page.sorted(None);
+            if rows.len() > max_rows.max(1) {
+                page.end_at(rows.rows(&self.layout).key(max_rows.max(1)));
+            }
+        }
+        Ok(page)
+    }
+}
+
+impl Page {
+    /// The number of rows, before they are added up.
+    pub fn rows(&self) -> usize {
+        self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum()
+    }
+
+    /// The sum of their weights.
+    pub fn net_rows(&self) -> i64 {
+        self.picks.iter().flat_map(|pick| pick.rows().map(|rows| pick.block.weight_of(rows))).sum()
+    }
+
+    /// The rows that really are there. They need adding up only if a block has a negative weight.
+    pub fn present(&self, wanted: Option<&[usize]>) -> Changes {
+        let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
+        if may_cancel { self.sorted(wanted).changes().clone() } else { self.changes(wanted) }
+    }
+
+    /// The rows in no order, and not added up. Columns that are not `wanted` have the type `Null`.
+    pub fn changes(&self, wanted: Option<&[usize]>) -> Changes {
+        unpack(&self.layout, &self.picks, wanted).1
+    }
+
+    /// The rows, added up as if they had no columns but those `wanted`.
+    pub fn sorted(&self, wanted: Option<&[usize]>) -> Sorted {
+        unpack_sorted(&self.layout, &self.picks, wanted)
+    }
+
+    /// The keys of a page that is cut between them, in the layout [`Layout::of_key`], and where their rows lie. A key
+    /// whose rows cancel may be among them.
+    pub fn by_key(&self) -> (Sorted, Located) {
+        assert!(self.cut == Cut::BetweenKeys, "part of a key");
+        let Some(first) = self.picks.first().filter(|_| self.end == self.start.clone().successor()) else {
+            return Located::of(&self.layout, &self.sorted(None));
+        };
+        // It is one key, with too many rows to unpack.
+        let (partition, rows) = first.ranges[0].clone();
+        let first = Pick { block: first.block.clone(), ranges: vec![(partition, rows.start..rows.start + 1)] };
+        let of_the_key = |pick: &Pick<Partition>| Pick {
+            block: pick.block.clone(),
+            ranges: pick.ranges.iter().map(|(_, rows)| (0, rows.clone())).collect(),
+        };
+        let located =
+            Located { layout: self.layout.clone(), key_count: 1, picks: self.picks.iter().map(of_the_key).collect() };
+        (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
+    }
+
+    pub(crate) fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
+        let mut page = Self::new(layout, range, Cut::Anywhere);
+        page.add(block.clone(), &BTreeSet::new(), &mut { usize::MAX });
+        page
+    }
+
+    fn new(layout: &Arc<Layout>, range: &Range<Key>, cut: Cut) -> Self {
+        Self { layout: layout.clone(), picks: Vec::new(), cut, start: range.start.clone(), end: range.end.clone() }
+    }
+
+    /// Picks a block's rows. If they are more than `allowed`, the page ends there, and this says so.
+    fn add(&mut self, block: Block, gone: &BTreeSet<Partition>, allowed: &mut usize) -> bool {
+        let order = if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() };
+        let columns = LazyCell::new(|| block.columns(order));
+        let first_from = |partition, rows: Range<usize>, bound: &Key| match bound.partition().cmp(&partition) {
+            Ordering::Greater => rows.end,
+            Ordering::Equal if !bound.is_start() => columns.first_from(partition, rows, bound),
+            _ => rows.start,
+        };
+        let (mut ranges, mut is_full) = (Vec::new(), false);
+        for (partition, rows) in
+            block.partitions_from(self.start.partition()).filter(|(partition, _)| !gone.contains(partition))
+        {
+            if is_full || partition > self.end.partition() {
+                break;
+            }
+            let is_cut = |bound: &Key| bound.partition() == partition && !bound.is_start();
+            if (is_cut(&self.start) || is_cut(&self.end)) && may_fault([&block]) {
+                // One wait for all the keys is shorter than one for each halving.
+                self.layout.key().iter().for_each(|by| block.expect(by.column, std::iter::once(rows.clone())));
+            }
+            let first = first_from(partition, rows.clone(), &self.start);
+            let mut end = first_from(partition, first..rows.end, &self.end);
+            if end - first > *allowed {
+                // Between partitions is the cheapest place for the other runs to find.
+                let is_later = partition > self.start.partition();
+                let bound = if is_later { Key::start_of(partition) } else { columns.key(partition, first + *allowed) };
+                is_full = bound > self.start;
+                self.end = if is_full { bound } else { bound.successor() };
+                end = first_from(partition, first..end, &self.end);
+            }
+            *allowed = allowed.saturating_sub(end - first);
+            ranges.extend((first < end).then_some((partition, first as u32..end as u32)));
+        }
+        if !ranges.is_empty() {
+            self.picks.push(Pick { block: block.clone(), ranges });
+        }
+        is_full
+    }
+
+    fn end_at(&mut self, end: Key) {
+        self.picks.retain_mut(|Pick { block, ranges }| {
+            if ranges.last().is_some_and(|(partition, _)| *partition < end.partition()) {
+                return true;
+            }
+            let columns = block.columns(self.layout.order());
+            ranges.retain_mut(|(partition, rows)| {
+                rows.end = columns.first_from(*partition, rows.start as usize..rows.end as usize, &end) as u32;
+                rows.start < rows.end
+            });
+            !ranges.is_empty()
+        });
+        self.end = end;
+    }
+}
