@@ -12,8 +12,9 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::{Acknowledgement, Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
+use seamline_core::inlet::{Batch, Inlet};
 use seamline_core::ipc::batch_of;
-use seamline_core::source::{Batch, Inlet, SourceState};
+use seamline_core::source::SourceState;
 use seamline_core::{Error, RelationId, Result, SqlState};
 
 /// Upstream can't be reached, or won't serve. That may pass.

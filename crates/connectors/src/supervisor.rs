@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
-use seamline_core::source::Inlet;
+use seamline_core::inlet::Inlet;
 use seamline_core::{Catalog, RelationId};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;

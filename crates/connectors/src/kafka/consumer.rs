@@ -10,7 +10,7 @@ use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer as _, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::{ClientContext, Message as _, Offset, TopicPartitionList};
-use seamline_core::source::Batch;
+use seamline_core::inlet::Batch;
 use seamline_core::{Error, Result};
 use tokio::sync::mpsc;
 

@@ -11,7 +11,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use chrono::{DateTime, NaiveDate};
 use seamline_core::Result;
-use seamline_core::source::Batch;
+use seamline_core::inlet::Batch;
 use seamline_core::write::Write;
 use seamline_sql::{Target, Type};
 

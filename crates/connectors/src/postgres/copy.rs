@@ -5,7 +5,7 @@
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::Result;
-use seamline_core::source::Batch;
+use seamline_core::inlet::Batch;
 use seamline_sql::Target;
 
 use super::connection::{Connection, Purpose};

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::source::Batch;
+use seamline_core::inlet::Batch;
 use seamline_core::{RelationId, Result};
 use seamline_sql::Target;
 

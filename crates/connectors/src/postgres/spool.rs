@@ -11,7 +11,7 @@ use futures::future::Shared;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::cluster::{Acknowledgement, Read};
 use seamline_core::expr::Selection;
-use seamline_core::source::Batch;
+use seamline_core::inlet::Batch;
 use seamline_core::write::Write;
 use seamline_core::{Changes, Error, RelationId, Result, SqlState};
 use seamline_sql::Target;

@@ -1,7 +1,7 @@
 use arrow::array::AsArray;
 use arrow::datatypes::Int32Type;
 use seamline_core::RelationId;
-use seamline_core::source::Batch;
+use seamline_core::inlet::Batch;
 use seamline_core::write::Write;
 use seamline_sql::Target;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use seamline_core::catalog::{Definition, Kind, Noun, Relation};
 use seamline_core::cluster::{Command, Outcome};
-use seamline_core::source::{Slot, SourceState, rejects_of, rejects_table};
+use seamline_core::source::{Slot, SourceState, rejects_of};
 use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
@@ -193,7 +193,7 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
 }
 
 fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_not_exists: bool) -> Result<Decision> {
-    let rejects = rejects_table(&table.name);
+    let rejects = Relation::of_rejects(&table.name);
     let mut set_slot = None;
     if let Some((name, slot)) = table.source.as_mut().and_then(|source| source.slot.as_mut()).zip(slot) {
         let is_shared = |(name, other): &(&String, &Slot)| {

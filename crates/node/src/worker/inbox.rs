@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use seamline_control::message::Progress;
-use seamline_core::source::Batch;
+use seamline_core::inlet::Batch;
 use seamline_core::write::{Action, Edit, Put, Replay, Write};
 use seamline_core::{Barrier, Epoch, EpochReport, Result};
 use seamline_dataflow::offsets;

@@ -7,7 +7,8 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, stream};
 use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
-use seamline_core::source::{Batch, Inlet, SourceState};
+use seamline_core::inlet::{Batch, Inlet};
+use seamline_core::source::SourceState;
 use seamline_core::{Epoch, RelationId, Result};
 
 use super::producers::confirm_home;

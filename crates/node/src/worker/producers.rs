@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::{Acknowledgement, Producer, Snapshot};
-use seamline_core::source::Batch;
+use seamline_core::inlet::Batch;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Epoch, Generation, Ownership, RelationId, Result, SqlState};
 use seamline_dataflow::offsets;

@@ -1,0 +1,115 @@
+//! A barrier ends an epoch on every worker, and each worker answers it with a report.
+
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Definition;
+use crate::{Epoch, RelationId};
+
+/// The order to run one epoch. Every worker gets the same barriers, in the same order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Barrier {
+    /// The epoch that it ends.
+    pub epoch: Epoch,
+    /// The coordinator's clock. It paces rate limits, and is the epoch's `now()`. It may go back when the leader changes.
+    pub at: SystemTime,
+    /// Whether this epoch is to be committed. There is one such epoch in flight at most.
+    pub commit: bool,
+    /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
+    pub intake: bool,
+    /// Whether any worker holds too much that the store doesn't have yet. All streams then wait, as each feeds all workers.
+    pub congested: bool,
+    /// Changes to the catalog, which take effect as the epoch starts.
+    pub definitions: Vec<Definition>,
+    /// What the unfinished views may take, from this barrier to the next.
+    pub allowance: Allowance,
+}
+
+/// How much of a worker the governor gives to the unfinished views.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Allowance {
+    /// Above 0, and 1 for all that they can use.
+    pub share: f64,
+    /// Whether scans may be started. They aren't while a commit is stuck, as a failure would undo all that they did;
+    /// or while a worker is swamped.
+    pub may_scan: bool,
+    /// Whether their output is held to what can be flushed in time. Only to see what happens otherwise is it ever false.
+    pub is_enforced: bool,
+    /// The workers that are there to take scans.
+    pub scanners: Vec<Scanner>,
+}
+
+/// A worker that owns no partitions and takes no part in barriers. It runs scans for those that do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scanner {
+    /// Its name.
+    pub name: String,
+    /// Where its peers reach it.
+    pub address: String,
+    /// How many threads it scans with.
+    pub threads: usize,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { share: 1.0, may_scan: true, is_enforced: true, scanners: Vec::new() }
+    }
+}
+
+/// What a worker has to say once it has run an epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EpochReport {
+    /// The changes that it made to tables.
+    pub row_count: u64,
+    /// One entry for each view that is backfilling.
+    pub builds: Vec<BuildProgress>,
+    /// How many threads it runs epochs on.
+    pub threads: usize,
+    /// The room that is left in the store, if it has an end.
+    pub store_free_bytes: Option<u64>,
+    /// Whether writes had to wait for room in this epoch.
+    pub pushed_back: bool,
+    /// Whether backfills have sent it so much that all workers should stop theirs until it has flushed.
+    pub is_swamped: bool,
+    /// Its rows that only memory holds, as a share of what makes it push back.
+    pub memory_used: f64,
+    /// The most stored runs that any table or ready view has in one arrangement. Each lookup visits them all.
+    pub most_runs: usize,
+}
+
+impl EpochReport {
+    /// See [`Barrier::congested`].
+    pub fn is_congested(&self) -> bool {
+        self.memory_used > 1.0
+    }
+}
+
+/// One worker's part in building one view.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BuildProgress {
+    /// The view.
+    pub view: RelationId,
+    /// The stage being backfilled, counted from 0.
+    pub stage: u32,
+    /// How many stages the view has.
+    pub stages: u32,
+    /// Whether this worker's partitions of that stage are all covered, and lack only the latest changes.
+    pub stage_done: bool,
+    /// Whether it is further behind the live changes than it means to be.
+    pub is_trailing: bool,
+    /// The rows of upstream tables and views that the scans of these partitions have passed on.
+    pub rows_scanned: u64,
+    /// An estimate of what `rows_scanned` will come to.
+    pub rows_total: u64,
+    /// The rows of the view's own arrangements that its later stages have scanned, and an estimate of all.
+    pub later_rows: (u64, u64),
+    /// For each of its wants, the rows of its own copy, and those of the relation.
+    pub wanted_rows: Vec<(u64, u64)>,
+    /// The processor time that live changes have cost it since the last report. Unlike the scans', that cost would stay.
+    pub upkeep: Duration,
+    /// What it takes up in the store.
+    pub stored_bytes: u64,
+    /// Why its scan can't come to an end, if so.
+    pub hopeless: Option<String>,
+}

@@ -1,0 +1,223 @@
+//! The tables and views that exist.
+//!
+//! The coordinator decides each [`Definition`] and sends it with a barrier. Every node applies the same ones in the
+//! same order, so all agree on the catalog of every epoch.
+
+mod relation;
+mod view;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::relation::{Column, Kind, Noun, Relation};
+pub use self::view::{Placement, Reference, Sql, View, ViewState};
+use crate::RelationId;
+use crate::index::Supply;
+use crate::source::{Slot, Source, SourceState};
+use crate::subscription::Retention;
+use crate::user::User;
+
+/// One change to the catalog, already checked against it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Definition {
+    /// Adds a relation, under [`Catalog::next_id`].
+    Create(RelationId, Relation),
+    /// Removes a relation that no view reads.
+    Drop(RelationId),
+    /// Moves a view on.
+    SetState(RelationId, ViewState),
+    /// Sets or lifts a view's rate limit.
+    SetRateLimit(RelationId, Option<u64>),
+    /// Has a view meet the want at this place in another way. One that is backfilling can't.
+    Supply(RelationId, usize, Supply),
+    /// Notes the [fraction](crate::index::Want::fraction) of the view's want at this place.
+    Measure(RelationId, usize, f32),
+    /// Turns a ready view's own index, for the want at this place, into one that it shares, under [`Catalog::next_id`].
+    Publish(RelationId, usize),
+    /// Gives a relation a name that is free. A view that was to replace another has then done so.
+    Rename(RelationId, String),
+    /// Gives the column at this index a new name.
+    RenameColumn(RelationId, usize, String),
+    /// Moves a source on.
+    SetSourceState(RelationId, SourceState),
+    /// Adds, replaces or removes the slot with this name.
+    SetSlot(String, Option<Slot>),
+    /// Adds, replaces or removes the user with this name.
+    SetUser(String, Option<User>),
+    /// Has a relation's changes kept for subscribers.
+    Retain(RelationId, Retention),
+}
+
+/// The users' tables and views at one epoch. The built-in tables are not listed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    relations: BTreeMap<RelationId, Arc<Relation>>,
+    slots: Arc<BTreeMap<String, Slot>>,
+    next_id: RelationId,
+    users: Arc<BTreeMap<String, User>>,
+    retentions: Arc<BTreeMap<RelationId, Retention>>,
+}
+
+/// What it takes to make one catalog from an earlier one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Revision {
+    /// The later catalog, without the relations that are the same in both.
+    changed: Catalog,
+    dropped: Vec<RelationId>,
+}
+
+impl Revision {
+    /// How many relations it adds, changes or drops.
+    pub fn size(&self) -> usize {
+        self.changed.relations.len() + self.dropped.len()
+    }
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        Self {
+            relations: BTreeMap::new(),
+            slots: Arc::default(),
+            next_id: RelationId::FIRST_OF_USERS,
+            users: Arc::default(),
+            retentions: Arc::default(),
+        }
+    }
+}
+
+impl Catalog {
+    /// The relation with this id.
+    pub fn get(&self, id: RelationId) -> Option<&Arc<Relation>> {
+        self.relations.get(&id)
+    }
+
+    /// The relation with this name.
+    pub fn find(&self, name: &str) -> Option<(RelationId, &Arc<Relation>)> {
+        self.iter().find(|(_, relation)| relation.name == name)
+    }
+
+    /// What to call a relation, even if it has no name.
+    pub fn describe(&self, relation: &Relation) -> String {
+        let Some(index) = relation.index().filter(|_| !relation.is_named()) else { return relation.name.clone() };
+        let on = &self.relations[&index.on];
+        let key = Vec::from_iter(index.key.iter().map(|&column| &*on.columns[column].name));
+        format!("{} by ({})", on.name, key.join(", "))
+    }
+
+    /// The materialized views and the indexes.
+    pub fn views(&self) -> impl Iterator<Item = (RelationId, &View)> {
+        self.iter().filter_map(|(id, relation)| Some((id, relation.view()?)))
+    }
+
+    /// All relations, each after its upstream.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
+        self.relations.iter().map(|(id, relation)| (*id, relation))
+    }
+
+    /// The slots that may exist in other databases, by name.
+    pub fn slots(&self) -> &BTreeMap<String, Slot> {
+        &self.slots
+    }
+
+    /// The tables that follow a slot, and have not stopped. Once there are none, there will never be any again.
+    pub fn followers(&self, slot: &str) -> impl Iterator<Item = (RelationId, &Arc<Relation>)> {
+        let follows = move |source: &Source| source.slot.as_deref() == Some(slot);
+        self.iter().filter(move |(_, table)| table.source.as_deref().is_some_and(follows) && table.failure().is_none())
+    }
+
+    /// The id that the next relation gets.
+    pub fn next_id(&self) -> RelationId {
+        self.next_id
+    }
+
+    /// The accounts, by name.
+    pub fn users(&self) -> &BTreeMap<String, User> {
+        &self.users
+    }
+
+    /// The leases of the relations that have had subscribers. Some may have lapsed.
+    pub fn retentions(&self) -> &BTreeMap<RelationId, Retention> {
+        &self.retentions
+    }
+
+    /// Makes the change.
+    pub fn apply(&mut self, definition: &Definition) {
+        match definition {
+            Definition::Create(id, relation) => {
+                assert_eq!(*id, self.next_id, "a definition was missed");
+                self.relations.insert(*id, Arc::new(relation.clone()));
+                self.next_id = RelationId(id.0 + 1);
+            }
+            Definition::Drop(id) => {
+                self.relations.remove(id);
+                Arc::make_mut(&mut self.retentions).remove(id);
+            }
+            Definition::Retain(id, retention) => _ = Arc::make_mut(&mut self.retentions).insert(*id, *retention),
+            Definition::SetState(id, state) => {
+                let view = self.view_mut(*id);
+                view.state = state.clone();
+                if matches!(state, ViewState::Queued | ViewState::Failed(_)) {
+                    view.wants.iter_mut().for_each(|want| want.supply = Supply::Open);
+                }
+            }
+            Definition::Supply(id, want, supply) => self.view_mut(*id).wants[*want].supply = supply.clone(),
+            Definition::Measure(id, want, fraction) => self.view_mut(*id).wants[*want].fraction = Some(*fraction),
+            Definition::Publish(view, want) => {
+                let id = self.next_id;
+                let supply = std::mem::replace(&mut self.view_mut(*view).wants[*want].supply, Supply::Shared(id));
+                let Supply::Own(index) = supply else { panic!("{view:?} has no index to give") };
+                let upstream = self.relations[&index.on].clone();
+                self.apply(&Definition::Create(id, Relation::of_index(String::new(), index, &upstream)));
+                self.view_mut(id).state = ViewState::Ready { rows_scanned: 0 };
+            }
+            Definition::SetRateLimit(id, limit) => self.view_mut(*id).rate_limit = *limit,
+            Definition::Rename(id, name) => {
+                let relation = self.relation_mut(*id);
+                relation.name.clone_from(name);
+                if let Kind::View(view) = &mut relation.kind {
+                    view.replaces = None;
+                }
+            }
+            Definition::RenameColumn(id, index, name) => self.relation_mut(*id).columns[*index].name.clone_from(name),
+            Definition::SetSourceState(id, state) => {
+                self.relation_mut(*id).source.as_mut().expect("a table with a source").state = state.clone();
+            }
+            Definition::SetSlot(name, Some(slot)) => {
+                drop(Arc::make_mut(&mut self.slots).insert(name.clone(), slot.clone()))
+            }
+            Definition::SetSlot(name, None) => drop(Arc::make_mut(&mut self.slots).remove(name)),
+            Definition::SetUser(name, Some(user)) => {
+                drop(Arc::make_mut(&mut self.users).insert(name.clone(), user.clone()));
+            }
+            Definition::SetUser(name, None) => drop(Arc::make_mut(&mut self.users).remove(name)),
+        }
+    }
+
+    /// What has changed since `earlier`.
+    pub fn since(&self, earlier: &Self) -> Revision {
+        let mut changed = self.clone();
+        changed.relations.retain(|id, now| earlier.get(*id).is_none_or(|then| !Arc::ptr_eq(then, now) && then != now));
+        Revision { changed, dropped: earlier.relations.keys().copied().filter(|id| self.get(*id).is_none()).collect() }
+    }
+
+    /// The catalog that has come of this one.
+    pub fn revised(&self, Revision { mut changed, dropped }: Revision) -> Self {
+        for (id, relation) in self.iter().filter(|(id, _)| !dropped.contains(id)) {
+            changed.relations.entry(id).or_insert_with(|| relation.clone());
+        }
+        changed
+    }
+
+    fn relation_mut(&mut self, id: RelationId) -> &mut Relation {
+        Arc::make_mut(self.relations.get_mut(&id).expect("a relation of this catalog"))
+    }
+
+    fn view_mut(&mut self, id: RelationId) -> &mut View {
+        match &mut self.relation_mut(id).kind {
+            Kind::View(view) => view,
+            _ => panic!("{id:?} is not a view"),
+        }
+    }
+}

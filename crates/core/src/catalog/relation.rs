@@ -1,0 +1,186 @@
+//! A relation: whatever has columns and can be named in a query. It is a table, a view or an index.
+
+use std::fmt;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::view::{Sql, View, ViewState};
+use crate::RelationId;
+use crate::index::Index;
+use crate::plan::Plan;
+use crate::source::{Source, SourceState};
+
+/// A column of a table or a view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// How it is stored.
+    pub data_type: DataType,
+    /// Its SQL type as PostgreSQL prints it, such as `character varying(10)`.
+    pub sql_type: String,
+    /// Whether writes must give it a value.
+    pub not_null: bool,
+    /// The expression for its value where a write gives none, as SQL.
+    pub default: Option<String>,
+}
+
+/// A table or a view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relation {
+    /// Its name, which no other relation has. An index that is only there for the views that read it has an empty one.
+    pub name: String,
+    /// Its columns.
+    pub columns: Vec<Column>,
+    /// Where its rows come from.
+    pub kind: Kind,
+    /// The system that writes to it, if it is a table and clients don't.
+    pub source: Option<Box<Source>>,
+}
+
+/// Where a relation's rows come from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    /// From writes.
+    Table {
+        /// The columns of its primary key. If there are none, the engine gives each row a hidden key.
+        key: Vec<usize>,
+    },
+    /// From a query.
+    View(View),
+    /// It has none. The SQL layer puts this query in place of its name, so the engine never hears of it.
+    PlainView(Sql),
+}
+
+/// What SQL calls a relation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Noun {
+    /// `TABLE`.
+    Table,
+    /// `MATERIALIZED VIEW`.
+    MaterializedView,
+    /// `VIEW`.
+    PlainView,
+    /// `INDEX`.
+    Index,
+}
+
+impl fmt::Display for Noun {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Table => "table",
+            Self::MaterializedView => "materialized view",
+            Self::PlainView => "view",
+            Self::Index => "index",
+        })
+    }
+}
+
+impl Relation {
+    /// An index on `upstream` that is yet to be built.
+    pub fn of_index(name: String, index: Index, upstream: &Self) -> Self {
+        let columns = index.columns().into_iter().map(|column| upstream.columns[column].clone()).collect();
+        let view = View::new(Sql::default(), Plan::Scan { relation: index.on, columns: index.columns() });
+        Self { name, columns, kind: Kind::View(View { index: Some(index), ..view }), source: None }
+    }
+
+    /// The table that takes what the source with this name can't decode. Its id is [`rejects_of`](crate::source::rejects_of).
+    pub fn of_rejects(source: &str) -> Self {
+        const SUFFIX: &str = "_rejected";
+        const MAX_NAME_BYTES: usize = 63;
+        let columns = [
+            ("producer", DataType::Utf8, "text"),
+            ("source_offset", DataType::Int64, "bigint"),
+            ("reason", DataType::Utf8, "text"),
+            ("key", DataType::Binary, "bytea"),
+            ("message", DataType::Binary, "bytea"),
+            ("rejected_at", DataType::Timestamp(TimeUnit::Microsecond, None), "timestamp with time zone"),
+        ];
+        let column = |(name, data_type, sql_type): (&str, _, &str)| Column {
+            name: name.into(),
+            data_type,
+            sql_type: sql_type.into(),
+            not_null: false,
+            default: None,
+        };
+        Self {
+            name: format!("{}{SUFFIX}", &source[..source.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())]),
+            columns: columns.map(column).into(),
+            kind: Kind::Table { key: Vec::new() },
+            source: None,
+        }
+    }
+
+    /// The index that it is, if it is one.
+    pub fn index(&self) -> Option<&Index> {
+        self.view()?.index.as_ref()
+    }
+
+    /// A digest of its columns' names.
+    pub fn heading(&self) -> u64 {
+        let names = self.columns.iter().fold(Sha256::new(), |all, it| all.chain_update(&it.name).chain_update([0]));
+        u64::from_le_bytes(*names.finalize().first_chunk().expect("32 bytes"))
+    }
+
+    /// Whether users know of it.
+    pub fn is_named(&self) -> bool {
+        !self.name.is_empty()
+    }
+
+    /// The view that it is, if it is one.
+    pub fn view(&self) -> Option<&View> {
+        match &self.kind {
+            Kind::View(view) => Some(view),
+            Kind::Table { .. } | Kind::PlainView(_) => None,
+        }
+    }
+
+    /// Its query, if it is a view of either kind.
+    pub fn sql(&self) -> Option<&Sql> {
+        if let Kind::PlainView(sql) | Kind::View(View { sql, .. }) = &self.kind { Some(sql) } else { None }
+    }
+
+    /// What SQL calls it.
+    pub fn noun(&self) -> Noun {
+        match self.kind {
+            Kind::Table { .. } => Noun::Table,
+            Kind::View(View { index: Some(_), .. }) => Noun::Index,
+            Kind::View(_) => Noun::MaterializedView,
+            Kind::PlainView(_) => Noun::PlainView,
+        }
+    }
+
+    /// The relations that must exist for as long as it does: those that it reads, and those that it names.
+    pub fn needs(&self) -> impl Iterator<Item = RelationId> {
+        let named = self.sql().into_iter().flat_map(|sql| &sql.references).map(|reference| reference.relation);
+        named.chain(self.upstream().into_iter().filter(|&id| id >= RelationId::FIRST_OF_USERS))
+    }
+
+    /// Whether it can be read, and backfilled from.
+    pub fn is_ready(&self) -> bool {
+        self.view().is_none_or(|view| matches!(view.state, ViewState::Ready { .. }))
+            && self.source.as_ref().is_none_or(|source| source.state == SourceState::Ready)
+    }
+
+    /// Why it will never be ready, if that is so.
+    pub fn failure(&self) -> Option<&str> {
+        match (&self.kind, self.source.as_deref()) {
+            (Kind::View(View { state: ViewState::Failed(reason), .. }), _)
+            | (_, Some(Source { state: SourceState::Stopped(reason), .. })) => Some(reason),
+            _ => None,
+        }
+    }
+
+    /// Whether it mirrors a table without a key. A deletion then names a row by all its values, and removes one copy.
+    pub fn is_bag(&self) -> bool {
+        matches!(&self.kind, Kind::Table { key } if key.is_empty())
+            && self.source.as_ref().is_some_and(|source| source.slot.is_some())
+    }
+
+    /// The tables and views that it reads.
+    pub fn upstream(&self) -> Vec<RelationId> {
+        self.view().map(|view| view.plan.upstream()).unwrap_or_default()
+    }
+}

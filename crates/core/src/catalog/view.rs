@@ -1,0 +1,125 @@
+//! A view: its query, as written and as planned, and how far it is built.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::RelationId;
+use crate::index::{Index, Supply, Want};
+use crate::plan::Plan;
+
+/// A query as the user wrote it. Its names stand for the relations that had them then, whatever is renamed since.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sql {
+    /// The text.
+    pub text: String,
+    /// The names in it, in order.
+    pub references: Vec<Reference>,
+}
+
+/// A relation's name in a query.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reference {
+    /// The relation.
+    pub relation: RelationId,
+    /// The name that it had.
+    pub name: String,
+    /// The bytes of the text that name it.
+    pub at: Range<usize>,
+    /// Whether the rest of the query calls it something else.
+    pub has_alias: bool,
+    /// Its [heading](super::Relation::heading), which can't change once the query is in the catalog, but may on its way there.
+    pub heading: u64,
+}
+
+/// A materialized view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    /// The query as the user wrote it.
+    pub sql: Sql,
+    /// The query as it is run.
+    pub plan: Arc<Plan>,
+    /// How far it is built.
+    pub state: ViewState,
+    /// The most upstream rows that its backfill may scan a second, over the whole cluster. 0 pauses it.
+    pub rate_limit: Option<u64>,
+    /// Where its scans run.
+    pub placement: Placement,
+    /// The view whose name it takes, and which is dropped, in the epoch in which it becomes ready.
+    pub replaces: Option<RelationId>,
+    /// Its shape, if it is an index.
+    pub index: Option<Index>,
+    /// The indexes that it could use, as the engine numbers them. The worker that passes on its creation lists them.
+    pub wants: Vec<Want>,
+    /// Whether they may be met by anything but private copies.
+    pub shares_indexes: bool,
+}
+
+impl View {
+    /// A view that is yet to be built, with no limit.
+    pub fn new(sql: Sql, plan: Plan) -> Self {
+        let (plan, placement) = (Arc::new(plan), Placement::default());
+        Self {
+            sql,
+            plan,
+            state: ViewState::Queued,
+            rate_limit: None,
+            placement,
+            replaces: None,
+            index: None,
+            wants: Vec::new(),
+            shares_indexes: true,
+        }
+    }
+
+    /// The catalog's indexes that it reads.
+    pub fn shared(&self) -> impl Iterator<Item = RelationId> {
+        self.wants.iter().filter_map(|want| if let Supply::Shared(index) = want.supply { Some(index) } else { None })
+    }
+}
+
+/// How far a view is built.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewState {
+    /// Waiting for a view that it reads, or for slack. It holds no state.
+    Queued,
+    /// All stages before this one are complete, on all workers.
+    Backfilling {
+        /// The stage being backfilled.
+        stage: u32,
+    },
+    /// Readable.
+    Ready {
+        /// The upstream rows that its backfill scanned.
+        rows_scanned: u64,
+    },
+    /// Given up, for this reason. It holds no state.
+    Failed(String),
+}
+
+impl ViewState {
+    /// What people call each state.
+    pub const NAMES: [&str; 4] = ["queued", "backfilling", "ready", "failed"];
+
+    /// One of those.
+    pub fn name(&self) -> &'static str {
+        let [queued, backfilling, ready, failed] = Self::NAMES;
+        match self {
+            Self::Queued => queued,
+            Self::Backfilling { .. } => backfilling,
+            Self::Ready { .. } => ready,
+            Self::Failed(_) => failed,
+        }
+    }
+}
+
+/// Where a view's scans run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    /// On the owner of each partition.
+    #[default]
+    Owner,
+    /// On some other worker, if there is one.
+    Other,
+}

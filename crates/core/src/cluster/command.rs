@@ -1,0 +1,106 @@
+//! What a client can ask of the coordinator, and the role that it needs for that.
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Noun, Relation};
+use crate::source::{Slot, SourceState};
+use crate::subscription::Retention;
+use crate::user::{Role, UserChange};
+use crate::{Generation, RelationId};
+
+/// A request to the coordinator. All but the holds return once they are committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Adds a table, or a view in the state `Queued`.
+    Create {
+        /// What to add.
+        relation: Relation,
+        /// Whether a name in use is skipped instead of being an error.
+        if_not_exists: bool,
+    },
+    /// Adds a table that has a source, with the table for its rejects.
+    CreateSource {
+        /// What to add.
+        relation: Relation,
+        /// The slot that it names. If other tables follow a slot in that database, it joins them instead.
+        slot: Option<Box<Slot>>,
+        /// Whether a name in use is skipped instead of being an error.
+        if_not_exists: bool,
+    },
+    /// Moves a source on. One that is gone, or further on, is skipped.
+    SetSourceState(RelationId, SourceState),
+    /// Removes a slot that no table follows.
+    ForgetSlot(String),
+    /// Adds a view, in place of any of the same name and kind, which nothing may depend on. A materialized one has a
+    /// name of its own until it is ready; only then does the old one go.
+    Replace(Relation),
+    /// Renames a relation, or a column of one that no view names.
+    Rename {
+        /// The relation's name.
+        name: String,
+        /// What it is. As in PostgreSQL, any relation passes for a table here.
+        noun: Noun,
+        /// Whether an unknown name is skipped instead of being an error.
+        if_exists: bool,
+        /// The column, if that is what is renamed.
+        column: Option<String>,
+        /// The new name.
+        to: String,
+    },
+    /// Carries out commands in order, all or none.
+    Together(Vec<Command>),
+    /// Removes relations, all or none.
+    Drop {
+        /// Their names.
+        names: Vec<String>,
+        /// What they are.
+        noun: Noun,
+        /// Whether an unknown name is skipped instead of being an error.
+        if_exists: bool,
+        /// Whether the views that read them go too.
+        cascade: bool,
+    },
+    /// Removes a relation that is not yet ready, with the views queued behind it. One that is ready or gone is skipped.
+    Cancel(RelationId),
+    /// Sets or lifts the rate limit of the view with this name.
+    SetRateLimit(String, Option<u64>),
+    /// Begins or renews the keeping of a relation's changes. One that is gone is skipped.
+    Retain(RelationId, Retention),
+    /// Commits an epoch that ends after this call.
+    Flush,
+    /// Stops or resumes commits while barriers go on, as a stalled store would. For drills; a recovery resumes them.
+    HoldCommits(bool),
+    /// Begins or ends a source's transaction that spans epochs. While any is open, nothing at all commits.
+    HoldForSource(Generation, bool),
+    /// Adds, changes or removes the user with this name.
+    User(String, UserChange),
+}
+
+impl Command {
+    /// The least role with which `user` may ask for it. A view can be built again, which a table can't.
+    pub fn role(&self, user: &str) -> Role {
+        match self {
+            Self::Flush | Self::Retain(..) => Role::Reader,
+            Self::User(name, UserChange::Alter(None, _)) if name == user => Role::Reader,
+            Self::Create { relation, .. } if relation.noun() != Noun::Table => Role::Writer,
+            Self::Drop { noun: Noun::Table, .. } | Self::Rename { noun: Noun::Table, .. } => Role::Admin,
+            Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
+            Self::Drop { .. } | Self::Rename { .. } | Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => {
+                Role::Writer
+            }
+            Self::Create { .. } | Self::HoldCommits(_) | Self::User(..) => Role::Admin,
+            Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) | Self::HoldForSource(..) => {
+                Role::Admin
+            }
+        }
+    }
+}
+
+/// What a [`Command`] did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The relations that it created or dropped.
+    pub relations: Vec<RelationId>,
+    /// What the user should be told, such as what was skipped.
+    pub notices: Vec<String>,
+}

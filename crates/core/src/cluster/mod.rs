@@ -1,0 +1,116 @@
+//! The cluster as a client's session sees it. A worker provides this; the SQL layer and the gateways use it.
+//!
+//! Any call may fail with `UNAVAILABLE`, which means that nothing happened. A write or a command may also fail with
+//! `OUTCOME_UNKNOWN`.
+
+mod command;
+mod status;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+
+pub use self::command::{Command, Outcome};
+pub use self::status::{CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus};
+use crate::catalog::Relation;
+use crate::expr::Selection;
+use crate::subscription::News;
+use crate::write::{Put, Write};
+use crate::{Catalog, Epoch, RelationId, Result};
+
+/// The whole cluster, through one worker.
+#[async_trait]
+pub trait Cluster: Send + Sync {
+    /// Pins the latest commit, as learnt after this call began.
+    async fn snapshot(&self) -> Result<Arc<dyn Snapshot>>;
+
+    /// Applies a statement. Returns how many rows it wrote, once its epoch is committed.
+    async fn write(&self, write: Write) -> Result<u64>;
+
+    /// Opens a producer's stream into a table, and fences any older one.
+    async fn produce(&self, table: RelationId, producer: &str) -> Result<Box<dyn Producer>>;
+
+    /// Has the coordinator carry out a command.
+    async fn command(&self, command: Command) -> Result<Outcome>;
+
+    /// Waits until this worker has heard of a commit after `epoch`.
+    async fn commit_after(&self, epoch: Epoch);
+
+    /// The present state of things. Which views there are, and whether they are ready or have failed, is as committed.
+    async fn status(&self) -> Result<Status>;
+
+    /// The present state of the scans of the views in the [`Status`], asked of all workers.
+    async fn scans(&self) -> Result<Vec<PartitionScan>>;
+
+    /// What each view costs, as of a moment ago. It is empty while that can't be learnt quickly.
+    async fn costs(&self) -> Arc<Costs> {
+        Arc::default()
+    }
+}
+
+/// One committed epoch. Its objects are kept for as long as it, or any of its streams, is.
+#[async_trait]
+pub trait Snapshot: Send + Sync {
+    /// The epoch.
+    fn epoch(&self) -> Epoch;
+
+    /// When its barrier was sent.
+    fn time(&self) -> SystemTime;
+
+    /// The catalog as of then.
+    fn catalog(&self) -> &Arc<Catalog>;
+
+    /// The selected rows, in streams that can be polled in parallel. Their columns have no names.
+    ///
+    /// Fails with `NOT_READY` for an unfinished view, and with its query's error for a view that has one.
+    async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
+
+    /// A relation's changes from the epoch `since` to this one; or without, all its rows. It ends with progress to this one.
+    ///
+    /// Fails as [`Self::read`] does, and with `SNAPSHOT_TOO_OLD` if the changes are not retained.
+    async fn news(&self, relation: RelationId, since: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>>;
+
+    /// How something is or would be run, in lines for people to read.
+    fn explain(&self, subject: Subject) -> Vec<String>;
+
+    /// What each relation that has anything in the store has there.
+    async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>>;
+}
+
+/// What [`Snapshot::explain`] is asked about.
+pub enum Subject {
+    /// A materialized view or an index. It needn't be in the catalog, though all that it reads is.
+    View(Relation),
+    /// A read.
+    Read(Read),
+}
+
+/// What to read of a relation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// A table or a view, or [`RelationId::OFFSETS`].
+    pub relation: RelationId,
+    /// The rows, in terms of all its columns.
+    pub selection: Selection,
+    /// The columns to return.
+    pub columns: Vec<usize>,
+}
+
+/// Resolves to the first commit that covers a batch.
+pub type Acknowledgement = BoxFuture<'static, Result<Epoch>>;
+
+/// One stream of batches into a table.
+#[async_trait]
+pub trait Producer: Send {
+    /// Returns once the batch has its place in the order of writes, which takes a while if the cluster is overloaded.
+    ///
+    /// An offset that was already applied is skipped and acknowledged. A gap is an `INVALID_ARGUMENT`; after a newer
+    /// stream has opened, everything is `FENCED`.
+    async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement>;
+}

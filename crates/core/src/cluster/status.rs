@@ -1,0 +1,137 @@
+//! What the cluster tells of itself, in the schema `seamline`, the metrics and the console.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::ViewState;
+use crate::{Addresses, Epoch, Partition, RelationId};
+
+/// The state of the cluster, for people to read.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// All views, by their ids. One is `Ready` only once that is committed.
+    pub views: Vec<ViewStatus>,
+    /// All nodes that it knows.
+    pub nodes: Vec<NodeStatus>,
+    /// The recent commits, oldest first.
+    pub commits: Vec<CommitStatus>,
+    /// The tables whose sources are down, each with the reason that some worker gives.
+    pub sources_down: BTreeMap<RelationId, String>,
+    /// See [`Command::HoldCommits`](super::Command::HoldCommits). Views are then listed before they are committed, so that a drill can follow them.
+    pub commits_are_held: bool,
+}
+
+/// A row of `seamline.views`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewStatus {
+    /// The view's id.
+    pub id: RelationId,
+    /// Its name.
+    pub name: String,
+    /// How far it is built.
+    pub state: ViewState,
+    /// The upstream rows scanned so far.
+    pub rows_scanned: u64,
+    /// An estimate of all that there are to scan.
+    pub rows_total: u64,
+    /// An estimate of the time left.
+    pub eta_seconds: Option<f64>,
+    /// What holds it back, if anything does.
+    pub throttled_by: Option<String>,
+}
+
+/// For each view, its [`Cost`].
+pub type Costs = BTreeMap<RelationId, Cost>;
+
+/// What one view costs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Cost {
+    /// On its backfill and its upkeep.
+    pub spent: Spent,
+    /// What its rows and its state take up in the store.
+    pub bytes: u64,
+}
+
+/// Processor time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Spent {
+    /// In this generation.
+    pub total: Duration,
+    /// How many cores it has kept busy over the last seconds.
+    pub cores: f64,
+}
+
+impl std::ops::AddAssign for Spent {
+    fn add_assign(&mut self, other: Self) {
+        self.total += other.total;
+        self.cores += other.cores;
+    }
+}
+
+/// A row of `seamline.nodes`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's name.
+    pub name: String,
+    /// `worker` or `coordinator`.
+    pub role: String,
+    /// What it is doing, such as `active`.
+    pub state: String,
+    /// Whether it is the coordinator in charge.
+    pub is_leader: bool,
+    /// How many partitions it owns.
+    pub partitions: usize,
+    /// Where it is reached.
+    pub addresses: Addresses,
+    /// What has lately gone wrong in its use of the store.
+    pub error: Option<String>,
+}
+
+/// A row of `seamline.commits`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitStatus {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// When its barrier was sent.
+    pub barrier_at: SystemTime,
+    /// When the commit log took it.
+    pub committed_at: SystemTime,
+    /// The changes to tables since the commit before.
+    pub row_count: u64,
+    /// The longest that all workers took to run an epoch since then.
+    pub slowest_epoch: Duration,
+    /// The objects that they have written since then.
+    pub object_count: u64,
+    /// The size of all its manifests.
+    pub manifest_bytes: u64,
+}
+
+/// A row of `seamline.backfill_partitions`: one partition of one input of an unfinished view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionScan {
+    /// The view's name.
+    pub view: String,
+    /// The name of the table or view that it scans.
+    pub upstream: String,
+    /// The partition.
+    pub partition: Partition,
+    /// The name of the worker that scans it.
+    pub worker: String,
+    /// The key at which the scan goes on, for people to read; none before it starts and after it ends.
+    pub position: Option<String>,
+    /// Whether the partition is all covered.
+    pub done: bool,
+    /// The rows scanned so far.
+    pub rows_scanned: u64,
+}
+
+/// A row of `seamline.storage`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stored {
+    /// The bytes of the relation's own rows.
+    pub rows_bytes: u64,
+    /// The bytes of all else that it keeps, to maintain them.
+    pub state_bytes: u64,
+}

@@ -1,0 +1,18 @@
+//! How plans, writes and commits refer to a table or a view.
+
+use serde::{Deserialize, Serialize};
+
+/// A table's or view's identity. Ids only rise, so a view's is above those of all that it reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RelationId(pub u32);
+
+impl RelationId {
+    /// The built-in table behind [`Plan::Unit`](crate::plan::Plan::Unit).
+    pub const UNIT: Self = Self(0);
+    /// The built-in table `(table_id bigint, producer text, last_offset bigint)`, keyed by the first two. As it is
+    /// written in the same epoch as each batch, offsets commit with their rows.
+    pub const OFFSETS: Self = Self(1);
+    /// The built-in table behind [`Plan::Now`](crate::plan::Plan::Now). It is written only while some view reads it.
+    pub const CLOCK: Self = Self(u32::MAX);
+    pub(crate) const FIRST_OF_USERS: Self = Self(2);
+}

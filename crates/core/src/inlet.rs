@@ -1,0 +1,60 @@
+//! The door through which a source's connector writes.
+//!
+//! A connector runs on a worker for the length of one generation, and can write only to that generation. So one that
+//! has been replaced needs no fencing: nothing that it admits will ever commit. Each [`Batch`] lies in one epoch with
+//! the offsets that it reaches, so its successor starts from the offsets in the last commit.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+
+use crate::cluster::{Acknowledgement, Snapshot};
+use crate::source::SourceState;
+use crate::write::Write;
+use crate::{Epoch, RelationId, Result};
+
+/// Writes to any number of tables, which go into one epoch together with the offsets that they reach.
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// In order. Those to tables that have been dropped are skipped.
+    pub writes: Vec<Write>,
+    /// By table and producer.
+    pub offsets: Vec<(RelationId, String, u64)>,
+}
+
+/// One worker in one generation, as its connectors see it. Once that has ended, every call fails with `UNAVAILABLE`.
+#[async_trait]
+pub trait Inlet: Send + Sync {
+    /// Whether the work with this number falls to this worker. Numbers in a row fall to each worker in turn.
+    fn is_mine(&self, number: u64) -> bool;
+
+    /// The latest commit. It also proves that, when this call began, no later generation had started.
+    async fn snapshot(&self) -> Result<Arc<dyn Snapshot>>;
+
+    /// Waits until a commit may have another catalog than that of `epoch`.
+    async fn catalog_changed(&self, epoch: Epoch);
+
+    /// Returns once the batch has its place in the order of writes, which takes a while if the cluster is overloaded.
+    /// If the call is dropped, the batch has none.
+    async fn admit(&self, batch: Batch) -> Result<Acknowledgement>;
+
+    /// Lets epochs pass, but none commit, until the future that this returns is awaited. So a commit has all that is
+    /// admitted in between, or none of it. Dropping that future, or this call, ends the generation.
+    async fn hold_commits(&self) -> Result<BoxFuture<'static, Result<()>>>;
+
+    /// Asks for an early commit of what has been admitted, as a waiting statement does.
+    fn hasten(&self);
+
+    /// Moves a source on, and returns once that is committed.
+    async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()>;
+
+    /// Takes a slot that is gone from its database out of the catalog.
+    async fn forget_slot(&self, name: &str) -> Result<()>;
+
+    /// Says why this worker can't reach a table's source, or that it can again.
+    fn report(&self, table: RelationId, trouble: Option<String>);
+
+    /// Waits until the generation has ended.
+    async fn ended(&self);
+}
