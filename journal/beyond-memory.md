@@ -30,7 +30,7 @@ A lookup faulted its pages in one by one, on the thread that epochs wait for. A 
 | a page, 256 asked for at once | 160,000 | 5.6 |
 | 128 KiB, the same | 22,000 | 43 |
 
-So searches are now halved in step, with all their next pages asked for together (`store/trace/approach.rs`), and unpacking asks for
+So searches are now halved in step, with all their next pages asked for together (`store/read/approach.rs`), and unpacking asks for
 just the wanted rows and columns (`store/block/paging.rs`). Scans used to ask for whole blocks. The eight views in turn, over
 the same 800M rows on the same machines, one run each; that without came second, after a restart and with 3% more rows:
 

@@ -9,7 +9,7 @@ only 24 workers had ever been run. We measured first, and changed what grew. [BE
 
 | what | with | now |
 | --- | --- | --- |
-| a manifest listed every block | the data | a long run is listed once, and then pointed to (`store/state/manifest`): 1.75 MB became 0.6 to 0.8 |
+| a manifest listed every block | the data | a long run is listed once, and then pointed to (`store/trace/manifest`): 1.75 MB became 0.6 to 0.8 |
 | a manifest listed every arrangement, even for one new view | the views | if few have changed, only those are written |
 | the catalog was written whole | the views | it has two layers (`store/storage/catalogs`) |
 | a block for each view and pair of workers, around a row or two | views x workers x workers | a few rows travel bare (`store/batch/loose`) |

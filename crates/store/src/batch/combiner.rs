@@ -15,7 +15,8 @@ use seamline_core::Changes;
 
 use crate::Layout;
 use crate::batch::consolidate::accumulate;
-use crate::order::{Column, Dictionary, indices_of};
+use crate::order::{Column, indices_of};
+use crate::packed::Dictionary;
 
 /// So many rows' cache lines stay close at hand from one step to the next.
 const ROWS_IN_STEP: usize = 1024;

@@ -8,10 +8,7 @@
 //! ```
 
 mod check;
-mod integers;
 mod paging;
-mod places;
-mod strings;
 mod unpack;
 
 use std::fmt;
@@ -25,13 +22,10 @@ use seamline_core::plan::SortKey;
 use seamline_core::{Partition, Result, SqlState};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub(crate) use self::integers::Integers;
-use self::integers::Plane;
 pub(crate) use self::paging::{Paged, may_fault};
-use self::strings::StringPlanes;
-pub(crate) use self::strings::Strings;
 pub(crate) use self::unpack::{Pick, expect, unpack, unpack_sorted};
 use crate::order::{Column, Columns, Values};
+use crate::packed::{Dictionary, Integers, Plane, SMALL_DICTIONARY, StringPlanes};
 use crate::{Key, Layout, Sorted};
 
 /// The rows between two running totals of the weights.
@@ -237,7 +231,7 @@ impl PackedColumn {
             start
         });
         let encoding = if column.width.is_none() {
-            Encoding::Strings(StringPlanes::pack(&column, rows, out))
+            Encoding::Strings(pack_strings(&column, rows, out))
         } else {
             let low = Plane::pack(&column.low_halves(rows.len()), column.nulls, out);
             match column.high_halves() {
@@ -273,5 +267,18 @@ impl<'de> Deserialize<'de> for Block {
 impl fmt::Debug for Block {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Block").field(&self.size()).finish()
+    }
+}
+
+fn pack_strings(column: &Column, rows: Range<usize>, out: &mut Vec<u8>) -> StringPlanes {
+    let (mut dictionary, mut codes) = (Dictionary::new(), Vec::with_capacity(rows.len()));
+    let repeats = column.try_strings(rows.clone(), |string| {
+        codes.push(dictionary.code(string).into());
+        dictionary.entries.len() <= SMALL_DICTIONARY || dictionary.entries.len() * 2 <= codes.len()
+    });
+    if repeats {
+        StringPlanes::pack(dictionary.entries, Some(&codes), out)
+    } else {
+        StringPlanes::pack(column.map_strings(rows, |string| string.bytes()), None, out)
     }
 }

@@ -8,9 +8,9 @@ use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
 use seamline_core::{Changes, Partition};
 
-use super::places::{FEW_ROWS, Places};
-use super::{Block, Integers, may_fault};
+use super::{Block, may_fault};
 use crate::order::{Values, float_order};
+use crate::packed::{FEW_ROWS, Integers, Places};
 use crate::{Layout, Sorted};
 
 /// Some rows of a block. Each range has a *lead*, which sorts before its rows' columns: their partition, say.

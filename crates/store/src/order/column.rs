@@ -9,8 +9,7 @@ use arrow::datatypes::DataType;
 use arrow::downcast_primitive_array;
 use seamline_core::plan::SortKey;
 
-use super::dictionary::Prefix;
-use crate::block::{Integers, Strings};
+use crate::packed::{Integers, Prefix, Strings};
 
 /// A column in a given direction.
 pub(crate) struct Column<'a> {

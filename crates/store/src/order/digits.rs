@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 
-use super::{Column, Dictionary, Grid};
+use super::Column;
+use crate::packed::{Dictionary, Grid};
 use crate::wide::wide;
 
 /// For each of some rows, its value's offset on the grid.

@@ -5,9 +5,7 @@
 //! therefore can't disagree about which side of it a row is on.
 
 mod column;
-mod dictionary;
 mod digits;
-mod grid;
 mod key;
 mod rows;
 mod sort;
@@ -18,8 +16,6 @@ pub use rows::Rows;
 pub use sort::{Sorting, sort};
 
 pub(crate) use column::{Column, Values, float_order};
-pub(crate) use dictionary::Dictionary;
-pub(crate) use grid::Grid;
 pub(crate) use rows::{Columns, gallop, indices_of};
 
 #[cfg(test)]

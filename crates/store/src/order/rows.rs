@@ -8,7 +8,7 @@ use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
 use super::{Column, Key, Values};
-use crate::block::Integers;
+use crate::packed::Integers;
 
 /// Some leading columns of an order, to compare rows of one partition by.
 pub(crate) struct Columns<'a>(pub Vec<Column<'a>>);

@@ -11,7 +11,8 @@ use seamline_core::plan::SortKey;
 
 use super::digits::{Digits, indices, shift_in};
 use super::words::sort_words;
-use super::{Column, Dictionary, indices_of};
+use super::{Column, indices_of};
+use crate::packed::Dictionary;
 use crate::wide::wide;
 
 /// The outcome of a sort.

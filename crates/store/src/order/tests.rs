@@ -8,7 +8,7 @@ use seamline_core::Changes;
 use seamline_core::plan::SortKey;
 
 use super::*;
-use crate::trace::probes::Probes;
+use crate::read::probes::Probes;
 use crate::{Block, Combiner, Layout, Loose, Sorted};
 
 fn random_column(rng: &mut StdRng, len: usize) -> ArrayRef {

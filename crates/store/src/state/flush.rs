@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::backlog::{Backlog, Slot};
 use super::writer::Errand;
 use super::{Arrangement, Shared};
-use crate::state::manifest::Scribe;
+use crate::trace::manifest::Scribe;
 use crate::trace::run::Run;
 use crate::{ArrangementId, History, Manifest};
 

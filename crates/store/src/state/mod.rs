@@ -4,9 +4,6 @@
 //! merge stored runs. Both only ever swap runs for others with the same sum, so an arrangement's contents depend on
 //! its appends alone, and none of this work is on a barrier's path.
 
-pub mod history;
-pub mod manifest;
-
 mod backlog;
 mod compaction;
 mod flush;

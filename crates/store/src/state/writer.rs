@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
-use crate::storage::bucket::FORMAT;
+use crate::bucket::FORMAT;
 use crate::trace::run::{Entry, Hold, Place, Run};
 use crate::{Block, Cut, Key, Layout, Store, Trace, joined, persevere};
 

@@ -1,6 +1,5 @@
-//! Where bytes are kept: the `bucket`, a local `cache` of it, and the `store` that reads through the one to the other.
+//! The way to what is in the bucket: blocks and manifests through the `store` and its local `cache`, and `catalogs`.
 
-pub mod bucket;
 pub mod cache;
 pub mod catalogs;
 pub mod store;

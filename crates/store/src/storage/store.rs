@@ -9,7 +9,7 @@ use seamline_core::{Extent, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::storage::cache::Cache;
-use crate::trace::run::{Entry, FETCHES_AT_ONCE};
+use crate::trace::run::{Entry, FETCHES_AT_ONCE, Place};
 use crate::{Block, Bucket, Manifest};
 
 /// Enough for the commit in flight, the latest, and reads that began just before that.
@@ -86,7 +86,22 @@ impl Store {
         own.push_front((extent, Arc::new(manifest)));
     }
 
-    pub(crate) async fn block(&self, extent: Extent) -> Result<Block> {
+    pub(crate) async fn load(&self, entry: &Entry) -> Result<Block> {
+        match &entry.place {
+            Place::Memory(block) => Ok(block.clone()),
+            Place::Stored(extent) => self.block(*extent).await,
+        }
+    }
+
+    /// The block, if it can be had without the bucket.
+    pub(crate) fn at_hand(&self, entry: &Entry) -> Option<Block> {
+        match &entry.place {
+            Place::Memory(block) => Some(block.clone()),
+            Place::Stored(extent) => self.cache.get(*extent),
+        }
+    }
+
+    async fn block(&self, extent: Extent) -> Result<Block> {
         match self.cache.get(extent) {
             Some(block) => Ok(block),
             None => {

@@ -3,21 +3,15 @@
 //! A trace never changes, is cheap to copy, and can be sent to another worker. It is read in two ways: a range at a
 //! time ([`Trace::page`]), or by keys ([`Trace::locate`]).
 
-pub mod lookup;
-pub mod matches;
-pub mod page;
-pub mod probes;
+pub mod history;
+pub mod manifest;
 pub mod run;
 
-mod approach;
-
-use std::ops::Range;
 use std::sync::Arc;
 
 use seamline_core::ObjectName;
 use serde::{Deserialize, Serialize};
 
-use crate::trace::page::Page;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Sorted};
 
@@ -90,22 +84,5 @@ impl Trace {
     /// A key that none is above, in any partition; or none if it is blank. No stored rows are read.
     pub fn highest_key(&self) -> Option<Key> {
         self.runs.iter().filter_map(|run| run.highest(&self.layout)).max()
-    }
-
-    /// All that another worker needs to read `range`: where its stored blocks lie, and a copy of its rows that are
-    /// still in memory. Committed or not, nothing is left out.
-    pub fn replica(&self, range: &Range<Key>) -> Self {
-        let narrow_entry = |entry: &Entry| match &entry.place {
-            Place::Memory(block) => {
-                let rows = Page::of_block(&self.layout, block, range).sorted(None);
-                Entry { place: Place::Memory(Block::pack(&rows)), ..entry.clone() }
-            }
-            Place::Stored(_) => entry.clone(),
-        };
-        let narrow = |run: &Arc<Run>| {
-            let entries = run.entries_within(range).iter().map(narrow_entry).collect();
-            Arc::new(Run { entries, size: run.size, ..Run::default() })
-        };
-        Self { layout: self.layout.clone(), runs: self.runs.iter().map(narrow).collect() }
     }
 }

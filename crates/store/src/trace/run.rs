@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use seamline_core::{Extent, ObjectName, Partition, Result};
+use seamline_core::{Extent, ObjectName, Partition};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Size;
-use crate::{Block, Key, Layout, Store};
+use crate::{Block, Key, Layout};
 
 /// A bucket is slow to answer, but answers many requests at once.
 pub(crate) const FETCHES_AT_ONCE: usize = 32;
@@ -59,21 +59,6 @@ pub(crate) enum Place {
 }
 
 impl Entry {
-    pub async fn load(&self, store: &Store) -> Result<Block> {
-        match &self.place {
-            Place::Memory(block) => Ok(block.clone()),
-            Place::Stored(extent) => store.block(*extent).await,
-        }
-    }
-
-    /// The block, if it can be had without the bucket.
-    pub fn at_hand(&self, store: &Store) -> Option<Block> {
-        match &self.place {
-            Place::Memory(block) => Some(block.clone()),
-            Place::Stored(extent) => store.cache.get(*extent),
-        }
-    }
-
     pub fn extent(&self) -> Option<Extent> {
         match self.place {
             Place::Memory(_) => None,

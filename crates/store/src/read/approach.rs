@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use crate::order::{Columns, gallop};
-use crate::trace::probes::{Probes, Stretch};
+use crate::read::probes::{Probes, Stretch};
 use crate::trace::run::Entry;
 use crate::{Block, Layout};
 

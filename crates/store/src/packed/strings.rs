@@ -7,16 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::integers::{Integers, Plane};
 use super::places::Places;
-use crate::order::{Column, Dictionary};
 
 const SHORT: usize = 16;
 
 /// So many distinct strings are always worth a dictionary; more, only while most rows repeat one.
-const SMALL_DICTIONARY: usize = 256;
+pub(crate) const SMALL_DICTIONARY: usize = 256;
 
 /// Where some packed strings lie in a block.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct StringPlanes {
+pub(crate) struct StringPlanes {
     /// Where each string starts in the block, and then where the last one ends.
     offsets: Plane,
     entries: usize,
@@ -24,18 +23,10 @@ pub(super) struct StringPlanes {
 }
 
 impl StringPlanes {
-    pub fn pack(column: &Column, rows: Range<usize>, out: &mut Vec<u8>) -> Self {
-        let (mut dictionary, mut codes) = (Dictionary::new(), Vec::with_capacity(rows.len()));
-        let repeats = column.try_strings(rows.clone(), |string| {
-            codes.push(dictionary.code(string).into());
-            dictionary.entries.len() <= SMALL_DICTIONARY || dictionary.entries.len() * 2 <= codes.len()
-        });
-        if !repeats {
-            let strings = column.map_strings(rows, |string| string.bytes());
-            return Self { entries: strings.len(), offsets: append(strings.into_iter(), out), codes: None };
-        }
-        let (entries, offsets) = (dictionary.entries.len(), append(dictionary.entries.into_iter(), out));
-        Self { offsets, entries, codes: Some(Plane::pack(&codes, None, out)) }
+    /// Appends `entries`: one for each row, or else those that the rows' `codes` stand for.
+    pub fn pack(entries: Vec<&[u8]>, codes: Option<&[i64]>, out: &mut Vec<u8>) -> Self {
+        let (entries, offsets) = (entries.len(), append(entries.into_iter(), out));
+        Self { offsets, entries, codes: codes.map(|codes| Plane::pack(codes, None, out)) }
     }
 
     pub fn fits(self, rows: usize, len: usize) -> bool {
@@ -96,7 +87,7 @@ impl<'a> Strings<'a> {
         &self.block[self.place(row)]
     }
 
-    pub(super) fn is_sound(self, rows: usize, is_text: bool) -> bool {
+    pub(crate) fn is_sound(self, rows: usize, is_text: bool) -> bool {
         let offsets = (0..=self.entries).map(|entry| self.offsets.get(entry) as usize);
         let start = self.offsets.get(0) as usize;
         let Some(bytes) = self.block.get(start..self.offsets.get(self.entries) as usize) else { return false };
@@ -107,7 +98,7 @@ impl<'a> Strings<'a> {
     }
 
     /// Appends some strings to `bytes`, and fills `ends` with its length after each.
-    pub(super) fn unpack<T: ArrowNativeType>(self, places: &Places, bytes: &mut Vec<u8>, mut ends: &mut [T]) {
+    pub(crate) fn unpack<T: ArrowNativeType>(self, places: &Places, bytes: &mut Vec<u8>, mut ends: &mut [T]) {
         let short = (self.codes.is_some() && ends.len() >= self.entries).then(|| self.short_entries()).flatten();
         match (self.codes.zip(short), places) {
             (Some((codes, short)), _) => {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::buffer::NullBuffer;
 use serde::{Deserialize, Serialize};
 
-use crate::order::Grid;
+use super::Grid;
 use crate::wide::wide;
 
 /// A load of eight bytes holds this many bits, wherever in a byte they start.
@@ -13,7 +13,7 @@ const MAX_UNALIGNED_BITS: u32 = 56;
 
 /// Where some packed integers lie in a block.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Plane {
+pub(crate) struct Plane {
     base: i64,
     step: u64,
     bits: u32,

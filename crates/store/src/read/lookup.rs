@@ -12,8 +12,8 @@ use seamline_core::{Changes, Partition, Result};
 use crate::batch::consolidate::{add_sums, add_up, matters};
 use crate::block::{Pick, expect, may_fault, unpack};
 use crate::order;
-use crate::trace::approach::{Search, approach};
-use crate::trace::probes::Probes;
+use crate::read::approach::{Search, approach};
+use crate::read::probes::Probes;
 use crate::trace::run::Place;
 use crate::{Block, Layout, Sorted, Store, Trace};
 
@@ -94,7 +94,7 @@ impl Trace {
                     wanted.start = within.start;
                 }
                 if !within.is_empty() {
-                    match entry.at_hand(store) {
+                    match store.at_hand(entry) {
                         Some(block) => searches.push(Search::new(block, Some(entry), &probes, within)),
                         None => missing.push((entry, within)),
                     }
@@ -111,7 +111,7 @@ impl Trace {
         searches.into_iter().for_each(|search| located.finish(search, &probes));
         let (at_once, mut fetches) = (store.fetches_at_once(missing.iter().map(|(entry, _)| *entry)), Vec::new());
         for (entry, within) in missing {
-            fetches.push(async move { entry.load(store).await.map(|block| (block, entry, within)) });
+            fetches.push(async move { store.load(entry).await.map(|block| (block, entry, within)) });
         }
         let mut fetched = stream::iter(fetches).buffered(at_once);
         while let Some((block, entry, within)) = fetched.try_next().await? {

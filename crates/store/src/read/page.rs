@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
 use crate::block::{Pick, may_fault, unpack, unpack_sorted};
-use crate::trace::run::Entry;
+use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
 /// All the rows from the start of a range to some place in it.
@@ -34,15 +34,32 @@ pub enum Cut {
 }
 
 impl Trace {
+    /// All that another worker needs to read `range`: where its stored blocks lie, and a copy of its rows that are
+    /// still in memory. Committed or not, nothing is left out.
+    pub fn replica(&self, range: &Range<Key>) -> Self {
+        let narrow_entry = |entry: &Entry| match &entry.place {
+            Place::Memory(block) => {
+                let rows = Page::of_block(&self.layout, block, range).sorted(None);
+                Entry { place: Place::Memory(Block::pack(&rows)), ..entry.clone() }
+            }
+            Place::Stored(_) => entry.clone(),
+        };
+        let narrow = |run: &Arc<Run>| {
+            let entries = run.entries_within(range).iter().map(narrow_entry).collect();
+            Arc::new(Run { entries, size: run.size, ..Run::default() })
+        };
+        Self { layout: self.layout.clone(), runs: self.runs.iter().map(narrow).collect() }
+    }
+
     /// Brings about the first `rows` of `range` into the cache, many blocks at a time, ahead of reading them in pages.
     pub async fn prefetch(&self, store: &Store, range: &Range<Key>, rows: usize) -> Result<()> {
         let (share, mut fetches) = (rows as f64 / self.stored_rows().max(1) as f64, Vec::new());
         for run in &self.runs {
             let entries = run.entries_within(range).iter().take((run.entries.len() as f64 * share).ceil() as usize);
-            fetches.extend(entries.filter(|entry| entry.at_hand(store).is_none()));
+            fetches.extend(entries.filter(|entry| store.at_hand(entry).is_none()));
         }
         let at_once = store.fetches_at_once(fetches.iter().copied());
-        let fetches: Vec<_> = fetches.into_iter().map(|entry| entry.load(store)).collect();
+        let fetches: Vec<_> = fetches.into_iter().map(|entry| store.load(entry)).collect();
         stream::iter(fetches).buffered(at_once).try_for_each(async |_| Ok(())).await
     }
 
@@ -62,7 +79,7 @@ impl Trace {
         for (entries, density) in runs {
             allowed = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed);
             for entry in entries {
-                if entry.bounds.start >= page.end || page.add(entry.load(store).await?, &entry.gone, &mut allowed) {
+                if entry.bounds.start >= page.end || page.add(store.load(entry).await?, &entry.gone, &mut allowed) {
                     break;
                 }
             }
@@ -128,7 +145,7 @@ impl Page {
         (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
     }
 
-    pub(crate) fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
+    fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
         let mut page = Self::new(layout, range, Cut::Anywhere);
         page.add(block.clone(), &BTreeSet::new(), &mut { usize::MAX });
         page

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Epoch, Extent, ObjectName, RelationId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::state::history::History;
+use crate::trace::history::History;
 use crate::trace::run::{FETCHES_AT_ONCE, Hold, Listed, Run};
 use crate::{Bucket, Trace, persevere};
 

@@ -5,9 +5,9 @@ use std::ops::Range;
 use super::Integers;
 
 /// Ranges with fewer rows than this, on average, are read a row at a time.
-pub(super) const FEW_ROWS: usize = 8;
+pub(crate) const FEW_ROWS: usize = 8;
 
-pub(super) enum Places {
+pub(crate) enum Places {
     Ranges(Vec<Range<usize>>),
     Rows(Vec<u32>),
 }

@@ -1,0 +1,13 @@
+//! One column's values, bit-packed so that any one of them is read in place. Blocks are made of these.
+
+mod dictionary;
+mod grid;
+mod integers;
+mod places;
+mod strings;
+
+pub(crate) use dictionary::{Dictionary, Prefix};
+pub(crate) use grid::Grid;
+pub(crate) use integers::{Integers, Plane};
+pub(crate) use places::{FEW_ROWS, Places};
+pub(crate) use strings::{SMALL_DICTIONARY, StringPlanes, Strings};
