@@ -8,10 +8,12 @@ pub mod brake;
 pub mod view;
 pub mod witness;
 
+mod checkpoint;
+mod definitions;
 mod round;
 mod scheduler;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, UNIX_EPOCH};
@@ -19,29 +21,26 @@ use std::time::{Duration, UNIX_EPOCH};
 use arrow::array::TimestampMicrosecondArray;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
-use seamline_core::catalog::{Definition, Kind, Placement, ViewState};
+use seamline_core::catalog::Placement;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
-    Scanner, SqlState, Upload, WorkerIndex, ipc,
+    Scanner, Upload, WorkerIndex, ipc,
 };
-use seamline_store::{ArrangementId, Block, Catalogs, Milestone, Sorted, State, persevere};
+use seamline_store::{Block, Milestone, Sorted, State};
 
-use crate::backfill::{Backfill, Pace, Progress};
+use crate::backfill::Progress;
 use crate::exchange::Exchange;
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::read::with_all_upstream;
 use crate::runtime::round::{Cargo, Delta, Rounds};
 use crate::runtime::scheduler::Scheduler;
-use crate::runtime::view::{Build, UpstreamScan, View};
+use crate::runtime::view::{UpstreamScan, View};
 use crate::write::{Searches, Writer, Written};
 use crate::{Brake, Caller, Host, Peers, Scans, Spending, Witness};
 
 /// How often scans that wait for a flush look again.
 const FLUSH_POLL: Duration = Duration::from_millis(5);
-
-/// The scan positions in a manifest, by view and flow.
-type Positions = BTreeMap<(RelationId, usize), BTreeMap<Partition, Progress>>;
 
 /// A worker's place in a generation.
 pub struct Assignment {
@@ -269,70 +268,6 @@ impl Dataflow {
         })
     }
 
-    fn define(&mut self, definition: &Definition) {
-        self.catalog.apply(definition);
-        match *definition {
-            // A subscriber resumes by name, and must not be given the changes of what was another relation then.
-            Definition::Rename(id, _) => self.state.end_history(rows_of(id)),
-            Definition::RenameColumn(..) | Definition::Measure(..) | Definition::Retain(..) => {}
-            Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
-            Definition::Drop(id) => self.remove(id),
-            Definition::Supply(view, want, _) => self.resupply(view, want, None),
-            Definition::Publish(view, want) => {
-                let index = RelationId(self.catalog.next_id().0 - 1);
-                self.follow_catalog(index);
-                self.resupply(view, want, Some(rows_of(index)));
-            }
-            Definition::SetSourceState(..) | Definition::SetSlot(..) | Definition::SetUser(..) => {}
-            Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),
-        }
-    }
-
-    fn set_rate_limit(&mut self, id: RelationId, limit: Option<u64>) {
-        let pace = self.pace(limit);
-        if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
-            // They were started under the old limit, and would move a paused scan.
-            build.backfills.values_mut().for_each(Backfill::abandon_steps);
-            build.pace = pace;
-        }
-    }
-
-    fn heed_brake(&mut self) {
-        self.brake.take().into_iter().for_each(|view| self.set_rate_limit(view, Some(0)));
-    }
-
-    /// Brings a relation to the state that the catalog gives it.
-    fn follow_catalog(&mut self, id: RelationId) {
-        let relation = self.catalog.get(id).expect("just defined").clone();
-        let definition = match &relation.kind {
-            Kind::Table { .. } => return self.create_arrangements(id),
-            Kind::PlainView(_) => return,
-            Kind::View(view) => view,
-        };
-        let stage = match definition.state {
-            ViewState::Queued | ViewState::Failed(_) => return self.remove(id),
-            ViewState::Backfilling { stage } => Some(stage),
-            ViewState::Ready { .. } => None,
-        };
-        if !self.views.contains_key(&id) {
-            self.create_arrangements(id);
-            let build = stage.map(|_| Build::new(self.pace(definition.rate_limit), definition.placement));
-            self.views.insert(id, View { graph: self.graphs.get(&self.catalog, id), build });
-        }
-        let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
-        assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
-        (build.stage, build.is_joining) = (stage.unwrap_or(build.stage), stage.is_none());
-    }
-
-    /// Has a view meet a want as the catalog now says. What it kept for that goes to `heir`, or else is dropped.
-    fn resupply(&mut self, id: RelationId, want: usize, heir: Option<ArrangementId>) {
-        self.graphs.forget(id);
-        let Some(view) = self.views.get_mut(&id) else { return };
-        assert!(view.build.is_none(), "a view's inputs changed under its backfill");
-        self.state.hand_over(view.graph.wants[want].1, heir);
-        view.graph = self.graphs.get(&self.catalog, id);
-    }
-
     /// Has the state keep what subscribers may ask for, at the end of an epoch that is to be committed.
     fn keep_histories(&mut self, barrier: &Barrier) {
         let mut kept = BTreeMap::new();
@@ -362,23 +297,6 @@ impl Dataflow {
         self.state.keep_backlogs(&after);
     }
 
-    fn create_arrangements(&mut self, relation: RelationId) {
-        for (index, layout) in (0..).zip(&self.graphs.get(&self.catalog, relation).layouts) {
-            self.state.create(ArrangementId { relation, index }, layout.clone());
-        }
-    }
-
-    fn remove(&mut self, id: RelationId) {
-        self.views.remove(&id);
-        self.graphs.forget(id);
-        self.scheduler.spending.forget(id);
-        self.state.remove(id);
-    }
-
-    fn pace(&self, rate_limit: Option<u64>) -> Pace {
-        Pace::new(rate_limit, self.partitions.len() as f64 / self.exchange.ownership.partition_count() as f64)
-    }
-
     fn seed_unit(&mut self) {
         let (unit, ownership) = (self.graphs.get(&self.catalog, RelationId::UNIT), &self.exchange.ownership);
         let row = Sorted::new(
@@ -389,59 +307,6 @@ impl Dataflow {
         if ownership.owner(row.partitions()[0]) == self.exchange.me {
             self.state.append(rows_of(RelationId::UNIT), Epoch::default(), Block::pack(&row));
         }
-    }
-
-    fn checkpoint(&mut self) -> BoxFuture<'static, Result<Upload>> {
-        let mut positions = Positions::new();
-        for (id, view) in &self.views {
-            let backfills = view.build.iter().flat_map(|build| &build.backfills);
-            positions.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
-        }
-        let failing = self.views.keys().copied().filter(|&view| self.may_fail(view)).collect();
-        self.state.checkpoint(postcard::to_stdvec(&positions).expect("writing to memory").into(), failing)
-    }
-
-    /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
-    async fn resume(&mut self, commit: &Commit) -> Result<()> {
-        let store = self.host.store.clone();
-        let catalog = persevere(|| async { Catalogs::default().read(store.bucket(), &commit.catalog).await });
-        self.catalog = Arc::unwrap_or_clone(catalog.await?);
-        for id in self.catalog.iter().map(|(id, _)| id).collect::<Vec<_>>() {
-            self.follow_catalog(id);
-        }
-
-        let mut inherited = BTreeMap::<_, BTreeSet<_>>::new();
-        for &partition in &self.partitions {
-            inherited.entry(commit.ownership.owner(partition)).or_default().insert(partition);
-        }
-        let manifests = inherited.keys().map(|&owner| {
-            let store = &store;
-            persevere(move || store.manifest(commit.members[owner].manifest))
-        });
-        let mut positions = Positions::new();
-        for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
-            let had = commit.ownership.partitions_of(owner).collect();
-            self.state.adopt(&manifest, kept, &had);
-            let theirs: Positions =
-                postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
-            for (flow, progress) in theirs {
-                positions
-                    .entry(flow)
-                    .or_default()
-                    .extend(progress.into_iter().filter(|(partition, _)| kept.contains(partition)));
-            }
-        }
-
-        for (id, view) in &mut self.views {
-            let Some(build) = &mut view.build else { continue };
-            for (index, flow) in view.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
-                let progress = positions.remove(&(*id, index)).unwrap_or_default();
-                assert!(progress.keys().eq(&self.partitions), "a partition was committed without its scan position");
-                build.backfills.insert(index, Backfill::resume(&self.state.trace(flow.inputs[0]), progress));
-            }
-        }
-        self.keep_backlogs(commit.epoch);
-        Ok(())
     }
 }
 

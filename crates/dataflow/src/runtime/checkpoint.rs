@@ -1,0 +1,72 @@
+//! A worker's part in a commit, and how the next generation takes that up.
+//!
+//! Rows, backlogs and scan positions go into one manifest, so they are always of one epoch. Each belongs to a partition,
+//! and goes to whichever worker owns that partition next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::{BoxFuture, try_join_all};
+use seamline_core::{Commit, Partition, RelationId, Result, SqlState, Upload};
+use seamline_store::{Catalogs, persevere};
+
+use super::Dataflow;
+use crate::backfill::{Backfill, Progress};
+
+/// The scan positions in a manifest, by view and flow.
+type Positions = BTreeMap<(RelationId, usize), BTreeMap<Partition, Progress>>;
+
+impl Dataflow {
+    pub(super) fn checkpoint(&mut self) -> BoxFuture<'static, Result<Upload>> {
+        let mut positions = Positions::new();
+        for (id, view) in &self.views {
+            let backfills = view.build.iter().flat_map(|build| &build.backfills);
+            positions.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
+        }
+        let failing = self.views.keys().copied().filter(|&view| self.may_fail(view)).collect();
+        self.state.checkpoint(postcard::to_stdvec(&positions).expect("writing to memory").into(), failing)
+    }
+
+    /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
+    pub(super) async fn resume(&mut self, commit: &Commit) -> Result<()> {
+        let store = self.host.store.clone();
+        let catalog = persevere(|| async { Catalogs::default().read(store.bucket(), &commit.catalog).await });
+        self.catalog = Arc::unwrap_or_clone(catalog.await?);
+        for id in self.catalog.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.follow_catalog(id);
+        }
+
+        let mut inherited = BTreeMap::<_, BTreeSet<_>>::new();
+        for &partition in &self.partitions {
+            inherited.entry(commit.ownership.owner(partition)).or_default().insert(partition);
+        }
+        let manifests = inherited.keys().map(|&owner| {
+            let store = &store;
+            persevere(move || store.manifest(commit.members[owner].manifest))
+        });
+        let mut positions = Positions::new();
+        for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
+            let had = commit.ownership.partitions_of(owner).collect();
+            self.state.adopt(&manifest, kept, &had);
+            let theirs: Positions =
+                postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
+            for (flow, progress) in theirs {
+                positions
+                    .entry(flow)
+                    .or_default()
+                    .extend(progress.into_iter().filter(|(partition, _)| kept.contains(partition)));
+            }
+        }
+
+        for (id, view) in &mut self.views {
+            let Some(build) = &mut view.build else { continue };
+            for (index, flow) in view.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
+                let progress = positions.remove(&(*id, index)).unwrap_or_default();
+                assert!(progress.keys().eq(&self.partitions), "a partition was committed without its scan position");
+                build.backfills.insert(index, Backfill::resume(&self.state.trace(flow.inputs[0]), progress));
+            }
+        }
+        self.keep_backlogs(commit.epoch);
+        Ok(())
+    }
+}

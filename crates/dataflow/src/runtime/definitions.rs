@@ -1,0 +1,93 @@
+//! What each change to the catalog does to a worker's arrangements and views.
+
+use seamline_core::RelationId;
+use seamline_core::catalog::{Definition, Kind, ViewState};
+use seamline_store::ArrangementId;
+
+use super::Dataflow;
+use super::view::{Build, View};
+use crate::backfill::{Backfill, Pace};
+use crate::graph::rows_of;
+
+impl Dataflow {
+    pub(super) fn define(&mut self, definition: &Definition) {
+        self.catalog.apply(definition);
+        match *definition {
+            // A subscriber resumes by name, and must not be given the changes of what was another relation then.
+            Definition::Rename(id, _) => self.state.end_history(rows_of(id)),
+            Definition::RenameColumn(..) | Definition::Measure(..) | Definition::Retain(..) => {}
+            Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
+            Definition::Drop(id) => self.remove(id),
+            Definition::Supply(view, want, _) => self.resupply(view, want, None),
+            Definition::Publish(view, want) => {
+                let index = RelationId(self.catalog.next_id().0 - 1);
+                self.follow_catalog(index);
+                self.resupply(view, want, Some(rows_of(index)));
+            }
+            Definition::SetSourceState(..) | Definition::SetSlot(..) | Definition::SetUser(..) => {}
+            Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),
+        }
+    }
+
+    fn set_rate_limit(&mut self, id: RelationId, limit: Option<u64>) {
+        let pace = self.pace(limit);
+        if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
+            // They were started under the old limit, and would move a paused scan.
+            build.backfills.values_mut().for_each(Backfill::abandon_steps);
+            build.pace = pace;
+        }
+    }
+
+    pub(super) fn heed_brake(&mut self) {
+        self.brake.take().into_iter().for_each(|view| self.set_rate_limit(view, Some(0)));
+    }
+
+    /// Brings a relation to the state that the catalog gives it.
+    pub(super) fn follow_catalog(&mut self, id: RelationId) {
+        let relation = self.catalog.get(id).expect("just defined").clone();
+        let definition = match &relation.kind {
+            Kind::Table { .. } => return self.create_arrangements(id),
+            Kind::PlainView(_) => return,
+            Kind::View(view) => view,
+        };
+        let stage = match definition.state {
+            ViewState::Queued | ViewState::Failed(_) => return self.remove(id),
+            ViewState::Backfilling { stage } => Some(stage),
+            ViewState::Ready { .. } => None,
+        };
+        if !self.views.contains_key(&id) {
+            self.create_arrangements(id);
+            let build = stage.map(|_| Build::new(self.pace(definition.rate_limit), definition.placement));
+            self.views.insert(id, View { graph: self.graphs.get(&self.catalog, id), build });
+        }
+        let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
+        assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
+        (build.stage, build.is_joining) = (stage.unwrap_or(build.stage), stage.is_none());
+    }
+
+    /// Has a view meet a want as the catalog now says. What it kept for that goes to `heir`, or else is dropped.
+    fn resupply(&mut self, id: RelationId, want: usize, heir: Option<ArrangementId>) {
+        self.graphs.forget(id);
+        let Some(view) = self.views.get_mut(&id) else { return };
+        assert!(view.build.is_none(), "a view's inputs changed under its backfill");
+        self.state.hand_over(view.graph.wants[want].1, heir);
+        view.graph = self.graphs.get(&self.catalog, id);
+    }
+
+    pub(super) fn create_arrangements(&mut self, relation: RelationId) {
+        for (index, layout) in (0..).zip(&self.graphs.get(&self.catalog, relation).layouts) {
+            self.state.create(ArrangementId { relation, index }, layout.clone());
+        }
+    }
+
+    pub(super) fn remove(&mut self, id: RelationId) {
+        self.views.remove(&id);
+        self.graphs.forget(id);
+        self.scheduler.spending.forget(id);
+        self.state.remove(id);
+    }
+
+    fn pace(&self, rate_limit: Option<u64>) -> Pace {
+        Pace::new(rate_limit, self.partitions.len() as f64 / self.exchange.ownership.partition_count() as f64)
+    }
+}
