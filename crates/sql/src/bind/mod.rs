@@ -15,20 +15,19 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::Command;
-use seamline_core::{Error, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Error, Result, SqlState};
 
 use self::expr::coerce::Value;
 use self::expr::subquery::Subquery;
-use self::query::Table;
 use self::statement::copy;
-use crate::error::{SYNTAX_ERROR, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
+use crate::error::{INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
 use crate::parse::{Syntax, fold, is_reserved};
-use crate::read::Query;
+use crate::read::{Field, Query};
 use crate::rel::{Aggregate, Rel, Window};
 use crate::scalar::{Id, Ids, Scalar, Var};
+use crate::statement::Statement;
 use crate::statement::explain::Explain;
 use crate::statement::write::CopyIn;
-use crate::statement::{Context, Field, Statement};
 use crate::value::Type;
 
 /// Bounds on what is built, which keep every later pass within its stack and quick.
@@ -37,9 +36,63 @@ const MAX_OPERATORS: usize = 5000;
 const MAX_CALLS: usize = 50_000;
 const MAX_COLUMNS: usize = 1600;
 
+/// What a statement's names and stable functions mean.
+pub struct Context<'a> {
+    /// The tables and views.
+    pub catalog: &'a Catalog,
+    /// `current_epoch()`.
+    pub epoch: Epoch,
+    /// `now()` in a query, so that it agrees with the views that it reads.
+    pub epoch_time: SystemTime,
+    /// `now()` in a write: when the transaction began.
+    pub now: SystemTime,
+    /// The value of the setting with this name, which is in lower case.
+    pub setting: &'a (dyn Fn(&str) -> Option<String> + Sync),
+}
+
 pub struct Parameter {
     pub ty: Option<Type>,
     pub value: Option<String>,
+}
+
+/// A bound query.
+#[derive(Clone)]
+pub struct Table {
+    /// It has at least `columns`.
+    pub rel: Rel,
+    pub columns: Vec<Output>,
+}
+
+#[derive(Clone)]
+pub struct Output {
+    pub name: String,
+    pub var: Var,
+    /// What it is, if that is a bare literal or parameter. A `UNION` or an `INSERT` may yet give it a type.
+    pub untyped: Option<Value>,
+}
+
+impl Output {
+    pub fn value(&self) -> Value {
+        self.untyped.clone().unwrap_or_else(|| Scalar::from(self.var).into())
+    }
+}
+
+impl Table {
+    pub fn vars(&self) -> Vec<Var> {
+        self.columns.iter().map(|column| column.var).collect()
+    }
+
+    /// With new names for its first columns.
+    pub fn renamed<'a>(mut self, names: impl IntoIterator<Item = &'a Ident>) -> Result<Self> {
+        let mut columns = self.columns.iter_mut();
+        for name in names {
+            columns
+                .next()
+                .ok_or_else(|| INVALID_COLUMN_REFERENCE.error("more column names are given than there are columns"))?
+                .name = fold(name);
+        }
+        Ok(self)
+    }
 }
 
 pub struct Binder<'a> {

@@ -4,7 +4,67 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
 
 use super::Reader;
-use crate::statement::{Control, TransactionMode};
+
+/// A statement about the session alone.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Control {
+    /// `SET` or `RESET`.
+    Set {
+        /// The setting, in lower case.
+        name: String,
+        /// Its value, with a list joined by `, `; or `None` for its default.
+        value: Option<String>,
+        /// Whether it lasts only until the transaction ends.
+        local: bool,
+    },
+    /// `RESET ALL`.
+    ResetAll,
+    /// `SHOW`, of a setting or of `all`.
+    Show(String),
+    /// `BEGIN`.
+    Begin(TransactionMode),
+    /// `SET TRANSACTION`.
+    SetTransaction {
+        /// What to change.
+        mode: TransactionMode,
+        /// Whether it is for all the session's transactions.
+        session: bool,
+    },
+    /// `COMMIT`.
+    Commit,
+    /// `ROLLBACK`.
+    Rollback,
+    /// `SAVEPOINT`.
+    Save(String),
+    /// `RELEASE`.
+    Release(String),
+    /// `ROLLBACK TO`.
+    RollbackTo(String),
+    /// `DEALLOCATE` of a prepared statement, or of all.
+    Deallocate(Option<String>),
+    /// `DISCARD ALL`.
+    DiscardAll,
+    /// `FETCH`.
+    Fetch {
+        /// The cursor's name.
+        cursor: String,
+        /// How many rows, unless all.
+        count: Option<usize>,
+        /// How long to wait for them, as it is written.
+        timeout: Option<String>,
+    },
+    /// `CLOSE` of a cursor, or of all.
+    Close(Option<String>),
+}
+
+/// What is asked of a transaction. `None` is what was not mentioned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionMode {
+    /// `READ ONLY`, or `READ WRITE`.
+    pub read_only: Option<bool>,
+    /// Whether the isolation level is `REPEATABLE READ` or above.
+    pub repeatable: Option<bool>,
+}
 
 impl Reader<'_> {
     pub(super) fn control(&mut self) -> Result<Option<(&'static str, Control)>> {

@@ -4,9 +4,9 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use seamline_core::Result;
 
+use super::Control;
 use super::{Reader, Syntax};
 use crate::error::unsupported;
-use crate::statement::Control;
 
 impl Reader<'_> {
     /// A query or a subscription.

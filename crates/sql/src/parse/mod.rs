@@ -4,11 +4,11 @@
 mod control;
 mod cursor;
 mod define;
+mod quote;
 mod tokens;
 mod user;
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Ident, ObjectName, TableConstraint};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -19,8 +19,9 @@ use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::{Error, Result, SqlState};
 
+pub use self::control::{Control, TransactionMode};
+pub use self::quote::quote;
 use crate::error::{SYNTAX_ERROR, locate, too_complex, unsupported};
-use crate::statement::{Control, Parsed};
 use crate::value::parse_boolean;
 
 const MAX_RECURSION: usize = 200;
@@ -118,9 +119,9 @@ pub fn offset(text: &str, at: Location) -> usize {
     position.and_then(|position| text.char_indices().nth(position as usize - 1)).map_or(text.len(), |(at, _)| at)
 }
 
-/// Splits a text into statements and parses them all.
-pub fn parse(text: &str) -> Result<Vec<Parsed>> {
-    let (mut reader, shared, mut statements) = (Reader::new(text)?, Arc::<str>::from(text), Vec::new());
+/// The statements in a text, each with its command tag.
+pub fn statements(text: &str) -> Result<Vec<(&'static str, Syntax)>> {
+    let (mut reader, mut statements) = (Reader::new(text)?, Vec::new());
     loop {
         while reader.parser.consume_token(&Token::SemiColon) {}
         if reader.at_end() {
@@ -130,7 +131,7 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
         if !reader.at_end() {
             return Err(reader.unexpected());
         }
-        statements.push(Parsed { text: shared.clone(), tag, syntax: Arc::new(syntax) });
+        statements.push((tag, syntax));
     }
 }
 

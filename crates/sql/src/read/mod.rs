@@ -34,7 +34,7 @@ use self::scan::Sources;
 pub(crate) use self::scan::selection;
 use crate::error::OUT_OF_MEMORY;
 use crate::rel::Rel;
-use crate::statement::Field;
+use crate::value::Type;
 
 /// How many ways one read's joins and groups are split.
 const PARALLELISM: usize = 4;
@@ -75,6 +75,15 @@ fn new_session(runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_sort_in_place_threshold_bytes(usize::MAX)
         .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
     SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).build()
+}
+
+/// A column of a query's result.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Field {
+    /// Its name, which others may share.
+    pub name: String,
+    /// Its type.
+    pub ty: Type,
 }
 
 /// A query that is ready to run.

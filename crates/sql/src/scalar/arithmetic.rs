@@ -7,9 +7,8 @@ use num_traits::Float;
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::evaluate::Operand;
 use crate::error::division_by_zero;
-use crate::value::rows::Rows;
+use crate::value::rows::{Operand, Rows};
 use crate::value::{Numeric, Type};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

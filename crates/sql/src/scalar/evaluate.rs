@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::hash::Hash;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, UInt32Array, new_empty_array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_empty_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::{cmp, zip::zip};
 use arrow::compute::{and_kleene, concat, filter, is_null, not, or_kleene, take};
@@ -16,20 +16,11 @@ use recursive::recursive;
 use seamline_core::{Result, SqlState};
 
 use super::{Comparison, Function, Node, Scalar, cast};
-use crate::value::rows::{self, Input, Output, Rows};
+use crate::value::rows::{self, Input, Operand, Output, Rows};
 use crate::value::{Type, key};
 
-/// An array for Arrow's kernels, which is a constant if it has one row.
-pub struct Operand<'a>(pub &'a ArrayRef);
-
-impl Datum for Operand<'_> {
-    fn get(&self) -> (&dyn Array, bool) {
-        (self.0.as_ref(), self.0.len() == 1)
-    }
-}
-
 /// A column of `rows` rows, from one or from a constant.
-fn spread(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
+fn broadcast(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
     if array.len() == rows {
         return Ok(array);
     }
@@ -52,7 +43,7 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
 impl Scalar {
     /// Its value for each row. Its columns' ids are indices into `columns`.
     pub fn evaluate(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        if rows == 0 { Ok(new_empty_array(&self.ty.data_type())) } else { spread(self.run(columns, rows)?, rows) }
+        if rows == 0 { Ok(new_empty_array(&self.ty.data_type())) } else { broadcast(self.run(columns, rows)?, rows) }
     }
 
     /// The value of one that reads no column.
@@ -75,7 +66,7 @@ impl Scalar {
                 let mut result = arguments[0].evaluate(columns, rows)?.as_boolean().clone();
                 for argument in &arguments[1..] {
                     let decisive = if function == Function::Or { result.values().clone() } else { !result.values() };
-                    let next = spread(argument.run_where(&!&(&decisive & &valid(&result)), columns)?, rows)?;
+                    let next = broadcast(argument.run_where(&!&(&decisive & &valid(&result)), columns)?, rows)?;
                     let combine = if function == Function::Or { or_kleene } else { and_kleene };
                     result = combine(&result, next.as_boolean())?;
                 }
@@ -85,7 +76,7 @@ impl Scalar {
                 let (branches, [otherwise]) = arguments.as_chunks() else { unreachable!("a CASE ends with its ELSE") };
                 let mut result = nulls()?;
                 for [when, then] in branches {
-                    let taken = &trues(&spread(when.run_where(&open, columns)?, rows)?) & &open;
+                    let taken = &trues(&broadcast(when.run_where(&open, columns)?, rows)?) & &open;
                     open = &open & &!&taken;
                     result = select(taken.clone(), &then.run_where(&taken, columns)?, &result)?;
                 }
@@ -167,7 +158,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         Function::Compare(comparison) => Ok(Arc::new(compare(comparison, &values[0], &values[1])?)),
         Function::Greatest | Function::Least => {
             let comparison = if function == Function::Least { Comparison::Less } else { Comparison::Greater };
-            let start = spread(values[0].clone(), rows::length(values))?;
+            let start = broadcast(values[0].clone(), rows::length(values))?;
             values[1..].iter().try_fold(start, |best, next| {
                 let better = compare(comparison, &key(first, next)?, &key(first, &best)?)?;
                 select(&trues(&better) | &!&valid(&best), next, &best)

@@ -7,9 +7,8 @@ use arrow::compute::kernels::comparison::like;
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::evaluate::Operand;
 use crate::error::{INVALID_ESCAPE, LIMIT_EXCEEDED, SUBSTRING_ERROR};
-use crate::value::rows::{Rows, check_bytes, reader};
+use crate::value::rows::{Operand, Rows, check_bytes, reader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Strings {

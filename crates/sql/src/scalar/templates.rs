@@ -8,7 +8,7 @@ use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{DATETIME_OVERFLOW, INVALID_DATETIME, NULL_NOT_ALLOWED, unsupported};
-use crate::introspect::definition::quote;
+use crate::parse::quote;
 use crate::value::rows::{Rows, check_bytes, reader};
 use crate::value::time::{self, Cursor, DAY, HOUR, MINUTE, SECOND, checked_timestamp, date_of, midnight};
 use crate::value::{Numeric, Rounding, Type};

@@ -4,10 +4,10 @@ use seamline_core::Result;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Read, Snapshot, Subject};
 
+use crate::read::Field;
 use crate::read::{Query, selection};
 use crate::rel::{Rel, Source};
 use crate::scalar::{Scalar, Var};
-use crate::statement::Field;
 use crate::value::Type;
 
 /// What is to be explained.

@@ -1,122 +1,20 @@
-//! The life of a statement: it is parsed once, then described or planned any number of times.
+//! Statements once they are planned: what a session is to do, and the role that it needs for that.
 
 pub mod claim;
 pub mod explain;
 pub mod verify;
 pub mod write;
 
-use std::ops::ControlFlow;
-use std::sync::Arc;
-use std::time::SystemTime;
-
-use arrow::array::ArrayRef;
-use datafusion::sql::sqlparser::ast::visit_relations;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
 use seamline_core::user::Role;
-use seamline_core::{Catalog, Epoch, RelationId, Result};
+use seamline_core::{Epoch, RelationId};
 
-use crate::bind::{Binder, Parameter};
-use crate::parse::Syntax;
-use crate::read::Query;
-use crate::statement::explain::Explain;
-use crate::statement::verify::Verification;
-use crate::statement::write::{CopyIn, CopyStyle, Mutation};
-use crate::value::Type;
-
-/// One statement, as syntax.
-#[derive(Clone)]
-pub struct Parsed {
-    /// The whole text that it came from, which positions in errors refer to.
-    pub(crate) text: Arc<str>,
-    pub(crate) tag: &'static str,
-    pub(crate) syntax: Arc<Syntax>,
-}
-
-/// What a statement's names and stable functions mean.
-pub struct Context<'a> {
-    /// The tables and views.
-    pub catalog: &'a Catalog,
-    /// `current_epoch()`.
-    pub epoch: Epoch,
-    /// `now()` in a query, so that it agrees with the views that it reads.
-    pub epoch_time: SystemTime,
-    /// `now()` in a write: when the transaction began.
-    pub now: SystemTime,
-    /// The value of the setting with this name, which is in lower case.
-    pub setting: &'a (dyn Fn(&str) -> Option<String> + Sync),
-}
-
-/// What a statement takes and gives.
-#[derive(Clone, Debug)]
-pub struct Description {
-    /// The types of `$1`, `$2` and so on.
-    pub parameters: Vec<Type>,
-    /// The columns of its rows, if it returns any.
-    pub fields: Option<Vec<Field>>,
-}
-
-/// A column of a query's result.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Field {
-    /// Its name, which others may share.
-    pub name: String,
-    /// Its type.
-    pub ty: Type,
-}
-
-/// A statement about the session alone.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Control {
-    /// `SET` or `RESET`.
-    Set {
-        /// The setting, in lower case.
-        name: String,
-        /// Its value, with a list joined by `, `; or `None` for its default.
-        value: Option<String>,
-        /// Whether it lasts only until the transaction ends.
-        local: bool,
-    },
-    /// `RESET ALL`.
-    ResetAll,
-    /// `SHOW`, of a setting or of `all`.
-    Show(String),
-    /// `BEGIN`.
-    Begin(TransactionMode),
-    /// `SET TRANSACTION`.
-    SetTransaction {
-        /// What to change.
-        mode: TransactionMode,
-        /// Whether it is for all the session's transactions.
-        session: bool,
-    },
-    /// `COMMIT`.
-    Commit,
-    /// `ROLLBACK`.
-    Rollback,
-    /// `SAVEPOINT`.
-    Save(String),
-    /// `RELEASE`.
-    Release(String),
-    /// `ROLLBACK TO`.
-    RollbackTo(String),
-    /// `DEALLOCATE` of a prepared statement, or of all.
-    Deallocate(Option<String>),
-    /// `DISCARD ALL`.
-    DiscardAll,
-    /// `FETCH`.
-    Fetch {
-        /// The cursor's name.
-        cursor: String,
-        /// How many rows, unless all.
-        count: Option<usize>,
-        /// How long to wait for them, as it is written.
-        timeout: Option<String>,
-    },
-    /// `CLOSE` of a cursor, or of all.
-    Close(Option<String>),
-}
+use self::explain::Explain;
+use self::verify::Verification;
+use self::write::{CopyIn, CopyStyle, Mutation};
+use crate::read::{Field, Query};
 
 /// `SUBSCRIBE`.
 pub struct Subscription {
@@ -187,79 +85,5 @@ impl Statement {
             Self::CreateSource { .. } => Role::Admin,
             Self::Command(command) => command.role(user),
         }
-    }
-}
-
-/// What is asked of a transaction. `None` is what was not mentioned.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct TransactionMode {
-    /// `READ ONLY`, or `READ WRITE`.
-    pub read_only: Option<bool>,
-    /// Whether the isolation level is `REPEATABLE READ` or above.
-    pub repeatable: Option<bool>,
-}
-
-impl Parsed {
-    /// What it asks of the session, if that is all. Then it is neither described nor planned.
-    pub fn control(&self) -> Option<&Control> {
-        match &*self.syntax {
-            Syntax::Control(control) => Some(control),
-            _ => None,
-        }
-    }
-
-    /// Its command tag, without any counts.
-    pub fn tag(&self) -> &'static str {
-        self.tag
-    }
-
-    /// Whether it is an `INSERT` that looks at no rows, and so comes to a `Put` whatever was written before it.
-    pub fn is_blind_insert(&self) -> bool {
-        matches!(&*self.syntax, Syntax::Insert(insert) if insert.on.is_none()) && !self.reads_relations()
-    }
-
-    /// Whether it has a query with a `FROM` that names anything.
-    pub fn reads_relations(&self) -> bool {
-        let any = |_: &_| ControlFlow::Break(());
-        let syntax = match &*self.syntax {
-            Syntax::CopyOut(rows, _) | Syntax::Declare { rows, .. } => rows,
-            syntax => syntax,
-        };
-        match syntax {
-            Syntax::Query(query) => visit_relations(query, any).is_break(),
-            Syntax::Insert(insert) => visit_relations(&insert.source, any).is_break(),
-            syntax => matches!(syntax, Syntax::ShowCreate(_) | Syntax::Subscribe(..) | Syntax::Verify(_)),
-        }
-    }
-
-    /// Whether it changes the rows of a table.
-    pub fn writes_rows(&self) -> bool {
-        matches!(*self.syntax, Syntax::Insert(_) | Syntax::Update(_) | Syntax::Delete(_) | Syntax::Copy { .. })
-    }
-
-    /// Checks it, and infers the types of the parameters for which the client gave none.
-    pub fn describe(&self, context: &Context, parameters: &[Option<Type>]) -> Result<Description> {
-        let unset = parameters.iter().map(|&ty| Parameter { ty, value: None }).collect();
-        let mut binder = Binder::new(context, &self.text, unset, true);
-        let fields = match binder.statement(&self.syntax)? {
-            Statement::Query(query) => Some(query.fields),
-            Statement::Explain(_) => Some(Explain::fields()),
-            Statement::Subscribe(subscription) => Some(subscription.fields),
-            Statement::Verify(verification) => Some(verification.fields().to_vec()),
-            _ => None,
-        };
-        let types = binder.parameter_types();
-        let inferred: Vec<_> = types.iter().copied().map(Some).collect();
-        if fields.is_some() && inferred != parameters {
-            // A column may have used a parameter before its type was known, and `plan` will know it from the start.
-            return self.describe(context, &inferred);
-        }
-        Ok(Description { parameters: types, fields })
-    }
-
-    /// Plans it, given each parameter's type and its value as an array of one row.
-    pub fn plan(&self, context: &Context, parameters: &[(Type, ArrayRef)]) -> Result<Statement> {
-        let parameters = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
-        Binder::new(context, &self.text, parameters.collect(), false).statement(&self.syntax)
     }
 }

@@ -11,8 +11,8 @@ use seamline_core::cluster::{Cluster, Read, Snapshot};
 use seamline_core::expr::Selection;
 use seamline_core::{Error, RelationId, Result, ipc};
 
+use crate::read::Field;
 use crate::read::{Batches, Query};
-use crate::statement::Field;
 
 /// A comparison that is ready to run.
 pub struct Verification {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, GenericByteBuilder, NullBufferBuilder, make_array,
+    Array, ArrayData, ArrayRef, AsArray, BooleanArray, Datum, GenericByteBuilder, NullBufferBuilder, make_array,
 };
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, LargeBinaryType, Utf8Type};
@@ -201,5 +201,14 @@ impl<'a> Rows<'a> {
     ) -> Result<ArrayRef> {
         let (a, b, c) = (reader(&self.0[0]), reader(&self.0[1]), reader(&self.0[2]));
         self.each(|row| a(row).zip(b(row)).zip(c(row)).map(|((a, b), c)| f(a, b, c)).transpose())
+    }
+}
+
+/// An array for Arrow's kernels, which is a constant if it has one row.
+pub struct Operand<'a>(pub &'a ArrayRef);
+
+impl Datum for Operand<'_> {
+    fn get(&self) -> (&dyn Array, bool) {
+        (self.0.as_ref(), self.0.len() == 1)
     }
 }

@@ -3,8 +3,8 @@
 
 use seamline_core::Result;
 
+use super::call::Call;
 use super::coerce::Value;
-use super::function::Call;
 use super::operator::compute;
 use super::signature::undefined;
 use crate::bind::{Binder, Clause};

@@ -2,12 +2,12 @@
 
 use arrow::array::TimestampMicrosecondArray;
 use datafusion::sql::sqlparser::ast::{
-    self, DuplicateTreatment, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
-    OrderByExpr,
+    self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
 use seamline_core::Result;
 
 use super::aggregate::is_aggregate;
+use super::call::{Call, arguments};
 use super::coerce::Value;
 use super::library::signatures;
 use super::operator::compute;
@@ -26,24 +26,6 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
 /// The better known of PostgreSQL's functions that we lack, and the beginnings of whole families of them.
 const MISSING: &str = "array* bit_* corr cosh covar_* cot current_* factorial has_* json* localtime make_* mode nextval \
     percentile_* pg_* regexp_* regr_* row row_to_json set_config sha* sinh tanh timeofday to_* txid_*";
-
-/// A call's parts.
-pub struct Call<'a> {
-    pub name: String,
-    pub arguments: Vec<&'a Expr>,
-    pub star: bool,
-    pub distinct: bool,
-    pub order: &'a [OrderByExpr],
-    pub filter: Option<&'a Expr>,
-}
-
-pub fn arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
-    let arguments = list.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
-        _ => Err(unsupported("a named argument, or a whole row as one,")),
-    });
-    arguments.collect()
-}
 
 impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {

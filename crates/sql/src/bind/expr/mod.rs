@@ -2,6 +2,7 @@
 
 pub mod aggregate;
 pub mod array;
+pub mod call;
 pub mod catalog;
 pub mod coerce;
 pub mod function;

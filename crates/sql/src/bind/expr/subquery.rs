@@ -10,7 +10,7 @@ use seamline_core::Result;
 
 use super::aggregate::{Folds, Operands, expand};
 use super::unnest;
-use crate::bind::query::Table;
+use crate::bind::Table;
 use crate::bind::{Binder, bounded};
 use crate::error::{SYNTAX_ERROR, refuse, unsupported};
 use crate::rel::{Aggregate, JoinKind, Rel, Sort, Source};

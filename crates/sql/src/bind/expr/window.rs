@@ -7,8 +7,8 @@ use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
 use super::aggregate::{Folds, expand, is_aggregate};
+use super::call::Call;
 use super::coerce::{Value, wider};
-use super::function::Call;
 use super::signature::undefined;
 use crate::bind::{Binder, Clause};
 use crate::error::{INVALID_FRAME_SIZE, INVALID_NTILE, UNDEFINED_OBJECT, WINDOWING_ERROR, refuse, unsupported};

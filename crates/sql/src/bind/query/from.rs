@@ -7,8 +7,8 @@ use seamline_core::catalog::Kind;
 use seamline_core::{Result, SqlState};
 
 use super::{Output, Table};
+use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
-use crate::bind::expr::function::arguments;
 use crate::bind::{Binder, Clause, Name, bounded};
 use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, SYNTAX_ERROR, UNDEFINED_COLUMN, refuse, unsupported};
 use crate::introspect::pg_catalog::{self, CatalogTable};

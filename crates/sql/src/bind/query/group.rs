@@ -11,7 +11,7 @@ use seamline_core::Result;
 use seamline_core::plan::Ranking;
 
 use super::select::Outputs;
-use crate::bind::expr::function::{Call, arguments};
+use crate::bind::expr::call::{Call, arguments};
 use crate::bind::{Binder, Clause, bounded};
 use crate::error::{GROUPING_ERROR, too_complex, unsupported};
 use crate::parse::fold;

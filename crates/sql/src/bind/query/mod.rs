@@ -8,61 +8,20 @@ pub mod sets;
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort, SetExpr, SetOperator, SetQuantifier,
+    self, Expr, LimitClause, OrderByExpr, OrderByKind, OrderBySort, SetExpr, SetOperator, SetQuantifier,
 };
 use seamline_core::Result;
 use seamline_core::plan::Ranking;
 
 use super::expr::coerce::{Value, common_type};
-use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, bounded};
+use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, Output, Table, bounded};
 use crate::error::{
-    DUPLICATE_ALIAS, INVALID_COLUMN_REFERENCE, INVALID_LIMIT, INVALID_OFFSET, SYNTAX_ERROR, TOO_MANY_COLUMNS, refuse,
-    unsupported,
+    DUPLICATE_ALIAS, INVALID_LIMIT, INVALID_OFFSET, SYNTAX_ERROR, TOO_MANY_COLUMNS, refuse, unsupported,
 };
 use crate::parse::fold;
 use crate::rel::{Aggregate, Rel, Sort, Window, keep};
 use crate::scalar::{Comparison, Fold, Scalar, Var};
 use crate::value::Type;
-
-/// A bound query.
-#[derive(Clone)]
-pub struct Table {
-    /// It has at least `columns`.
-    pub rel: Rel,
-    pub columns: Vec<Output>,
-}
-
-#[derive(Clone)]
-pub struct Output {
-    pub name: String,
-    pub var: Var,
-    /// What it is, if that is a bare literal or parameter. A `UNION` or an `INSERT` may yet give it a type.
-    pub untyped: Option<Value>,
-}
-
-impl Output {
-    pub fn value(&self) -> Value {
-        self.untyped.clone().unwrap_or_else(|| Scalar::from(self.var).into())
-    }
-}
-
-impl Table {
-    pub fn vars(&self) -> Vec<Var> {
-        self.columns.iter().map(|column| column.var).collect()
-    }
-
-    /// With new names for its first columns.
-    pub fn renamed<'a>(mut self, names: impl IntoIterator<Item = &'a Ident>) -> Result<Self> {
-        let mut columns = self.columns.iter_mut();
-        for name in names {
-            columns
-                .next()
-                .ok_or_else(|| INVALID_COLUMN_REFERENCE.error("more column names are given than there are columns"))?
-                .name = fold(name);
-        }
-        Ok(self)
-    }
-}
 
 pub fn sorted_by(value: Scalar, item: &OrderByExpr) -> Result<Sort> {
     refuse([(

@@ -10,8 +10,8 @@ use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
 use super::{Table, sorted_by};
+use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
-use crate::bind::expr::function::arguments;
 use crate::bind::expr::{sql_type, trim_function, unnest};
 use crate::bind::{Binder, Clause, bounded};
 use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, refuse, unsupported};

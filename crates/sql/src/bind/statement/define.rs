@@ -10,8 +10,8 @@ use seamline_core::cluster::Command;
 use seamline_core::index::Index;
 use seamline_core::{RelationId, Result, SqlState};
 
+use crate::bind::Table;
 use crate::bind::expr::sql_type;
-use crate::bind::query::Table;
 use crate::bind::{Binder, MAX_COLUMNS};
 use crate::error::{
     DUPLICATE_COLUMN, INVALID_TABLE_DEFINITION, SYNTAX_ERROR, TOO_MANY_COLUMNS, UNDEFINED_COLUMN, refuse, unsupported,

@@ -11,8 +11,8 @@ use seamline_core::catalog::Column;
 use seamline_core::expr::{self, Selection};
 use seamline_core::write::{Action, ConflictUpdate, Edit};
 
+use crate::bind::Table;
 use crate::bind::expr::coerce::Value;
-use crate::bind::query::Table;
 use crate::bind::{Binder, Clause, Name};
 use crate::error::{
     DUPLICATE_COLUMN, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, UNDEFINED_COLUMN, UNDEFINED_OBJECT, refuse, unsupported,

@@ -7,10 +7,11 @@ use seamline_core::{Epoch, Result, SqlState};
 use crate::bind::{Binder, Clause};
 use crate::error::refuse;
 use crate::introspect::definition;
-use crate::parse::reparse;
+use crate::parse::{quote, reparse};
+use crate::read::Field;
 use crate::read::Query;
+use crate::statement::Subscription;
 use crate::statement::verify::Verification;
-use crate::statement::{Field, Subscription};
 use crate::value::Type;
 
 /// These, and then the relation's columns.
@@ -56,7 +57,7 @@ impl Binder<'_> {
             "SELECT sum(stored), sum(computed), NULL::text, {values} FROM (
                 SELECT 1, 0, {keys} FROM public.{} AS s ({names}) UNION ALL SELECT 0, 1, {keys} FROM ({query}) AS q ({names})
             ) AS u (stored, computed, {names}) GROUP BY {names} HAVING sum(stored) <> sum(computed)",
-            definition::quote(&view.name)
+            quote(&view.name)
         );
         let fields = fields([("_in_view", Type::BigInt), ("_in_query", Type::BigInt), ("_error", Type::Text)], &view);
         let differences = Query { fields, ..self.read_of(&differences)? };

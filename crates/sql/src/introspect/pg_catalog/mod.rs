@@ -7,20 +7,20 @@ pub mod names;
 mod objects;
 mod rows;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption, Expr, ObjectName};
 
-use crate::parse::{NewView, Syntax, fold, parse};
+use crate::parse::{NewView, Syntax, fold, statements};
 use crate::value::Type;
 
 const SCHEMA: &str = include_str!("schema.sql");
 
-static STATEMENTS: LazyLock<Vec<Arc<Syntax>>> =
-    LazyLock::new(|| parse(SCHEMA).expect("our own SQL").into_iter().map(|parsed| parsed.syntax).collect());
+static STATEMENTS: LazyLock<Vec<Syntax>> =
+    LazyLock::new(|| statements(SCHEMA).expect("our own SQL").into_iter().map(|(_, syntax)| syntax).collect());
 
 static TABLES: LazyLock<Vec<CatalogTable>> = LazyLock::new(|| {
-    let tables = STATEMENTS.iter().filter_map(|statement| match &**statement {
+    let tables = STATEMENTS.iter().filter_map(|statement| match statement {
         Syntax::CreateTable { name, columns, .. } => Some(CatalogTable::new(name, columns)),
         _ => None,
     });
@@ -61,7 +61,7 @@ fn split(name: &ObjectName) -> (String, String) {
 
 /// The view with this name in `pg_catalog` or `information_schema`.
 pub fn view(schema: &str, name: &str) -> Option<&'static NewView> {
-    STATEMENTS.iter().find_map(|statement| match &**statement {
+    STATEMENTS.iter().find_map(|statement| match statement {
         Syntax::CreateView(view) if split(&view.name) == (schema.into(), name.into()) => Some(view),
         _ => None,
     })

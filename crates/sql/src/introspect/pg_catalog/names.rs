@@ -4,7 +4,8 @@
 use seamline_core::Catalog;
 
 use super::objects::{ARRAY_IN, Class, SCHEMAS, classes, indexes, relations, roles};
-use crate::introspect::definition::{self, quote};
+use crate::introspect::definition;
+use crate::parse::quote;
 use crate::value::{Object, Type};
 
 /// Pairs of a function's arguments, as text with spaces between, and its result.

@@ -1,0 +1,105 @@
+//! The life of a statement: it is parsed once, then described or planned any number of times.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use datafusion::sql::sqlparser::ast::visit_relations;
+use seamline_core::Result;
+
+use crate::bind::{Binder, Context, Parameter};
+use crate::parse::{self, Control, Syntax};
+use crate::read::Field;
+use crate::statement::Statement;
+use crate::statement::explain::Explain;
+use crate::value::Type;
+
+/// Splits a text into statements and parses them all.
+pub fn parse(text: &str) -> Result<Vec<Parsed>> {
+    let shared = Arc::<str>::from(text);
+    let parsed = |(tag, syntax)| Parsed { text: shared.clone(), tag, syntax: Arc::new(syntax) };
+    Ok(parse::statements(text)?.into_iter().map(parsed).collect())
+}
+
+/// One statement, as syntax.
+#[derive(Clone)]
+pub struct Parsed {
+    /// The whole text that it came from, which positions in errors refer to.
+    text: Arc<str>,
+    tag: &'static str,
+    syntax: Arc<Syntax>,
+}
+
+/// What a statement takes and gives.
+#[derive(Clone, Debug)]
+pub struct Description {
+    /// The types of `$1`, `$2` and so on.
+    pub parameters: Vec<Type>,
+    /// The columns of its rows, if it returns any.
+    pub fields: Option<Vec<Field>>,
+}
+
+impl Parsed {
+    /// What it asks of the session, if that is all. Then it is neither described nor planned.
+    pub fn control(&self) -> Option<&Control> {
+        match &*self.syntax {
+            Syntax::Control(control) => Some(control),
+            _ => None,
+        }
+    }
+
+    /// Its command tag, without any counts.
+    pub fn tag(&self) -> &'static str {
+        self.tag
+    }
+
+    /// Whether it is an `INSERT` that looks at no rows, and so comes to a `Put` whatever was written before it.
+    pub fn is_blind_insert(&self) -> bool {
+        matches!(&*self.syntax, Syntax::Insert(insert) if insert.on.is_none()) && !self.reads_relations()
+    }
+
+    /// Whether it has a query with a `FROM` that names anything.
+    pub fn reads_relations(&self) -> bool {
+        let any = |_: &_| ControlFlow::Break(());
+        let syntax = match &*self.syntax {
+            Syntax::CopyOut(rows, _) | Syntax::Declare { rows, .. } => rows,
+            syntax => syntax,
+        };
+        match syntax {
+            Syntax::Query(query) => visit_relations(query, any).is_break(),
+            Syntax::Insert(insert) => visit_relations(&insert.source, any).is_break(),
+            syntax => matches!(syntax, Syntax::ShowCreate(_) | Syntax::Subscribe(..) | Syntax::Verify(_)),
+        }
+    }
+
+    /// Whether it changes the rows of a table.
+    pub fn writes_rows(&self) -> bool {
+        matches!(*self.syntax, Syntax::Insert(_) | Syntax::Update(_) | Syntax::Delete(_) | Syntax::Copy { .. })
+    }
+
+    /// Checks it, and infers the types of the parameters for which the client gave none.
+    pub fn describe(&self, context: &Context, parameters: &[Option<Type>]) -> Result<Description> {
+        let unset = parameters.iter().map(|&ty| Parameter { ty, value: None }).collect();
+        let mut binder = Binder::new(context, &self.text, unset, true);
+        let fields = match binder.statement(&self.syntax)? {
+            Statement::Query(query) => Some(query.fields),
+            Statement::Explain(_) => Some(Explain::fields()),
+            Statement::Subscribe(subscription) => Some(subscription.fields),
+            Statement::Verify(verification) => Some(verification.fields().to_vec()),
+            _ => None,
+        };
+        let types = binder.parameter_types();
+        let inferred: Vec<_> = types.iter().copied().map(Some).collect();
+        if fields.is_some() && inferred != parameters {
+            // A column may have used a parameter before its type was known, and `plan` will know it from the start.
+            return self.describe(context, &inferred);
+        }
+        Ok(Description { parameters: types, fields })
+    }
+
+    /// Plans it, given each parameter's type and its value as an array of one row.
+    pub fn plan(&self, context: &Context, parameters: &[(Type, ArrayRef)]) -> Result<Statement> {
+        let parameters = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
+        Binder::new(context, &self.text, parameters.collect(), false).statement(&self.syntax)
+    }
+}
