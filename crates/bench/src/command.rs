@@ -15,7 +15,7 @@ use crate::kept;
 use crate::oracle::Verdict;
 use crate::report::{Line, Report, thousands};
 use crate::run::{Built, Run, interrupted};
-use crate::scenario::Scenario;
+use crate::scenario::{Details, Scenario};
 use crate::shard::Shard;
 use crate::sources;
 use crate::storage::Storage;
@@ -33,7 +33,7 @@ pub struct Options {
     rows: u64,
     /// Live changes a second
     #[arg(long, default_value_t = 100_000)]
-    pub(crate) rate: u64,
+    rate: u64,
     /// How many standing views
     #[arg(long, default_value_t = 30)]
     standing: usize,
@@ -46,9 +46,6 @@ pub struct Options {
     /// Check only one copy of each, picked by the seed
     #[arg(long)]
     check_one_copy: bool,
-    /// Create the new views all at once, instead of in turn
-    #[arg(long)]
-    pub(crate) together: bool,
     /// How many workers
     #[arg(long, default_value_t = 4, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     workers: usize,
@@ -83,21 +80,8 @@ pub struct Options {
     /// What happens while the new views are built
     #[arg(long, value_enum, default_value_t = Scenario::Standard)]
     scenario: Scenario,
-    /// How long the standing load runs alone, in the scenarios that watch it
-    #[arg(long, default_value_t = 60)]
-    pub(crate) seconds: u64,
-    /// How many changes pile up in the scenarios that hold commits
-    #[arg(long, default_value_t = 7_500_000)]
-    pub(crate) uncommitted: u64,
-    /// How many times a node is killed or drained, in the scenarios that do so
-    #[arg(long, default_value_t = 10, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
-    pub(crate) faults: usize,
-    /// How many workers are added in the scenario `scanners`. They are like the others, but share the load's cores
-    #[arg(long, default_value_t = 4)]
-    pub(crate) scanners: usize,
-    /// Give each new view this fixed limit, in rows a second
-    #[arg(long, value_name = "N")]
-    pub(crate) limit: Option<u64>,
+    #[command(flatten)]
+    details: Details,
     /// Instead of all that, time a table that takes --changes from mock Kafka brokers ("kafka"), or from the empty
     /// PostgreSQL database at this URL, whose wal_level is logical
     #[arg(long, value_name = "kafka|URL", conflicts_with_all = ["connect", "scenario", "export"])]
@@ -250,7 +234,7 @@ async fn measure(
         let began = Instant::now();
         let play = async {
             tokio::time::sleep(WARM_UP).await;
-            let built = options.scenario.play(run, views, options, capacity).await?;
+            let built = options.scenario.play(run, views, &options.details, options.rate, capacity).await?;
             // A change that a backfill held up goes on ageing after it.
             run.catch_up().await.map(|()| built)
         };

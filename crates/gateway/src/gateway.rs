@@ -5,7 +5,6 @@ use std::sync::Arc;
 use seamline_core::cluster::Cluster;
 use tokio::runtime::Handle;
 
-use crate::flight::Intake;
 use crate::login::Gate;
 
 /// What lies behind a worker's doors.
@@ -13,7 +12,7 @@ pub struct Gateway {
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) queries: Handle,
     pub(crate) gate: Gate,
-    pub(crate) intake: Intake,
+    pub(crate) memory_bytes: u64,
 }
 
 impl Gateway {
@@ -27,11 +26,6 @@ impl Gateway {
         admin_password: Option<String>,
         memory_bytes: u64,
     ) -> Arc<Self> {
-        Arc::new(Self {
-            gate: Gate::new(cluster.clone(), admin_password),
-            cluster,
-            queries,
-            intake: Intake::within(memory_bytes),
-        })
+        Arc::new(Self { gate: Gate::new(cluster.clone(), admin_password), cluster, queries, memory_bytes })
     }
 }

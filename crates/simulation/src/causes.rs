@@ -8,7 +8,8 @@ use std::time::Duration;
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::marks::Mark;
-use crate::world::{Ailment, Name, Service};
+use crate::names::Name;
+use crate::world::{Ailment, Service};
 
 /// A node whose bucket has failed it for this long may give way to another.
 const LASTING: Duration = Duration::from_secs(3);

@@ -14,12 +14,9 @@ use tokio::task::JoinHandle;
 
 use crate::clients::{Session, Task};
 use crate::marks::Mark;
-use crate::world::{Disks, Name, Node, Process, World};
+use crate::names::{COORDINATORS, Name, SCANNER, WORKERS};
+use crate::world::{Disks, Node, Process, World};
 use crate::{clock, dice};
-
-const COORDINATORS: [Name; 3] = ["c1", "c2", "c3"];
-pub const WORKERS: [Name; 4] = ["w1", "w2", "w3", "w4"];
-pub const SCANNER: Name = "s1";
 
 /// All is so small that a few rows take every path.
 #[derive(Debug)]

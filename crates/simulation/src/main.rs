@@ -20,6 +20,7 @@ mod clock;
 mod cluster;
 mod dice;
 mod marks;
+mod names;
 mod nemesis;
 mod scenario;
 mod world;

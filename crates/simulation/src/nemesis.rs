@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
-use crate::cluster::{Cluster, SCANNER, WORKERS};
+use crate::cluster::Cluster;
 use crate::marks::Mark;
-use crate::world::{Ailment, Name, Service, Trouble};
+use crate::names::Name;
+use crate::names::{SCANNER, WORKERS};
+use crate::world::{Ailment, Service, Trouble};
 use crate::{clock, dice};
 
 #[derive(Clone, Copy, PartialEq)]

@@ -11,8 +11,8 @@ use crate::causes::Causes;
 use crate::clients::Task;
 use crate::cluster::Cluster;
 use crate::marks::Mark;
+use crate::names::Name;
 use crate::nemesis::{self, Loss, Nemesis};
-use crate::world::Name;
 use crate::{clock, dice};
 
 /// How long the cluster gets for each thing that it owes, once faults have stopped.

@@ -1,5 +1,6 @@
 //! The cluster from outside: its workers' SQL and Flight ports, and one of our own if none is given.
 
+mod cores;
 mod local;
 mod processes;
 mod producer;
@@ -8,7 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-pub use local::{Cores, Local, Size};
+pub use cores::Cores;
+pub use local::{Local, Size};
 pub(crate) use processes::Processes;
 pub(crate) use producer::{Producer, Progress};
 use seamline_client::Target;

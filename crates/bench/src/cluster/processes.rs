@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::process::Command;
 
-use super::local::{Cores, bind, check};
+use super::cores::{Cores, bind, check};
 use super::until;
 
 /// An entry of `cluster.json`.

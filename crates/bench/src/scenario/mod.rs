@@ -17,10 +17,10 @@ mod uncommitted;
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::builder::RangedU64ValueParser;
 use futures::future::try_join_all;
 
 use self::faults::Fault;
-use crate::command::Options;
 use crate::run::{Built, Run};
 use crate::workload::View;
 
@@ -65,6 +65,29 @@ pub enum Scenario {
     JoinDrain,
 }
 
+/// The flags that shape a scenario.
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct Details {
+    /// Create the new views all at once, instead of in turn
+    #[arg(long)]
+    together: bool,
+    /// How long the standing load runs alone, in the scenarios that watch it
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// How many changes pile up in the scenarios that hold commits
+    #[arg(long, default_value_t = 7_500_000)]
+    uncommitted: u64,
+    /// How many times a node is killed or drained, in the scenarios that do so
+    #[arg(long, default_value_t = 10, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    faults: usize,
+    /// How many workers are added in the scenario `scanners`. They are like the others, but share the load's cores
+    #[arg(long, default_value_t = 4)]
+    scanners: usize,
+    /// Give each new view this fixed limit, in rows a second
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+}
+
 impl Scenario {
     pub(crate) fn needs_its_own_cluster(self) -> bool {
         matches!(
@@ -104,10 +127,17 @@ impl Scenario {
         Ok(capacity)
     }
 
-    pub(crate) async fn play(self, run: &Run, views: &[View], options: &Options, capacity: f64) -> Result<Vec<Built>> {
-        let settings = options.limit.map(|limit| format!("SET backfill_rate_limit = {limit}")).unwrap_or_default();
+    pub(crate) async fn play(
+        self,
+        run: &Run,
+        views: &[View],
+        details: &Details,
+        rate: u64,
+        capacity: f64,
+    ) -> Result<Vec<Built>> {
+        let settings = details.limit.map(|limit| format!("SET backfill_rate_limit = {limit}")).unwrap_or_default();
         let create = async || {
-            if options.together {
+            if details.together {
                 try_join_all(views.iter().map(|view| run.create(view, &settings))).await
             } else {
                 in_turn(run, views, &settings).await
@@ -115,20 +145,20 @@ impl Scenario {
         };
         match self {
             Self::Standard | Self::HeavyLoad | Self::SmallMemory | Self::SlowStore => {}
-            Self::Steady => steady::watch(run, Duration::from_secs(options.seconds)).await?,
-            Self::PointReads => return point_reads::during(run, Duration::from_secs(options.seconds), create()).await,
-            Self::UncommittedBefore => return uncommitted::before(run, views, options.uncommitted).await,
-            Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, options.uncommitted).await,
+            Self::Steady => steady::watch(run, Duration::from_secs(details.seconds)).await?,
+            Self::PointReads => return point_reads::during(run, Duration::from_secs(details.seconds), create()).await,
+            Self::UncommittedBefore => return uncommitted::before(run, views, details.uncommitted).await,
+            Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, details.uncommitted).await,
             Self::LoadSteps => return pressure::in_steps(run, capacity, create()).await,
-            Self::Jam => jam::brake(run, &views[0], options.rate).await?,
-            Self::Scanners => return scanners::compare(run, views, options.scanners, create).await,
+            Self::Jam => jam::brake(run, &views[0], rate).await?,
+            Self::Scanners => return scanners::compare(run, views, details.scanners, create).await,
             Self::ColdCache => return cold::compare(run, views).await,
             Self::SmallTable => small::views(run).await?,
             Self::Hostile => hostile::views(run).await?,
             Self::HugeReads => hostile::reads(run).await?,
-            Self::KillWorker => return faults::repeat(run, views, Fault::KillWorker, options.faults).await,
-            Self::KillLeader => return faults::repeat(run, views, Fault::KillLeader, options.faults).await,
-            Self::JoinDrain => return faults::repeat(run, views, Fault::Drain, options.faults).await,
+            Self::KillWorker => return faults::repeat(run, views, Fault::KillWorker, details.faults).await,
+            Self::KillLeader => return faults::repeat(run, views, Fault::KillLeader, details.faults).await,
+            Self::JoinDrain => return faults::repeat(run, views, Fault::Drain, details.faults).await,
         }
         create().await
     }

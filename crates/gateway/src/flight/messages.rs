@@ -27,14 +27,14 @@ const HEADER_BYTES: usize = 5;
 
 /// The memory for all streams' batches that the cluster has not yet admitted.
 #[derive(Clone)]
-pub struct Intake {
+pub struct Budget {
     room: Arc<Semaphore>,
     capacity: usize,
     /// What a producer may send beyond what was read. The most allows 4 GB/s at a round trip of a millisecond.
     pub window_bytes: u32,
 }
 
-impl Intake {
+impl Budget {
     pub fn within(memory_bytes: u64) -> Self {
         let capacity = (memory_bytes / 16).min(1 << 30) as usize;
         let window_bytes = (memory_bytes / 1024).clamp(256 << 10, 4 << 20) as u32;
@@ -44,7 +44,7 @@ impl Intake {
 
 /// The body of one call of `DoPut`.
 pub struct Messages {
-    intake: Intake,
+    budget: Budget,
     body: BodyDataStream,
     unread: Bytes,
     /// That of the last message.
@@ -52,8 +52,8 @@ pub struct Messages {
 }
 
 impl Messages {
-    pub fn new(intake: Intake, body: Body) -> Self {
-        Self { intake, body: body.into_data_stream(), unread: Bytes::new(), turn: None }
+    pub fn new(budget: Budget, body: Body) -> Self {
+        Self { budget, body: body.into_data_stream(), unread: Bytes::new(), turn: None }
     }
 
     /// The next message. The last one must have been handed on, as its memory is given back.
@@ -70,7 +70,7 @@ impl Messages {
         } else if len > MAX_MESSAGE_BYTES {
             return Err(too_large());
         } else if len > FREE_BYTES {
-            self.turn = self.intake.room.clone().acquire_many_owned(len.min(self.intake.capacity) as u32).await.ok();
+            self.turn = self.budget.room.clone().acquire_many_owned(len.min(self.budget.capacity) as u32).await.ok();
         }
         let mut message = Vec::with_capacity(len);
         match timeout(TURN, self.fill(&mut message, len)).await {

@@ -38,8 +38,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status, Streaming};
 
 use self::decode::Decoder;
-pub(crate) use self::messages::Intake;
-use self::messages::Messages;
+use self::messages::{Budget, Messages};
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::joined;
@@ -61,17 +60,18 @@ const PING_EVERY: Duration = Duration::from_secs(300);
 
 /// Takes producers' streams until dropped.
 pub async fn serve_flight(port: Port, gateway: Arc<Gateway>) -> Infallible {
-    port.serve("h2", |socket, tls| serve(socket, tls, gateway.clone())).await
+    let budget = Budget::within(gateway.memory_bytes);
+    port.serve("h2", |socket, tls| serve(socket, tls, gateway.clone(), budget.clone())).await
 }
 
 /// Every call passes the gate before any of its messages is read.
-async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>) {
+async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>, budget: Budget) {
     let Ok(socket) = tls.secure(socket).await else { return };
     let ingest = FlightServiceServer::new(Ingest { cluster: gateway.cluster.clone() });
     let ingest = TowerToHyperService::new(ingest);
     let is_known = CancellationToken::new();
     let service = service_fn(|mut call: hyper::Request<Incoming>| {
-        let (gateway, ingest, is_known) = (gateway.clone(), ingest.clone(), is_known.clone());
+        let (gateway, budget, ingest, is_known) = (gateway.clone(), budget.clone(), ingest.clone(), is_known.clone());
         async move {
             match gateway.gate.admit(call.headers()).await {
                 Ok(login) => call.extensions_mut().insert(login),
@@ -80,7 +80,7 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>) {
             is_known.cancel();
             let mut call = call.map(Body::new);
             if call.uri().path().ends_with("/DoPut") {
-                let messages = Messages::new(gateway.intake.clone(), std::mem::take(call.body_mut()));
+                let messages = Messages::new(budget, std::mem::take(call.body_mut()));
                 call.extensions_mut().insert(Arc::new(Mutex::new(Some(messages))));
             }
             ingest.call(call).await
@@ -90,8 +90,8 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>) {
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_EVERY)
         .keep_alive_timeout(PING_EVERY)
-        .initial_stream_window_size(gateway.intake.window_bytes)
-        .initial_connection_window_size(gateway.intake.window_bytes * MAX_STREAMS)
+        .initial_stream_window_size(budget.window_bytes)
+        .initial_connection_window_size(budget.window_bytes * MAX_STREAMS)
         .max_concurrent_streams(MAX_STREAMS)
         .max_frame_size(MAX_FRAME_BYTES)
         .serve_connection(TokioIo::new(socket), service);

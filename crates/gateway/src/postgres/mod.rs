@@ -3,7 +3,6 @@
 
 mod cancel;
 mod connection;
-mod extended;
 mod results;
 mod scram;
 mod wire;

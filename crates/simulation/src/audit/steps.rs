@@ -10,8 +10,8 @@ use seamline_dataflow::{Dataflow, Witness};
 use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
 use super::{Audit, at_once, contents};
-use crate::cluster::SCANNER;
 use crate::marks::Mark;
+use crate::names::SCANNER;
 
 #[derive(Default)]
 pub(super) struct Steps {

@@ -13,7 +13,8 @@ use seamline_node::Worker;
 
 use crate::dice;
 use crate::marks::Mark;
-use crate::world::{Name, World};
+use crate::names::Name;
+use crate::world::World;
 
 /// What a session does.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -10,8 +10,9 @@ mod network;
 mod process;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
 
 use object_store::memory::InMemory;
 use parking_lot::{Mutex, MutexGuard};
@@ -19,13 +20,12 @@ use seamline_store::log::Memory;
 use tokio::sync::oneshot;
 
 pub use self::disk::Disks;
-pub use self::process::{Node, Process};
+use self::network::Port;
+pub use self::process::Process;
 use crate::audit::Audit;
 use crate::marks::Mark;
+use crate::names::Name;
 use crate::{clock, dice};
-
-/// A node's name, which is also its address. It outlives crashes.
-pub type Name = &'static str;
 
 type Event = Box<dyn FnOnce() + Send>;
 
@@ -67,6 +67,16 @@ pub enum Ailment {
     Flaky,
     /// Some reads of the bucket return wrong bytes.
     Garbling,
+}
+
+/// One process, as the world knows it.
+pub struct Node {
+    pub name: Name,
+    world: &'static World,
+    port: Port,
+    /// The first reading of its wall clock, by which the log tells a coordinator from its namesakes.
+    started_at: OnceLock<SystemTime>,
+    has_news: AtomicBool,
 }
 
 pub struct World {

@@ -3,7 +3,7 @@
 //! Each has tokio runtimes of its own, with stopped clocks, which run only when it is given a turn. A paused process
 //! gets no turns, and then finds that time has jumped. Killing one drops its runtimes, and with them all its tasks.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -14,7 +14,8 @@ use seamline_store::log::CommitLog;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::network::Port;
-use super::{Name, Trouble, World};
+use super::{Node, Trouble, World};
+use crate::names::Name;
 use crate::{clock, dice};
 
 /// A runtime that has been sent nothing gets a turn this often, so its timers may be this late.
@@ -22,16 +23,6 @@ const IDLE_TURN: Duration = Duration::from_millis(25);
 const STARVED_TURN: Duration = Duration::from_millis(900);
 /// The wall clock at the start.
 const DAWN: Duration = Duration::from_secs(1_800_000_000);
-
-/// One process, as the world knows it.
-pub struct Node {
-    pub name: Name,
-    pub(super) world: &'static World,
-    pub(super) port: Port,
-    /// The first reading of its wall clock, by which the log tells a coordinator from its namesakes.
-    pub(super) started_at: OnceLock<SystemTime>,
-    has_news: AtomicBool,
-}
 
 impl Node {
     pub(super) fn nudge(&self) {

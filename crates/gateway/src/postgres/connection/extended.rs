@@ -15,9 +15,9 @@ use pgwire::messages::response::EmptyQueryResponse;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Control, Description, Field, Parsed, Type};
 
-use super::connection::Connection;
-use super::results;
-use super::wire::{Failure, PROTOCOL_VIOLATION, violation};
+use super::Connection;
+use crate::postgres::results;
+use crate::postgres::wire::{Failure, PROTOCOL_VIOLATION, violation};
 use crate::session::{Parameter, Rows, counted};
 use crate::value::{self, Format};
 

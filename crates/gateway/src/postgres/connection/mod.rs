@@ -4,6 +4,8 @@
 //! of inserts that read nothing is *gathered* into one write. Their answers wait in the output, which is never sent
 //! before that write is settled; if it fails they are taken back, and it is as though the first insert had failed.
 
+mod extended;
+
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 
@@ -20,8 +22,8 @@ use seamline_sql::{Claim, CopyIn, Parsed};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use self::extended::Prepared;
 use super::cancel::Registration;
-use super::extended::Prepared;
 use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
@@ -36,9 +38,9 @@ const ROW_BYTES_LIKE_A_BYTE_OF_SQL: usize = 24;
 const MAX_GATHERED_BYTES: usize = 16 << 20;
 
 pub struct Connection<'a> {
-    pub(super) wire: &'a mut Wire,
-    pub(super) session: Session,
-    pub(super) prepared: Prepared,
+    wire: &'a mut Wire,
+    session: Session,
+    prepared: Prepared,
     notices: mpsc::UnboundedReceiver<Notice>,
     registration: Registration,
     /// Cancels the request being served, if there is one.
@@ -171,7 +173,7 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    pub(super) async fn parse(&mut self, sql: String) -> Result<Vec<Parsed>> {
+    async fn parse(&mut self, sql: String) -> Result<Vec<Parsed>> {
         self.wire.check_sql_encoding()?;
         let mut claim = Claim::default();
         claim.grow_to(sql.len() * ROW_BYTES_LIKE_A_BYTE_OF_SQL).await?;
@@ -179,12 +181,12 @@ impl<'a> Connection<'a> {
     }
 
     /// For a statement that starts now.
-    pub(super) fn interrupt(&self) -> Interrupt {
+    fn interrupt(&self) -> Interrupt {
         Interrupt::new(self.request.clone().unwrap_or_default(), self.session.settings().statement_timeout())
     }
 
     /// Runs a statement and completes it, unless it has rows: those are left to the caller.
-    pub(super) async fn start(
+    async fn start(
         &mut self,
         statement: &Parsed,
         parameters: Vec<Parameter>,
@@ -227,7 +229,7 @@ impl<'a> Connection<'a> {
         Ok(None)
     }
 
-    pub(super) fn complete(&mut self, tag: String) {
+    fn complete(&mut self, tag: String) {
         self.send_notices();
         self.wire.send(CommandComplete::new(tag));
     }
@@ -252,7 +254,7 @@ impl<'a> Connection<'a> {
     }
 
     /// Writes the gathered inserts, or takes back their answers.
-    pub(super) async fn settle(&mut self) -> Result<()> {
+    async fn settle(&mut self) -> Result<()> {
         self.settle_under(Claim::default()).await
     }
 
