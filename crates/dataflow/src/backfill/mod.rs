@@ -75,6 +75,8 @@ pub(crate) struct Backfill {
     running: BTreeMap<Ticket, (Epoch, BTreeSet<Partition>)>,
     /// The output of finished steps, which counts as emitted and goes out with the next epoch.
     output: Vec<Piece>,
+    /// Where their partitions stood before them, and how many pairs had been formed.
+    undo: Option<(BTreeMap<Partition, Progress>, u64)>,
     /// The size of the first input when the scan started or resumed.
     input_rows: u64,
     /// What its scans have formed since then, and what the last step advised.
@@ -98,8 +100,8 @@ impl Backfill {
 
     /// Goes on from committed positions.
     pub fn resume(input: &Trace, progress: BTreeMap<Partition, Progress>) -> Self {
-        let (running, output, scanners) = Default::default();
-        Self { progress, running, output, input_rows: input.net_rows(), pairs: 0, page_rows: usize::MAX, scanners }
+        let (running, output, undo, scanners, pairs) = Default::default();
+        Self { progress, running, output, undo, input_rows: input.net_rows(), pairs, page_rows: usize::MAX, scanners }
     }
 
     /// The partitions that no step is at.
@@ -116,8 +118,10 @@ impl Backfill {
     /// Takes a step's result. It may have stopped short, and then leaves its other partitions as they were.
     pub fn finish(&mut self, ticket: Ticket, stepped: Stepped) {
         let (sealed, _) = self.running.remove(&ticket).expect("a step that is awaited");
+        let (before, _) = self.undo.get_or_insert((BTreeMap::new(), self.pairs));
         for (partition, scanned, rows) in stepped.reached {
             let progress = self.progress.get_mut(&partition).expect("a partition of this worker");
+            before.entry(partition).or_insert_with(|| progress.clone());
             assert_eq!(progress.uncovered.start, scanned.start, "a range was skipped, or scanned twice");
             match stepped.scanner.clone() {
                 _ if scanned.is_empty() => None,
@@ -132,9 +136,15 @@ impl Backfill {
         self.output.extend(stepped.pieces);
     }
 
-    /// Forgets the steps that are running.
+    /// Forgets the steps that are running, and those whose output has yet to go out. Only an epoch trims the backlogs,
+    /// so they still have what those steps caught up on.
     pub fn abandon_steps(&mut self) {
         self.running.clear();
+        self.output.clear();
+        if let Some((before, pairs)) = self.undo.take() {
+            self.progress.extend(before);
+            self.pairs = pairs;
+        }
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {
@@ -142,6 +152,7 @@ impl Backfill {
     }
 
     pub fn take_output(&mut self) -> Vec<Piece> {
+        self.undo = None;
         std::mem::take(&mut self.output)
     }
 

@@ -124,14 +124,12 @@ fn rate_limits_are_kept_down_to_one_row_a_second_and_to_none() {
         let (mut cluster, table) = loaded(seed, 2, 4).await;
         let view = cluster.create_view(totals(table), Some(0), Placement::Owner);
         cluster.epoch().await;
-        // The epoch that carries a limit brings the last rows of the one before, so every row counts against some limit.
-        for (limit, next) in [(0, 1), (1, 2), (2, 0), (0, 0)] {
+        for limit in [0, 1, 2, 0] {
             let before = cluster.rows_scanned[&view];
-            for _ in 0..80 {
+            cluster.define(Definition::SetRateLimit(view, Some(limit)));
+            for _ in 0..=80 {
                 cluster.epoch().await;
             }
-            cluster.define(Definition::SetRateLimit(view, Some(next)));
-            cluster.epoch().await;
             let scanned = cluster.rows_scanned[&view] - before;
             assert!((limit * 10..=limit * 20).contains(&scanned), "{scanned} rows in 20 s at {limit} a second");
         }
@@ -220,8 +218,7 @@ fn the_brake_stops_a_scan_before_any_barrier_says_so() {
         while cluster.rows_scanned.get(&view).is_none_or(|&rows| rows == 0) {
             cluster.epoch().await;
         }
-        let before: u64 =
-            cluster.workers.iter().flat_map(|worker| worker.scans().rows()).map(|scan| scan.rows_scanned).sum();
+        let before = cluster.rows_scanned[&view];
         cluster.workers.iter().for_each(|worker| worker.brake().halt(view));
         for _ in 0..8 {
             cluster.epoch().await;
