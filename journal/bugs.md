@@ -215,10 +215,24 @@
   one by one. In the second, the view's strain kept it out, but never lasted long enough to refuse it.
 - **Fix.** A step fetches its backlog many runs at a time. Time spent in doubt adds up to a refusal.
 
-## Open: a needless recovery as an outage ends
+## A worker is left out for being the last to hear that an outage has ended
 
-- **Found by** seed 210579, which still fails.
+- **Found by** seed 210579. It cost a recovery, and no answer.
 - **Cause.** One worker loses the bucket, and then all do, too briefly for the others to notice. They are the first to probe it
-  again, and that one is left out just before its own probe would have answered. It costs a recovery, and no answer.
-- Seed 209344 also has a recovery more than its stranded workers need; its cause is not known. These two are all that fail of
-  `200000..220000` and `1020000..1021000`, at `a36db08`.
+  again, and that one was left out just before its own probe would have answered.
+- **Fix.** After the answer that shows another to be spared, it has a second more for its own.
+  Test: `a_worker_is_not_left_out_for_being_the_last_to_hear_that_an_outage_has_ended`.
+
+## A new leader takes back a worker that has no store
+
+- **Found by** seed 209344. Commits stalled for 4 s, until it was left out a second time.
+- **Cause.** Only the old leader knew that it was stranded. A new worker with bad credentials would have done the same.
+- **Fix.** A worker that holds no partitions joins only once its probe has been answered, and it probes as soon as it has a leader.
+  That extra probe changes every seed's story, so both seeds were first seen to pass without it.
+  Test: `a_worker_that_comes_without_the_store_joins_only_once_it_has_it`.
+
+## A pause's own epoch brings rows
+
+- **Found by** the engine's test of rate limits, which had been loosened to allow it.
+- **Cause.** A pause forgot the steps that were running, but not those that had finished since the last epoch.
+- **Fix.** Those are undone. The test is as it first was.

@@ -199,7 +199,9 @@ impl Leader {
             out.push(Action::Close(older));
             self.lost(now, older);
         }
-        self.roster.add(link, introduction);
+        let is_member = |commit: &Commit| commit.members.iter().any(|member| member.name == introduction.name);
+        let is_expected = self.commit.as_ref().is_none_or(is_member);
+        self.roster.add(link, introduction, is_expected);
     }
 
     fn lost(&mut self, now: Duration, link: LinkId) {

@@ -17,27 +17,45 @@ const EXCLUSION: Duration = Duration::from_secs(15);
 /// How long a worker may lack the store while another has it. An outage for all begins and ends for each in less.
 const STRANDING: Duration = Duration::from_secs(3);
 
+/// When an outage for all ends, one worker may hear from the store this much later than another.
+const PROBE_SKEW: Duration = Duration::from_secs(1);
+
 pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
     pub(crate) trouble: Option<String>,
-    lacks_store: bool,
-    /// When it last said that the store had answered.
-    answered_at: Duration,
-    /// Since when it has lacked the store while another worker has had it.
-    stranded_since: Option<Duration>,
-    is_stranded: bool,
+    store: Reach,
     pub(crate) draining: bool,
     pub(crate) excluded_until: Duration,
     first_generation: Option<Generation>,
 }
 
+/// What a worker's probes of the store have shown.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    /// It holds no partitions, and the store has yet to answer it. It may have been stranded under an earlier leader.
+    Unproven,
+    /// When it last said that the store had answered.
+    Has(Duration),
+    /// No other worker has the store either, as far as is known.
+    Lacks,
+    /// `since` then another worker has seemed to have the store, and at `proven` that was borne out.
+    LacksAlone { since: Duration, proven: Option<Duration> },
+    /// It is left out until its own probe is answered. An outage for all, meanwhile, is no reason to take it back.
+    Stranded,
+}
+
 impl Node {
     pub(crate) fn probed(&mut self, answered: bool, now: Duration) {
-        self.lacks_store = !answered;
-        if answered {
-            self.answered_at = now;
+        match self.store {
+            _ if answered => self.store = Reach::Has(now),
+            Reach::Has(_) => self.store = Reach::Lacks,
+            _ => {}
         }
+    }
+
+    fn is_eligible(&self, now: Duration) -> bool {
+        !self.draining && self.excluded_until <= now && self.store != Reach::Unproven
     }
 }
 
@@ -56,25 +74,13 @@ impl Roster {
         }
     }
 
-    pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction) {
+    /// Unless it `is_expected`, a worker has to show that it has the store.
+    pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction, is_expected: bool) {
         self.absent.remove(&introduction.name);
+        let store = if is_expected { Reach::Has(Duration::ZERO) } else { Reach::Unproven };
         let (reads, trouble, draining, excluded_until, first_generation) = Default::default();
-        let (lacks_store, answered_at, stranded_since, is_stranded) = Default::default();
-        self.nodes.insert(
-            link,
-            Node {
-                introduction,
-                reads,
-                trouble,
-                lacks_store,
-                answered_at,
-                stranded_since,
-                is_stranded,
-                draining,
-                excluded_until,
-                first_generation,
-            },
-        );
+        self.nodes
+            .insert(link, Node { introduction, reads, trouble, store, draining, excluded_until, first_generation });
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
@@ -93,7 +99,10 @@ impl Roster {
         for member in members {
             let node = self.nodes.get_mut(member).expect("a candidate");
             node.first_generation.get_or_insert(generation);
-            (node.excluded_until, node.is_stranded) = (Duration::ZERO, false);
+            node.excluded_until = Duration::ZERO;
+            if matches!(node.store, Reach::Unproven | Reach::Stranded) {
+                node.store = Reach::Lacks;
+            }
         }
     }
 
@@ -108,23 +117,24 @@ impl Roster {
 
     /// Leaves out the workers that are stranded without the store, for as long as they are, and returns their links.
     pub(crate) fn exclude_stranded(&mut self, now: Duration) -> Vec<LinkId> {
-        let is_fit = |node: &Node| !node.lacks_store && !node.draining && node.excluded_until <= now;
-        let fit = self.links(Role::Worker).into_iter().map(|link| &self.nodes[&link]).filter(|node| is_fit(node));
-        let last_answered = fit.map(|node| node.answered_at).max();
+        let fit = self.nodes.values().filter(|node| node.introduction.role == Role::Worker && node.is_eligible(now));
+        let last_answered = fit.filter_map(|node| if let Reach::Has(at) = node.store { Some(at) } else { None }).max();
         let mut stranded = Vec::new();
         for (link, node) in &mut self.nodes {
-            let is_alone = node.lacks_store && last_answered.is_some();
-            node.stranded_since = is_alone.then(|| node.stranded_since.unwrap_or(now));
-            // The others take seconds to notice an outage, so only their recent answers show that they are spared.
-            let has_lasted = |since| now >= since + STRANDING && last_answered >= Some(since + STRANDING / 2);
-            if node.stranded_since.is_some_and(has_lasted) {
-                node.is_stranded = true;
-                stranded.push(*link);
-            }
-            // An outage for all, meanwhile, is no reason to take it back.
-            node.is_stranded &= node.lacks_store;
-            if node.is_stranded {
+            node.store = match (node.store, last_answered) {
+                (Reach::Lacks, Some(_)) => Reach::LacksAlone { since: now, proven: None },
+                (Reach::LacksAlone { .. }, None) => Reach::Lacks,
+                (Reach::LacksAlone { since, proven }, Some(answered)) => {
+                    // The others take seconds to notice an outage, so only their recent answers show that they are spared.
+                    let proven = proven.or((answered >= since + STRANDING / 2).then_some(answered));
+                    let has_lasted = now >= since + STRANDING && proven.is_some_and(|at| now >= at + PROBE_SKEW);
+                    if has_lasted { Reach::Stranded } else { Reach::LacksAlone { since, proven } }
+                }
+                (reach, _) => reach,
+            };
+            if node.store == Reach::Stranded {
                 node.excluded_until = node.excluded_until.max(now + STRANDING);
+                stranded.push(*link);
             }
         }
         stranded
@@ -154,7 +164,7 @@ impl Roster {
         let mut willing = self.links(Role::Worker);
         willing.retain(|link| !self.nodes[link].draining);
         willing.sort_by_key(|link| &self.nodes[link].introduction.name);
-        let reachable: Vec<_> = willing.iter().copied().filter(|link| self.nodes[link].excluded_until <= now).collect();
+        let reachable: Vec<_> = willing.iter().copied().filter(|link| self.nodes[link].is_eligible(now)).collect();
         if reachable.is_empty() { willing } else { reachable }
     }
 

@@ -141,3 +141,21 @@ fn a_worker_is_not_left_out_for_an_outage_that_the_others_have_yet_to_notice() {
     story.say("b", ToLeader::Probed(false)).wait(500).say("a", ToLeader::Probed(true)).wait(3000);
     assert_eq!(story.say("a", ToLeader::Probed(false)).wait(10_000).generation, first);
 }
+
+#[test]
+fn a_worker_is_not_left_out_for_being_the_last_to_hear_that_an_outage_has_ended() {
+    let mut story = Story::running(true);
+    let first = story.generation;
+    story.say("b", ToLeader::Probed(false)).wait(3000).say("a", ToLeader::Probed(true)).wait(300);
+    assert_eq!(story.say("b", ToLeader::Probed(true)).wait(10_000).generation, first);
+}
+
+#[test]
+fn a_worker_that_comes_without_the_store_joins_only_once_it_has_it() {
+    let mut story = Story::running(true);
+    let first = story.generation;
+    story.arrive("c", introduce("c", Role::Worker)).wait(2000).say("c", ToLeader::Probed(false));
+    assert_eq!(story.wait(20_000).generation, first);
+    story.skip().say("c", ToLeader::Probed(true)).wait(100);
+    assert!(story.trace.iter().any(|line| line.starts_with("start aaccbb")), "{:?}", story.trace);
+}

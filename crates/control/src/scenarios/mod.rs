@@ -96,7 +96,7 @@ impl Story {
     }
 
     fn connect(&mut self, name: &'static str) -> &mut Self {
-        self.arrive(name, introduce(name, Role::Worker))
+        self.arrive(name, introduce(name, Role::Worker)).say(name, ToLeader::Probed(true))
     }
 
     fn lose(&mut self, name: &str) -> &mut Self {

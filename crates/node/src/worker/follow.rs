@@ -84,15 +84,17 @@ impl Shared {
         }
     }
 
-    /// A worker without the store would stall every commit, however well it hears the leader.
+    /// A worker without the store would stall every commit, however well it hears the leader. A new leader is told at once,
+    /// as it lets none join before that.
     pub(super) async fn probe_store(self: Arc<Self>) {
+        let mut leaders = self.leader.subscribe();
         loop {
             let answered = self.host.store.bucket().answers(PROBE_PATIENCE).await;
-            if let Ok(line) = self.leader() {
+            if let Some(line) = &*leaders.borrow_and_update() {
                 line.sender.post(&ToLeader::Probed(answered));
             }
             if answered {
-                sleep(PROBE_EVERY).await;
+                let _ = timeout(PROBE_EVERY, leaders.changed()).await;
             }
         }
     }
