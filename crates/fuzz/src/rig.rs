@@ -88,7 +88,7 @@ impl Rig {
                 clock: Arc::new(SystemTime::now),
                 runtime: runtime.clone(),
                 secret: Vec::new(),
-                probes: Default::default(),
+                hooks: Default::default(),
             }
         };
         let settings = Settings { partitions: 4, expected_workers: 2, ..Settings::default() };

@@ -34,12 +34,12 @@ pub struct Environment {
     /// What peers must prove that they know. Empty for none.
     pub secret: Vec<u8>,
     /// Left at its default, except by a simulation.
-    pub probes: Probes,
+    pub hooks: Hooks,
 }
 
 /// A simulation's ways into a node.
 #[derive(Clone, Default)]
-pub struct Probes {
+pub struct Hooks {
     /// Is shown the worker's dataflow and its report at the end of each epoch.
     pub observer: Option<Observer>,
     /// Gives each queue whose writers wait for room a single slot, which brings out deadlocks.
@@ -48,10 +48,10 @@ pub struct Probes {
     pub relays_among_few: bool,
 }
 
-/// See [`Probes::observer`].
+/// See [`Hooks::observer`].
 pub type Observer = Arc<dyn Fn(Generation, Epoch, &Dataflow, &EpochReport) + Send + Sync>;
 
-impl Probes {
+impl Hooks {
     fn slots(&self, usual: usize) -> usize {
         if self.one_slot_queues { 1 } else { usual }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use seamline_core::{Addresses, SqlState};
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
-use seamline_node::{Coordinator, Observer, Probes, Settings, Worker};
+use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
 use seamline_store::{Sizes, Store};
 use tokio::task::JoinHandle;
 
@@ -161,7 +161,7 @@ impl Cluster {
         let observer: Observer = Arc::new(|generation, epoch, dataflow, report| {
             world.audit().step_taken(generation, epoch, dataflow, report)
         });
-        let environment = process.environment(Probes {
+        let environment = process.environment(Hooks {
             observer: Some(observer),
             one_slot_queues: shape.one_slot_queues,
             relays_among_few: self.has_relays(),

@@ -36,7 +36,7 @@ impl Coordinator {
         let catalog = Catalog::clone(&catalogs.last());
         let settings = Settings { partitions: entry.partition_count, ..self.settings.clone() };
         let leader = Leader::new(self.introduction(), settings, entry.generation, entry.commit.clone(), catalog);
-        let (events, inputs) = mpsc::channel(self.environment.probes.slots(QUEUED_EVENTS));
+        let (events, inputs) = mpsc::channel(self.environment.hooks.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
         tokio::select! {

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::{Connection, unavailable};
-use crate::Probes;
+use crate::Hooks;
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 
@@ -41,9 +41,9 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(super) fn over(connection: Box<dyn Connection>, runtime: &Handle, probes: &Probes) -> Self {
+    pub(super) fn over(connection: Box<dyn Connection>, runtime: &Handle, hooks: &Hooks) -> Self {
         let (outgoing, to_write) = mpsc::channel(OUTGOING_MESSAGES);
-        let (read, incoming) = mpsc::channel(probes.slots(INCOMING_MESSAGES));
+        let (read, incoming) = mpsc::channel(hooks.slots(INCOMING_MESSAGES));
         let broken = CancellationToken::new();
         let sender = Sender { outgoing, broken: broken.clone() };
         runtime.spawn(async move {

@@ -101,7 +101,7 @@ impl Environment {
 
     async fn open(&self, mut connection: Box<dyn Connection>, side: Side) -> io::Result<Link> {
         handshake::shake(&mut connection, side, &self.secret).await?;
-        Ok(Link::over(connection, &self.runtime, &self.probes))
+        Ok(Link::over(connection, &self.runtime, &self.hooks))
     }
 }
 

@@ -24,7 +24,7 @@ use crate::network::{Link, Purpose};
 const ONE_ROW: usize = 16;
 
 pub(super) fn grid_of(seat: &Seat, environment: &Environment) -> Grid {
-    Grid::new(seat.terms.workers.len(), if environment.probes.relays_among_few { 1 } else { ONE_ROW })
+    Grid::new(seat.terms.workers.len(), if environment.hooks.relays_among_few { 1 } else { ONE_ROW })
 }
 
 /// Hands the links that other members have dialed to [`Mesh::connect`].

@@ -183,23 +183,23 @@ impl AtHome {
     }
 }
 
-type Admission = oneshot::Sender<Result<Acknowledgement>>;
+type Verdict = oneshot::Sender<Result<Acknowledgement>>;
 
 /// A stream whose home is another worker.
-struct Away(mpsc::Sender<(Encoded, Admission)>);
+struct Away(mpsc::Sender<(Encoded, Verdict)>);
 
 #[async_trait]
 impl Producer for Away {
     async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
-        let ((admission, admitted), batch) = (oneshot::channel(), Encoded::new(&(offset, batch))?);
-        let _ = self.0.send((batch, admission)).await;
+        let ((verdict, admitted), batch) = (oneshot::channel(), Encoded::new(&(offset, batch))?);
+        let _ = self.0.send((batch, verdict)).await;
         admitted.await.map_err(|_| recovering())?
     }
 }
 
 /// Sends batches to their home, and passes on its answers, until none are left to come.
-async fn forward(mut link: Link, mut batches: mpsc::Receiver<(Encoded, Admission)>) -> Option<()> {
-    let (mut unadmitted, mut unacknowledged) = (None::<Admission>, VecDeque::new());
+async fn forward(mut link: Link, mut batches: mpsc::Receiver<(Encoded, Verdict)>) -> Option<()> {
+    let (mut unadmitted, mut unacknowledged) = (None::<Verdict>, VecDeque::new());
     let mut is_open = true;
     while is_open || !unacknowledged.is_empty() {
         tokio::select! {
@@ -215,9 +215,9 @@ async fn forward(mut link: Link, mut batches: mpsc::Receiver<(Encoded, Admission
                 FromHome::Acknowledged(epoch) => drop(unacknowledged.pop_front()?.send(epoch)),
             },
             batch = batches.recv(), if is_open && unadmitted.is_none() => match batch {
-                Some((batch, admission)) => {
+                Some((batch, verdict)) => {
                     link.sender.post_encoded(batch);
-                    unadmitted = Some(admission);
+                    unadmitted = Some(verdict);
                 }
                 None => is_open = false,
             },

@@ -21,7 +21,7 @@ use super::producers::Producers;
 use super::reporter::Reporter;
 use super::{Calls, Shared};
 use crate::network::{Link, Purpose, Sender};
-use crate::{Environment, Probes};
+use crate::{Environment, Hooks};
 
 pub(super) struct Seat {
     pub(super) terms: Start,
@@ -69,7 +69,7 @@ impl Seat {
         seat.spawn(&worker.host.foreground, async move {
             let dataflow = this.open(&host, &environment, calls, arriving).await?;
             this.spending.get_or_init(|| dataflow.spending());
-            match this.run(&host, &environment.probes, dataflow, to_run).await? {}
+            match this.run(&host, &environment.hooks, dataflow, to_run).await? {}
         });
         seat
     }
@@ -131,7 +131,7 @@ impl Seat {
     async fn run(
         self: &Arc<Self>,
         host: &Host,
-        probes: &Probes,
+        hooks: &Hooks,
         mut dataflow: Dataflow,
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
     ) -> Result<Infallible> {
@@ -153,7 +153,7 @@ impl Seat {
                 self.leader.report(Progress::Impasse(dataflow.failed_view(), error.clone()));
             }
             let mut sealed = sealed?;
-            if let Some(observer) = &probes.observer {
+            if let Some(observer) = &hooks.observer {
                 observer(self.terms.generation, barrier.epoch, &dataflow, &sealed.report);
             }
             self.inbox.settle(&barrier, sealed.outcomes, &mut sealed.report)?;

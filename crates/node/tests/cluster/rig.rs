@@ -147,7 +147,7 @@ impl Rig {
             clock: Arc::new(move || SystemTime::UNIX_EPOCH + started.elapsed()),
             runtime: Handle::current(),
             secret: Vec::new(),
-            probes: Default::default(),
+            hooks: Default::default(),
         }
     }
 }

@@ -91,7 +91,7 @@ impl Identity {
             clock: Arc::new(SystemTime::now),
             runtime: peers.clone(),
             secret,
-            probes: Default::default(),
+            hooks: Default::default(),
         };
         tracing::info!(name = self.name, pid = std::process::id(), port = ports.0, store = self.store, "started");
         Ok(Footing { ports, doors, admin_password, peer_address, bucket, environment })

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use rand::seq::SliceRandom;
-use seamline_node::{Environment, Probes};
+use seamline_node::{Environment, Hooks};
 use seamline_store::Bucket;
 use seamline_store::log::CommitLog;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -63,7 +63,7 @@ impl Process {
         Bucket::new(Arc::new(super::bucket::Objects(self.node)))
     }
 
-    pub fn environment(&self, probes: Probes) -> Environment {
+    pub fn environment(&self, hooks: Hooks) -> Environment {
         let node = self.node;
         Environment {
             network: Arc::new(node),
@@ -71,7 +71,7 @@ impl Process {
             clock: Arc::new(|| node.wall_clock()),
             runtime: self.foreground().clone(),
             secret: Vec::new(),
-            probes,
+            hooks,
         }
     }
 

@@ -135,9 +135,9 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
         Rel::Unnest(_, kept, arrays) => {
             let kept = kept.iter().map(|&var| (var, column(var.id)));
             let lists = arrays.iter().map(|(var, array)| (*var, as_list(array.ty).call(vec![value(array)])));
-            let spread = arrays.iter().map(|(var, _)| Column::new_unqualified(name(var.id))).collect();
+            let unnested = arrays.iter().map(|(var, _)| Column::new_unqualified(name(var.id))).collect();
             let options = UnnestOptions::new().with_preserve_nulls(false);
-            conform(unnest_with_options(project(input, kept.chain(lists))?, spread, options)?, rel)
+            conform(unnest_with_options(project(input, kept.chain(lists))?, unnested, options)?, rel)
         }
         Rel::Window(below, calls) => {
             let Window { partition, order, .. } = &calls[0].1;

@@ -69,7 +69,7 @@ impl Binder<'_> {
         Ok(Scalar::call(Function::Arrays(Arrays::Series), ends, ty.array()?))
     }
 
-    fn spread(&mut self, array: Scalar) -> (Var, Scalar) {
+    fn unnest_column(&mut self, array: Scalar) -> (Var, Scalar) {
         (self.ids.var(array.ty.element().expect("an array")), array)
     }
 
@@ -81,7 +81,7 @@ impl Binder<'_> {
             (!matches!(scope.clause, Clause::Select), "a set-returning function outside FROM and the select list"),
             (scope.sets.iter().any(|(var, _)| read.contains(&var.id)), "a set-returning function of another"),
         ])?;
-        let columns = Vec::from_iter(set.into_iter().map(|(_, array)| self.spread(array)));
+        let columns = Vec::from_iter(set.into_iter().map(|(_, array)| self.unnest_column(array)));
         let mut values = Vec::from_iter(columns.iter().map(|column| Scalar::from(column.0)));
         self.scope().sets.extend(columns);
         match values.as_slice() {
@@ -121,7 +121,7 @@ impl Binder<'_> {
             set.push((Some("ordinality"), set[0].1.positions(Type::BigInt)));
         }
         let (names, columns): (Vec<_>, Vec<_>) =
-            set.into_iter().map(|(own, array)| (own.unwrap_or(called), self.spread(array))).unzip();
+            set.into_iter().map(|(own, array)| (own.unwrap_or(called), self.unnest_column(array))).unzip();
         let values = names
             .into_iter()
             .zip(&columns)
