@@ -130,7 +130,7 @@
 - **Cause.** The session ran each write as a task of its own, which went on retrying after the client had been answered.
 - **Fix.** An interrupt drops the attempt. What is already in a worker's inbox is in an epoch no later than the `FLUSH`'s.
   A member's command that is still on the wire arrives before its upload does, so a `FLUSH` that finds one uncommitted waits for
-  one more commit. What a worker without partitions has on the wire can yet be overtaken.
+  one more commit.
   Test: `test_a_flush_settles_a_write_that_timed_out_during_a_recovery`.
 
 ## A scan over a view with equal rows outruns its rate limit
@@ -236,3 +236,12 @@
 - **Found by** the engine's test of rate limits, which had been loosened to allow it.
 - **Cause.** A pause forgot the steps that were running, but not those that had finished since the last epoch.
 - **Fix.** Those are undone. The test is as it first was.
+
+## A `FLUSH` overtakes what a worker without partitions has on the wire
+
+- **Symptom.** DDL or a write through a scanner timed out. After a `FLUSH` on another worker it was absent, and then it landed.
+- **Cause.** A flush waits for every member's upload, which follows that member's commands. It waits for no other worker.
+- **Fix.** Making it wait would let a paused scanner hold up every flush. So what was overtaken is refused, and sent again only if its
+  client still waits. A command names the last commit that its worker has heard of. A write is confirmed once there is room
+  for it, and admitted only if no barrier has committed during that round trip.
+  Test: `a_flush_settles_what_a_scanner_had_on_the_wire_when_its_client_gave_up`.

@@ -47,8 +47,8 @@ pub enum ToLeader {
     Probed(bool),
     /// News of its part in a generation. That of any other than the present one is ignored, but for `Unreachable`.
     Progress(Generation, Progress),
-    /// A client's command.
-    Command(Ticket, Command),
+    /// A client's command, with the last commit that the worker had heard of on this link.
+    Command(Ticket, Command, Epoch),
     /// A client's request for the [`Status`].
     Status(Ticket),
     /// It wants to hand its partitions over.

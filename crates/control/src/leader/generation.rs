@@ -134,6 +134,11 @@ impl Run {
         self.committing.as_ref()?.proposed_at
     }
 
+    /// Whether a `FLUSH` waits for the commit in flight.
+    pub(crate) fn is_flushing(&self) -> bool {
+        self.committing.as_ref().is_some_and(|committing| !committing.contents.flushers.is_empty())
+    }
+
     pub(crate) fn holds_commits(&self) -> bool {
         self.pace.held
     }

@@ -221,7 +221,11 @@ impl Leader {
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Probed(answered) => node.probed(answered, now),
             ToLeader::Drain => node.draining = true,
-            ToLeader::Command(ticket, command) => self.commands.push((now, (link, ticket), command)),
+            // Its client may have given up, flushed, and seen that nothing happened. If not, the worker sends it again.
+            ToLeader::Command(ticket, _, heard_of) if heard_of < node.missed_flush => {
+                out.push(answer((link, ticket), Err(SqlState::UNAVAILABLE.error("a FLUSH has overtaken the command"))))
+            }
+            ToLeader::Command(ticket, command, _) => self.commands.push((now, (link, ticket), command)),
             ToLeader::Status(ticket) => {
                 out.push(Action::Send(vec![link], FromLeader::Status(ticket, self.status(now))))
             }
@@ -282,6 +286,10 @@ impl Leader {
     fn published(&mut self, now: Now, commit: Commit, out: &mut Vec<Action>) {
         let Phase::Running(run) = &mut self.phase else { panic!("a generation outlasts its proposal") };
         out.push(Action::Send(self.roster.readers(), FromLeader::Committed(commit.generation, commit.epoch)));
+        if run.is_flushing() {
+            let others = self.roster.nodes.iter_mut().filter(|(link, _)| !run.links.contains(link));
+            others.for_each(|(_, node)| node.missed_flush = commit.epoch);
+        }
         let (catalog, status) = run.published(now, !self.commands.is_empty(), out);
         self.builds.retain(&run.catalog);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);

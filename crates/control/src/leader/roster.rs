@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::{Generation, Scanner};
+use seamline_core::{Epoch, Generation, Scanner};
 
 use crate::message::{Introduction, Role};
 use crate::{LinkId, Reads};
@@ -27,6 +27,8 @@ pub(crate) struct Node {
     store: Reach,
     pub(crate) draining: bool,
     pub(crate) excluded_until: Duration,
+    /// The last commit that answered a `FLUSH` while it was no member.
+    pub(crate) missed_flush: Epoch,
     first_generation: Option<Generation>,
 }
 
@@ -78,9 +80,10 @@ impl Roster {
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction, is_expected: bool) {
         self.absent.remove(&introduction.name);
         let store = if is_expected { Reach::Has(Duration::ZERO) } else { Reach::Unproven };
-        let (reads, trouble, draining, excluded_until, first_generation) = Default::default();
-        self.nodes
-            .insert(link, Node { introduction, reads, trouble, store, draining, excluded_until, first_generation });
+        let (reads, trouble, draining, excluded_until, missed_flush, first_generation) = Default::default();
+        let node =
+            Node { introduction, reads, trouble, store, draining, excluded_until, missed_flush, first_generation };
+        self.nodes.insert(link, node);
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {

@@ -112,7 +112,7 @@ impl Story {
     }
 
     fn command(&mut self, command: Command) -> &mut Self {
-        self.say("a", ToLeader::Command(0, command))
+        self.say("a", ToLeader::Command(0, command, Epoch(0)))
     }
 
     /// A view over `upstream`, or with none, a table.

@@ -31,10 +31,26 @@ enum Call {
     Dataflow(Box<Request>),
     /// Answered with a `Result<Vec<PartitionScan>>`.
     Scans,
-    /// From a worker without a seat. Answered with a `Result<u64>`.
+    /// From a worker without a seat. Answered with [`Passed`].
     Write(Write),
     /// Answered with a `Result<Costs>`, by this manifest of the worker's.
     Costs(Extent),
+}
+
+/// What becomes of a write that was passed on.
+#[derive(Serialize, Deserialize)]
+enum Passed {
+    /// There is room for it. Answered with `true`, as its client is still waiting.
+    IsItWanted,
+    Done(Result<u64>),
+}
+
+/// Asks whether a write that was passed on is still wanted, and returns the commits before that. While it was on its way
+/// its client may have given up, flushed, and seen that nothing happened. A flush after the answer takes another commit.
+pub(super) async fn confirm(link: &mut Link, seat: &Seat) -> Result<u64> {
+    let commits = seat.inbox.commits();
+    link.sender.send(&Passed::IsItWanted).await?;
+    link.receiver.recv::<bool>().await.map(|_| commits)
 }
 
 pub(super) struct Calls {
@@ -82,8 +98,12 @@ impl Calls {
     async fn ask_on<T: DeserializeOwned>(&self, mut link: Link, address: &str, call: Call) -> Result<Result<T>> {
         link.sender.send(&call).await?;
         let answer = link.receiver.recv().await?;
-        self.idle.lock().entry(address.to_owned()).or_default().push((link, Instant::now()));
+        self.put_back(address, link);
         Ok(answer)
+    }
+
+    fn put_back(&self, address: &str, link: Link) {
+        self.idle.lock().entry(address.to_owned()).or_default().push((link, Instant::now()));
     }
 }
 
@@ -98,13 +118,14 @@ impl Caller for Calls {
 }
 
 impl Shared {
-    pub(super) async fn answer_calls(&self, Link { sender, mut receiver }: Link) -> Result<()> {
+    pub(super) async fn answer_calls(&self, mut link: Link) -> Result<()> {
+        let sender = link.sender.clone();
         loop {
-            let sending = match receiver.recv().await? {
+            let sending = match link.receiver.recv().await? {
                 Call::Scans => sender.send(&self.own_scans()).await,
                 Call::Costs(manifest) => sender.send(&self.own_costs(manifest).await).await,
-                Call::Write(_) if self.is_scanner() => sender.send(&Err::<u64, _>(recovering())).await,
-                Call::Write(write) => sender.send(&self.write(write).await).await,
+                Call::Write(_) if self.is_scanner() => sender.send(&Passed::Done(Err(recovering()))).await,
+                Call::Write(write) => sender.send(&Passed::Done(self.write(write, Some(&mut link)).await)).await,
                 Call::Dataflow(request) => tokio::select! {
                     biased;
                     () = sender.broken() => return Ok(()),
@@ -124,11 +145,18 @@ impl Shared {
     pub(super) async fn pass_on(&self, write: Write) -> Result<u64> {
         let latest = self.snapshots.latest().await?;
         let member = latest.commit.members.iter().find(|member| member.name != self.me.name).ok_or_else(recovering)?;
-        let link = self.calls.link(&member.address).await?;
-        let answer = self.calls.ask_on(link, &member.address, Call::Write(write)).await;
-        answer.map_err(|_| {
-            SqlState::OUTCOME_UNKNOWN.error("the worker that took the write was lost before it answered")
-        })?
+        let mut link = self.calls.link(&member.address).await?;
+        link.sender.send(&Call::Write(write)).await?;
+        let mut answer = link.receiver.recv().await?;
+        if let Passed::IsItWanted = answer {
+            link.sender.send(&true).await?;
+            answer = link.receiver.recv().await.unwrap_or(answer);
+        }
+        let Passed::Done(outcome) = answer else {
+            return Err(SqlState::OUTCOME_UNKNOWN.error("the worker that took the write was lost before it answered"));
+        };
+        self.calls.put_back(&member.address, link);
+        outcome
     }
 
     pub(super) async fn scans(&self) -> Result<Vec<PartitionScan>> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Ticket, ToLeader};
-use seamline_core::Result;
+use seamline_core::{Epoch, Result};
 use seamline_store::log::Incumbent;
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -31,6 +31,8 @@ pub(super) struct Line {
     sender: Sender,
     tickets: AtomicU64,
     askers: Mutex<BTreeMap<Ticket, oneshot::Sender<FromLeader>>>,
+    /// The last commit that was announced on it.
+    pub(super) heard_of: Mutex<Epoch>,
 }
 
 impl Line {
@@ -102,7 +104,8 @@ impl Shared {
     async fn obey(&self, leader: &Incumbent) -> Result<Infallible> {
         let purpose = Purpose::Follow(leader.clone(), self.me.clone());
         let Link { sender, mut receiver } = self.environment.dial(&leader.address, purpose).await?;
-        let line = Arc::new(Line { sender, tickets: AtomicU64::new(0), askers: Mutex::default() });
+        let (tickets, askers, heard_of) = Default::default();
+        let line = Arc::new(Line { sender, tickets, askers, heard_of });
         self.leader.send_replace(Some(line.clone()));
 
         let mut upkeep = interval(UPKEEP_EVERY);
@@ -138,6 +141,7 @@ impl Shared {
                 seat_in(generation).iter().filter_map(|seat| seat.brake.get()).for_each(|brake| brake.halt(view));
             }
             FromLeader::Committed(generation, epoch) => {
+                *line.heard_of.lock() = epoch;
                 self.announced.notify_waiters();
                 self.snapshots.hear_of(epoch);
                 if let Some(seat) = seat_in(generation) {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use seamline_control::message::Progress;
 use seamline_core::inlet::Batch;
 use seamline_core::write::{Action, Edit, Put, Replay, Write};
-use seamline_core::{Barrier, Epoch, EpochReport, Result};
+use seamline_core::{Barrier, Epoch, EpochReport, Result, SqlState};
 use seamline_dataflow::offsets;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
@@ -52,8 +52,9 @@ pub(super) struct Inbox {
 
 #[derive(Default)]
 struct State {
-    /// The last epoch that was taken.
+    /// The last epoch that was taken, and how many of those so far commit.
     taken: Epoch,
+    commits: u64,
     next: Admitted,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
     running: Vec<Writer>,
@@ -102,8 +103,18 @@ impl Inbox {
         self.room.clone().acquire_many_owned(bytes).await.map_err(|_| recovering())
     }
 
-    pub(super) fn admit_statement(&self, room: Room, write: Write) -> Pending {
-        self.admit(room, vec![write], |next, epoch| self.await_commit(next, epoch))
+    /// How many barriers that commit have come.
+    pub(super) fn commits(&self) -> u64 {
+        self.state.lock().as_ref().map_or(0, |state| state.commits)
+    }
+
+    /// It is postponed if there have been more than so many `commits`.
+    pub(super) fn admit_statement(&self, room: Room, write: Write, commits: Option<u64>) -> Result<Pending> {
+        let mut state = self.state.lock();
+        if state.as_ref().zip(commits).is_some_and(|(state, commits)| state.commits > commits) {
+            return Err(SqlState::POSTPONED.error("a commit has overtaken the write"));
+        }
+        Ok(self.admit(&mut state, room, vec![write], |next, epoch| self.await_commit(next, epoch)))
     }
 
     /// Treats all that has been admitted as a statement is: it goes into the very next epoch, which commits early.
@@ -122,12 +133,18 @@ impl Inbox {
     /// The receipt has the outcome of the batch's first write.
     pub(super) fn admit_batch(&self, room: Room, Batch { writes, offsets }: Batch) -> Pending {
         let offsets = offsets.into_iter().map(|(table, producer, offset)| ((table, producer), offset));
-        self.admit(room, writes, |next, _| next.offsets.extend(offsets))
+        self.admit(&mut self.state.lock(), room, writes, |next, _| next.offsets.extend(offsets))
     }
 
-    fn admit(&self, room: Room, writes: Vec<Write>, also: impl FnOnce(&mut Admitted, Epoch)) -> Pending {
+    fn admit(
+        &self,
+        state: &mut Option<State>,
+        room: Room,
+        writes: Vec<Write>,
+        also: impl FnOnce(&mut Admitted, Epoch),
+    ) -> Pending {
         let (writer, receipt) = oneshot::channel();
-        if let Some(State { taken, next, .. }) = &mut *self.state.lock() {
+        if let Some(State { taken, next, .. }) = state {
             next.writers.push((writer, writes.len()));
             next.writes.extend(writes);
             next.rooms.push(room);
@@ -147,6 +164,7 @@ impl Inbox {
         let Admitted { mut writes, writers, offsets, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };
         (state.taken, state.running) = (barrier.epoch, writers);
+        state.commits += u64::from(barrier.commit);
         writes.extend(offsets.iter().map(|((table, name), &offset)| Write::Put(offsets::put(*table, name, offset))));
         writes
     }

@@ -191,7 +191,8 @@ impl Shared {
         Ok(())
     }
 
-    async fn write(&self, write: Write) -> Result<u64> {
+    /// `sender` is the link to the worker that has passed the write on, if one has.
+    async fn write(&self, write: Write, sender: Option<&mut Link>) -> Result<u64> {
         if self.is_scanner() {
             return self.pass_on(write).await;
         }
@@ -202,7 +203,11 @@ impl Shared {
             self.snapshots.try_put(put).await?;
         }
         let room = seat.inbox.room_for(std::slice::from_ref(&write)).await?;
-        let (outcome, epoch) = seat.inbox.admit_statement(room, write).receipt().await?;
+        let commits = match sender {
+            Some(link) => Some(calls::confirm(link, &seat).await?),
+            None => None,
+        };
+        let (outcome, epoch) = seat.inbox.admit_statement(room, write, commits)?.receipt().await?;
         if outcome.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) || seat.committed(epoch).await {
             return outcome;
         }
@@ -221,7 +226,8 @@ impl Shared {
         }
         let can_be_repeated =
             matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_) | Command::Retain(..));
-        match self.leader()?.ask(|ticket| ToLeader::Command(ticket, command)).await? {
+        let line = self.leader()?;
+        match line.ask(|ticket| ToLeader::Command(ticket, command, *line.heard_of.lock())).await? {
             Some(FromLeader::Outcome(_, outcome)) => outcome,
             _ if can_be_repeated => Err(recovering()),
             _ => Err(SqlState::OUTCOME_UNKNOWN.error("the coordinator was lost before it answered")),
@@ -237,7 +243,7 @@ impl Cluster for Worker {
 
     async fn write(&self, write: Write) -> Result<u64> {
         loop {
-            match self.0.patiently(|| self.0.write(write.clone())).await {
+            match self.0.patiently(|| self.0.write(write.clone(), None)).await {
                 Err(error) if error.state == SqlState::POSTPONED => sleep(RETRY_AFTER).await,
                 Err(error) if error.state == SqlState::UNAVAILABLE => return Err(self.0.with_troubles(error).await),
                 outcome => return outcome,

@@ -9,7 +9,7 @@ use seamline_core::cluster::{Cluster, Command};
 use seamline_core::plan::Plan;
 use seamline_core::write::Write;
 use seamline_node::Worker;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::rig::{Rig, TABLE, row, rows, rows_of};
 
@@ -59,4 +59,31 @@ async fn a_scanner_serves_clients_like_any_worker() {
     assert_eq!(scanner.write(Write::Put(row(1))).await, Ok(1));
     scanner.produce(TABLE, "p").await.unwrap().send(1, row(2)).await.unwrap().await.unwrap();
     assert_eq!(rows(&scanner).await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_settles_what_a_scanner_had_on_the_wire_when_its_client_gave_up() {
+    let (rig, a, _b) = Rig::start().await;
+    let scanner = rig.scanner("s");
+    scanner.write(Write::Put(row(1))).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+
+    rig.cut_off("s");
+    let both = futures::future::join(scanner.write(Write::Put(row(2))), copy_slowly(&scanner));
+    timeout(Duration::from_millis(500), both).await.unwrap_err();
+    a.command(Command::Flush).await.unwrap();
+    rig.cut_off("");
+    sleep(Duration::from_secs(10)).await;
+    let has_view = a.snapshot().await.unwrap().catalog().find("copy").is_some();
+    assert_eq!((rows(&a).await, has_view), (vec![1], false));
+
+    // A client that does wait is only held up.
+    rig.cut_off("s");
+    let overtake = async {
+        sleep(Duration::from_millis(500)).await;
+        a.command(Command::Flush).await.unwrap();
+        rig.cut_off("");
+    };
+    let (written, ..) = tokio::join!(scanner.write(Write::Put(row(3))), copy_slowly(&scanner), overtake);
+    assert_eq!((written, rows(&a).await), (Ok(1), vec![1, 3]));
 }
