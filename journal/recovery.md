@@ -24,6 +24,9 @@ connect. Now every dial within a generation reports.
 any commit, so it is tried again for 6 s, and then fails with `57P03`. With one, but no word of the commit, the log is
 asked; only if that doesn't show it is the answer `40003`.
 
+**Streams end with their generation,** at a join or a drain too. A worker could open them again unseen, but an older stream that
+it reopened might then fence a newer one. Producers must be able to resend anyway.
+
 ## Measured
 
 Seconds from the fault until a `FLUSH` sent 0.15 s later returned. Three workers and two coordinators on one machine,
@@ -44,6 +47,10 @@ offsets against views and acknowledgements throughout, and found no violation; t
 
 For false alarms, four workers of four threads and two coordinators were pinned to two cores, to load 3 million rows and
 build 38 views. They stayed in their first generation.
+
+`seamline chaos` printed 13 to 18 s for some kills that overlapped other faults. We took that for a slow takeover. But in each of
+the five of one run, both coordinators or all workers were out, and the nemesis held that for its 12 s. Commits resumed 0.4 to 1.9 s
+after the heal, which the checker now judges.
 
 **Left out.** A generation that always fails, as on a write over [damaged rows](../docs/operations.md#damage), is started
 again and again, up to 2 s apart; the table that causes it is not set aside. A worker that has lost the leader for 20 s no longer holds

@@ -105,9 +105,7 @@ impl Scenario {
             this.sessions.iter().all(|(task, _)| *task == Task::Release)
         });
         self.release_until("all workers serve", PATIENCE, |this| this.cluster.is_whole());
-        self.release_until("all backfills finish", PATIENCE, |this| {
-            this.cluster.world.audit().latest().is_some_and(|latest| latest.unfinished().next().is_none())
-        });
+        self.finish_backfills();
 
         let mut strays = self.cluster.world.audit().objects().clone();
         self.run_until("garbage is collected", PATIENCE, |this| {
@@ -138,9 +136,8 @@ impl Scenario {
         self.watch_commits(if has_failed_over { watch } else { 2 * FAILOVER });
 
         // A loss that no recovery has dealt with may be in no client's way, on any worker.
-        let tasks =
-            [Task::ReadAll, Task::Insert, Task::Inspect].into_iter().chain((0..PRODUCERS.len()).map(Task::Produce));
-        for task in tasks {
+        let tasks = [Task::ReadAll, Task::Insert, Task::Inspect, Task::DropView, Task::CreateView];
+        for task in tasks.into_iter().chain((0..PRODUCERS.len()).map(Task::Produce)) {
             for worker in self.cluster.workers() {
                 if generation(self) == last && !self.gets_through(worker, task) {
                     self.run_until("what fails a session is dealt with", FAILOVER, |this| generation(this) > last);
@@ -148,6 +145,15 @@ impl Scenario {
                 }
             }
         }
+        if !has_failed_over {
+            self.finish_backfills();
+        }
+    }
+
+    fn finish_backfills(&mut self) {
+        self.release_until("all backfills finish", PATIENCE, |this| {
+            this.cluster.world.audit().latest().is_some_and(|latest| latest.unfinished().next().is_none())
+        });
     }
 
     fn watch_commits(&mut self, time: Duration) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{HighWater, Index, Promise, Report, Snapshot, difference};
-use crate::history::{Call, Outcome, Statement};
+use crate::history::{Call, Event, Goal, Outcome, Statement};
 use crate::model::{Relation, Row, Shape, Tables};
 
 pub struct Replacements<'a> {
@@ -29,6 +29,17 @@ impl<'a> Replacements<'a> {
                 versions.insert(version, (shape, call));
                 in_place.extend((!background).then_some((call.acknowledged(), version)));
             }
+        }
+        // One in the background may give way to the next. But the last is due once all backfills have ended.
+        if let Some((&version, (_, call))) =
+            versions.last_key_value().filter(|(_, (_, call))| call.outcome == Outcome::Ok)
+        {
+            in_place.extend(index.events.iter().filter_map(|event| match *event {
+                Event::Awaited { goal: Goal::Backfills, from, to, reached: true, .. } if call.ended < from => {
+                    Some((to, version))
+                }
+                _ => None,
+            }));
         }
         Self { versions, in_place: in_place.into_iter().collect(), seen: BTreeSet::new(), last: None }
     }

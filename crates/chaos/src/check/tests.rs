@@ -408,6 +408,31 @@ fn a_rollback_is_no_sign_that_commits_have_resumed() {
 fn a_paused_backfill_that_goes_on() {
     assert_breaks([listing(15, VIEW, "backfilling", 140)], &[]);
     assert_breaks([listing(15, VIEW, "backfilling", 150)], &[StaysPaused]);
+    let mut early = listing(14, VIEW, "backfilling", 109);
+    if let Event::Listing { call, .. } = &mut early {
+        (call.began, call.ended) = (Time(call.ended.0 + 1), Time(call.ended.0 + 2));
+    }
+    assert_breaks([early], &[StaysPaused]);
+}
+
+#[test]
+fn a_last_replacement_that_never_comes() {
+    let (goal, from, to) = (Goal::Backfills, second(31), second(32));
+    let ended = || Event::Awaited { goal, what: "backfills".into(), from, to, reached: true };
+    let shows = |version| read_but(33, 33, &[(Relation::Replaced, rows(&[[2, 6, 70, version]]))]);
+    assert_breaks([replace(29, 1, true, Outcome::Ok), ended(), shows(1)], &[]);
+    assert_breaks([replace(29, 1, true, Outcome::Ok), ended(), shows(0)], &[ReplacedWithoutGap]);
+}
+
+#[test]
+fn commits_that_are_slow_to_resume_once_overlapping_faults_have_healed() {
+    let resumed_at = |at| {
+        let kill = Event::Fault { what: "kill".into(), harm: Harm::Kill, at: second(50) };
+        let healed = Event::Healed { what: "restart".into(), at: second(62) };
+        [kill, healed, wrote(at, Statement::Insert { note: 7, copy: false }, Outcome::Ok)]
+    };
+    assert_breaks(resumed_at(71), &[]);
+    assert_breaks(resumed_at(72), &[ResumesPromptly]);
 }
 
 /// Two steps in each system, with a sound read of each kind; and then a read with one thing changed.

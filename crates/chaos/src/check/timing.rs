@@ -31,7 +31,7 @@ pub fn check(index: &Index, report: &mut Report) {
 
 /// Commits have resumed once something sent after the kill is acknowledged.
 fn check_resumption(index: &Index, report: &mut Report) {
-    let (mut sent, mut commits, mut faults) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let (mut sent, mut commits, mut faults, mut heals) = (BTreeMap::new(), Vec::new(), Vec::new(), Vec::new());
     for event in index.events {
         match event {
             Event::Batch { producer, offset, at, .. } => drop(sent.insert((producer, offset), *at)),
@@ -42,24 +42,34 @@ fn check_resumption(index: &Index, report: &mut Report) {
                 commits.push((call.ended, call.began.0 as i64));
             }
             Event::Fault { what, harm, at } => faults.push((what, *harm, *at)),
+            Event::Healed { at, .. } => heals.push(*at),
             _ => {}
         }
     }
     let commits = HighWater::from_iter(commits);
     let mut judged = Vec::new();
-    for (number, (what, harm, at)) in faults.iter().enumerate() {
+    let fault_after = |time| faults.iter().map(|(.., at)| *at).find(|&at| at > time).unwrap_or(Time::NEVER);
+    for (what, harm, at) in &faults {
         if !matches!(harm, Harm::LoneKill | Harm::Kill) {
             continue;
         }
         let (resumed, deadline) = (commits.reached(at.0 as i64), at.plus(RESUME));
-        let next_fault = faults.get(number + 1).map_or(Time::NEVER, |(.., at)| *at);
-        let alone = *harm == Harm::LoneKill && resumed.min(deadline) < next_fault;
-        let took = if resumed == Time::NEVER { f64::INFINITY } else { resumed.seconds_since(*at) };
-        let remark = format!("{at} {took:5.1} s to the next commit{}: {what}", if alone { "" } else { " (not alone)" });
-        if alone {
-            report.observe(Promise::ResumesPromptly, resumed <= deadline, || remark.clone());
-            judged.push(took);
+        let took = |from| if resumed == Time::NEVER { f64::INFINITY } else { resumed.seconds_since(from) };
+        let remark = |how: &str| format!("{at} {:5.1} s to the next commit{how}: {what}", took(*at));
+        if *harm == Harm::LoneKill && resumed.min(deadline) < fault_after(*at) {
+            report.observe(Promise::ResumesPromptly, resumed <= deadline, || remark(""));
+            report.remarks.push(remark(""));
+            judged.push(took(*at));
+            continue;
         }
+        // Faults together may leave no coordinator, or no worker. So their time runs from when all are healed.
+        let is_last = |healed: &&Time| at < *healed && resumed.min(healed.plus(RESUME)) < fault_after(**healed);
+        let Some(&healed) = heals.iter().filter(|&&healed| healed < resumed).find(is_last) else {
+            report.remarks.push(remark(" (not alone)"));
+            continue;
+        };
+        let remark = remark(&format!(" (not alone; {:.1} s after the heal)", took(healed)));
+        report.observe(Promise::ResumesPromptly, resumed <= healed.plus(RESUME), || remark.clone());
         report.remarks.push(remark);
     }
     judged.sort_by(f64::total_cmp);

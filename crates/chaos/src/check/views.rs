@@ -110,7 +110,8 @@ fn check_readiness(view: ViewId, creation: &Creation, sightings: &[Sighting], re
     }
 }
 
-/// A view is paused at most once. Until it is resumed, it has no more rows than its limit allowed before the pause.
+/// A view is paused at most once. Until it is resumed, it has no more rows than its limit allowed before the pause, nor
+/// than any earlier look during the pause has shown.
 fn check_pause(index: &Index, view: ViewId, creation: &Creation, sightings: &[Sighting], report: &mut Report) {
     let (mut paused, mut resumed) = (Time::NEVER, Time::NEVER);
     for (statement, call) in &index.writes {
@@ -122,16 +123,14 @@ fn check_pause(index: &Index, view: ViewId, creation: &Creation, sightings: &[Si
     }
     let Some(rate) = creation.rate_limit else { return };
     let allowed = (paused.seconds_since(creation.call.began) + 1.0) * rate as f64;
-    for Sighting { call, listed, .. } in sightings.iter().filter(|it| paused < it.call.began && it.call.ended < resumed)
-    {
-        if let Some(rows) = listed.and_then(|listed| listed.rows_scanned) {
-            report.observe(Promise::StaysPaused, rows as f64 <= allowed, || {
-                format!(
-                    "{view}, created {} at {rate} rows a second and paused at {paused}: {rows} in {call}",
-                    creation.call
-                )
-            });
-        }
+    let during = sightings.iter().filter(|it| paused < it.call.began && it.call.ended < resumed);
+    let counts = Vec::from_iter(during.filter_map(|it| Some((it.call, it.listed?.rows_scanned?))));
+    for &(call, rows) in &counts {
+        let least = counts.iter().filter(|(earlier, _)| earlier.ended < call.began).map(|(_, rows)| *rows).min();
+        report.observe(Promise::StaysPaused, rows as f64 <= allowed && rows <= least.unwrap_or(rows), || {
+            let created = format!("{view}, created {} at {rate} rows a second", creation.call);
+            format!("{created} and paused at {paused}: {least:?} earlier, and {rows} in {call}")
+        });
     }
 }
 

@@ -233,8 +233,15 @@ impl Load {
                 unfinished = Some(listed.into_iter().filter(|row| row.state != "ready").collect());
             }
         }
-        let reached = unfinished.as_ref().is_some_and(Vec::is_empty);
-        self.awaited(Goal::Backfills, format!("the last backfills; unfinished: {unfinished:?}"), from, reached);
+        let mut is_replaced = false;
+        while !is_replaced && Instant::now() < deadline {
+            sleep(RETRY).await;
+            let mut session = Session::new(self, &self.any_worker(&mut self.rng()));
+            let sql = "SELECT name FROM seamline.views WHERE name LIKE 'replaced%' AND state <> 'ready'";
+            is_replaced = session.connect().await && session.query(sql).await.is_ok_and(|rows| rows.is_empty());
+        }
+        let what = format!("the last backfills; unfinished: {unfinished:?}; the last replacement done: {is_replaced}");
+        self.awaited(Goal::Backfills, what, from, is_replaced && unfinished.as_ref().is_some_and(Vec::is_empty));
         for worker in self.workers() {
             let from = self.history.now();
             let reached = reader::everything(self, &worker, Instant::now() + patience).await;
