@@ -202,6 +202,14 @@
 - **Cause.** A bare name was looked up in `public` before `pg_catalog`. PostgreSQL has it the other way round.
 - **Fix.** A query now does too. Test: `test_a_new_table_does_not_hide_the_catalog_from_a_view`.
 
+## A Kafka table skipped the start of a topic that was made anew
+
+- **Symptom.** If a topic was deleted, made anew and filled past the committed offsets, the table went on from those, and said nothing.
+  With Tansu, the deletion also crashed the workers that saw it.
+- **Found by** asking what should follow once that crash was mended.
+- **Cause.** An offset was taken to belong to a topic's name. The crash was librdkafka's.
+- **Fix.** A table is bound to its topic's id ([sources](sources.md#a-deleted-topic)). Test: `test_a_topic_that_is_deleted_and_made_anew_stops_its_table`.
+
 ## Streams waited for ever beside a view of `now()`
 
 - **Found by** 10 of 21,000 new seeds, such as 204757, in which producers never finished.

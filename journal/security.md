@@ -12,7 +12,14 @@
 | Each node has a built-in admin, from a flag. | Two homes for accounts, and a worker started without the flag is open. |
 
 **Chosen:** the second, and a flag that ends the race. A worker with `--admin-password-file` lets nobody in until it has put that
-admin in the catalog, by an ordinary command. The price: a secret alone leaves clients unchecked. Nodes warn of that.
+admin in the catalog, by an ordinary command. The price: a secret alone leaves clients unchecked. At first nodes only warned of that,
+in a log that nobody reads. Now such a node also turns away addresses outside the private ranges, and warns each SQL session.
+
+## The passwords of sources
+
+A node has to present them, so they can't be hashed. They lay in the catalog in the clear, for anyone with a copy of the bucket. Now they
+are encrypted under a key derived from the cluster's secret, the one thing that all nodes have and the store doesn't. The price is that
+the secret can no longer be changed for free, so only settings that hold a password are encrypted, and a wrong secret stops nothing for good.
 
 ## Checking each statement
 

@@ -58,10 +58,26 @@ rounds that only such epochs pay for (`dataflow/write/replay`).
   SQL's own parsers a column at a time, and that already gives 330,000 messages a second a core. Comparing it with
   `serde_json` on mutated input found one difference: we took a form feed for a space.
 - OpenSSL and librdkafka are built from source, so that no system library is needed. That takes 6 processor-minutes.
-- Tansu 0.6 could not test TLS (it refuses `--cert` beside `--key`), nor SASL (with `--authentication`, no first user can be
-  made), nor a topic that grows. Deleting and remaking a topic instead **killed the workers that read it**: librdkafka 2.16 looks
-  up a null topic name when a fetch's answer names a new leader without a topic id. No setting avoids it. It remains, and the
-  test's proxy keeps to an older version of the request.
+- Tansu 0.6 could not test TLS (it refuses `--cert` beside `--key`), nor a topic that grows, nor SASL: a user that is made on an S3 store
+  is unknown after a restart with `--authentication`. So a proxy in the tests plays those parts, with `scramp` for SCRAM.
+
+## A deleted topic
+
+Deleting a topic on Tansu **killed the workers that read it**. Its answer to a fetch names a new leader without a topic id, and
+librdkafka 2.16 then looks up a null name.
+
+| option | why not |
+| --- | --- |
+| another release | there is no newer one; the newest without these hints that Rust's crate has is 2.3, of 2023 |
+| a setting | only `api.version.request=false` keeps to an older fetch, which is then too old for `read_committed` |
+| a patched copy | all of librdkafka in our tree, for one line |
+
+Chosen: the linker replaces the one function that applies the hints (`--wrap`), with one that ignores them. Leaders are then found as they
+were before there were hints, and a test moves them about. If a release renames that function, the test that deletes a topic crashes again.
+
+The crash had hidden something worse. In a topic that was made anew and had grown past the old offsets, a table **went on without a word**,
+and skipped the first messages. Now a table is bound to its topic's id, in the catalog. Looking once a second would let a second of the
+wrong messages commit, so batches wait until a broker has named the id again. Those that wait together share the question.
 
 ## Can the checks fail?
 

@@ -178,6 +178,31 @@ def test_a_transaction_of_many_epochs_is_in_one_commit(launch, upstream):
     assert max(later - earlier for earlier, later in zip(epochs, epochs[1:])) > 4
 
 
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
+def test_nobody_sees_part_of_a_large_transaction_though_a_worker_goes_in_its_middle(launch, upstream, how):
+    cluster, rows = launch(commit_every=1, memory="256MiB"), 1_000_000
+    mirror(cluster, upstream, "a", "id int PRIMARY KEY, note text")
+    cluster.sql("CREATE TABLE other (n int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM a")
+    with cluster.connect() as connection:
+        since = next(row[0] for row in connection.cursor().stream("SUBSCRIBE v") if not row[1])
+    upstream.sql(f"INSERT INTO a SELECT i, repeat(md5(i::text), 6) FROM generate_series(1, {rows}) i")
+    until(lambda: cluster.logged("commits wait for a large transaction"), "it is being applied")
+    cluster.stop(cluster.workers[2], how)
+
+    def is_there():
+        with contextlib.suppress(psycopg.errors.StatementCompletionUnknown):
+            patiently(cluster.sql, "INSERT INTO other VALUES (1)")
+        [counts] = patiently(cluster.sql, "SELECT (SELECT count(*) FROM a) AS a, n FROM v")
+        assert counts in [(0, 0), (rows, rows)]
+        return counts.a
+
+    until(is_there, "it has come")
+    with cluster.connect() as connection:
+        added = (row[2] for row in connection.cursor().stream(f"SUBSCRIBE v SINCE {since}") if row[1] > 0)
+        assert next(added) == rows
+        added.close()
+
+
 def test_unchanged_large_values_and_truncation(cluster, upstream):
     filling = f"INSERT INTO t SELECT k, 0, {BIG.format('k')}, {BIG.format('-k')} FROM generate_series(1, 50) k"
     mirror(cluster, upstream, "t", "id int PRIMARY KEY, n int, a text NOT NULL, b text", filling)
@@ -346,3 +371,28 @@ def test_what_is_refused_and_that_the_password_shows_nowhere(launch, upstream, t
     shown = str(cluster.sql("SELECT * FROM seamline.sources") + cluster.sql("SHOW CREATE TABLE t"))
     assert shown.count("postgresql://app@") == 2 and "hunter2" not in shown
     assert cluster.logged("hunter2") == []
+
+
+def test_the_password_is_stored_only_under_the_clusters_secret(launch, upstream, tmp_path):
+    ours, other = Keys(tmp_path).secret, Keys(tmp_path / "other").secret
+    cluster = launch(secret_file=ours)
+
+    def restart(secret):
+        cluster.kill()
+        assert cluster.files_with("postgresql://app@") and not cluster.files_with("hunter2")
+        cluster.flags["secret_file"] = secret
+        cluster.start()
+        upstream.sql("INSERT INTO t SELECT max(id) + 1 FROM t")
+
+    mirror(cluster, upstream, "t", "id int PRIMARY KEY", "INSERT INTO t VALUES (1)")
+    restart(other)
+    assert "encrypted under a secret that this node doesn't have" in patiently(await_error, cluster, "t", "down")
+    assert cluster.sql("SELECT * FROM t") == [(1,)]
+    restart(ours)
+    agree(cluster, upstream, "SELECT * FROM t")
+
+    # To change the secret for good, any new table gives the password again.
+    restart(other)
+    patiently(await_error, cluster, "t", "down")
+    cluster.sql(f"CREATE TABLE again {upstream.source('t')}", "DROP TABLE again")
+    agree(cluster, upstream, "SELECT * FROM t")

@@ -3,6 +3,7 @@
 import datetime
 import json
 import signal
+import ssl
 from decimal import Decimal
 
 import pytest
@@ -184,6 +185,46 @@ def test_new_partitions_are_noticed(cluster, tmp_path):
         await_offsets(cluster, {f"t/{partition}": 0 for partition in range(7)})
 
 
+@pytest.mark.parametrize("unseen", [False, True])
+def test_a_topic_that_is_deleted_and_made_anew_stops_its_table(cluster, tansu, unseen):
+    """The new topic is the longer, so the old offsets would fit it."""
+    tansu.create("t", 3)
+    cluster.sql(f"CREATE TABLE t (n int) {tansu.source('t')}")
+    for partition in range(3):
+        tansu.send("t", [{"n": 1}], partition)
+    await_offsets(cluster, {f"t/{partition}": 0 for partition in range(3)})
+
+    if unseen:
+        cluster.kill()
+    tansu.delete("t")
+    if not unseen:
+        assert "Unknown topic" in await_state(cluster, "down")
+        assert cluster.value("SELECT sum(n) FROM t") == 3
+    tansu.create("t", 3)
+    for partition in range(3):
+        tansu.send("t", [{"n": 10}] * 5, partition)
+    if unseen:
+        cluster.start()
+
+    assert "deleted and made anew" in patiently(await_state, cluster, "stopped")
+    assert offsets(cluster) == {f"t/{partition}": 0 for partition in range(3)}
+    with refused("55000", "deleted and made anew"):
+        cluster.sql("SELECT * FROM t")
+    cluster.sql("DROP TABLE t", f"CREATE TABLE t (n int) {tansu.source('t')}")
+    until(lambda: cluster.value("SELECT sum(n) FROM t") == 150, "a new table has the new topic")
+
+
+def test_partitions_are_followed_to_new_leaders(cluster, mock):
+    mock.create("t", 4)
+    cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
+    for n in range(6):
+        for partition in range(4):
+            mock.lead("t", partition, (n + partition) % 3 + 1)
+            mock.send("t", [{"n": n}], partition)
+        await_offsets(cluster, {f"t/{partition}": n for partition in range(4)})
+    assert cluster.sql("SELECT n, count(*) FROM t GROUP BY n ORDER BY n") == [(n, 4) for n in range(6)]
+
+
 def test_messages_that_the_broker_deleted_unread_are_accounted_for(cluster, mock):
     cluster.sql(f"CREATE TABLE t (n int) {mock.source('t')}")
     mock.send("t", [{"n": 0}])
@@ -200,12 +241,15 @@ def test_messages_that_the_broker_deleted_unread_are_accounted_for(cluster, mock
     assert f"deleted the offsets 1 to {first - 1} " in cluster.value("SELECT reason FROM t_rejected")
 
 
-def test_tls_and_sasl_with_secrets_that_show_nowhere(launch, tmp_path):
-    cluster, keys = launch(environment={"SEAMLINE_LOG": "info,seamline=trace"}), Keys(tmp_path)
+@pytest.mark.parametrize("mechanism", ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"])
+def test_tls_and_sasl_with_secrets_that_show_nowhere(launch, tmp_path, mechanism):
+    keys = Keys(tmp_path)
+    cluster = launch(environment={"SEAMLINE_LOG": "info,seamline=trace"}, secret_file=keys.secret)
     with Front(keys, "reader", "hunter2") as front, Tansu(tmp_path, front) as tansu:
         tansu.create("t", 1)
         tansu.send("t", [{"n": 1}])
-        login = {"security_protocol": "sasl_ssl", "sasl_username": "reader", "sasl_password": "hunter2"}
+        sasl = {"sasl_mechanism": mechanism, "sasl_username": "reader", "sasl_password": "hunter2"}
+        login = sasl | {"security_protocol": "sasl_ssl"}
         trusting = login | {"ssl_ca": keys.ca.read_text()}
         tables = {"good": trusting, "wrong": trusting | {"sasl_password": "hunter22"}, "wary": login}
         for name, options in tables.items():
@@ -217,7 +261,28 @@ def test_tls_and_sasl_with_secrets_that_show_nowhere(launch, tmp_path):
             until(lambda: words in (cluster.value(query) or ""), f"{name} is down")
             assert cluster.sql(f"SELECT * FROM {name}") == []
         assert "hunter2" not in str(cluster.sql("SELECT * FROM seamline.sources") + cluster.sql("SHOW CREATE TABLE good"))
-        assert cluster.logged("hunter2") == []
+        cluster.kill()
+        assert cluster.files_with("sasl_password") and not cluster.files_with("hunter2")
+        cluster.start()
+        tansu.send("t", [{"n": 2}])
+        until(lambda: patiently(cluster.value, "SELECT sum(n) FROM good") == 3, "the password has been decrypted")
+
+
+def test_a_broker_that_wants_the_clients_certificate(cluster, tmp_path):
+    keys = Keys(tmp_path)
+    with Front(keys, "u", "p") as front, Tansu(tmp_path, front) as tansu:
+        tansu.create("t", 1)
+        tansu.send("t", [{"n": 1}])
+        front.context.load_verify_locations(keys.ca)
+        front.context.verify_mode = ssl.CERT_REQUIRED
+        login = {"security_protocol": "sasl_ssl", "sasl_username": "u", "sasl_password": "p"}
+        login["ssl_ca"] = keys.ca.read_text()
+        cluster.sql(f"CREATE TABLE without (n int) {tansu.source('t', **login)}")
+        await_state(cluster, "down")
+        certified = login | {"ssl_certificate": keys.cert.read_text(), "ssl_key": keys.key.read_text()}
+        cluster.sql(f"CREATE TABLE t (n int) {tansu.source('t', **certified)}")
+        until(lambda: cluster.sql("SELECT * FROM t") == [(1,)], "the message has come")
+        assert cluster.sql("SELECT * FROM without") == []
 
 
 def test_options_that_are_refused(cluster):

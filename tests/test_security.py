@@ -18,6 +18,7 @@ from harness import Cluster, refused, until
 from harness.bucket import free_ports
 from harness.cluster import BINARY
 from harness.keys import Keys
+from harness.postgres import program
 from harness.processes import spawn
 from pyarrow import flight
 
@@ -313,6 +314,18 @@ def test_a_node_doesnt_start_unsafely(keys, tmp_path):
 
 def test_a_secret_alone_asks_nothing_of_clients(launch, keys):
     assert launch(workers=2, secret_file=keys.secret).sql("CREATE TABLE t (id int)", "SELECT * FROM t") == []
+
+
+def test_beyond_loopback_an_open_cluster_warns_each_session_until_it_has_a_user(launch, keys):
+    def greeting(cluster):
+        argv = [program("psql"), "--no-psqlrc", cluster.workers[0].sql, "-c", "SELECT 1"]
+        return subprocess.run(argv, capture_output=True, text=True, check=True, env=os.environ | {"PGPASSWORD": "p"}).stderr
+
+    assert greeting(launch(workers=1, secret_file=keys.secret)) == ""
+    cluster = launch(workers=1, secret_file=keys.secret, listen="0.0.0.0", advertise="127.0.0.1")
+    assert "WARNING:  this cluster has no users" in greeting(cluster)
+    cluster.sql("CREATE USER seamline PASSWORD 'p' ROLE admin")
+    assert greeting(cluster) == ""
 
 
 def test_sql_reaches_no_files_and_has_limits(launch, tmp_path):

@@ -94,6 +94,10 @@ class Cluster:
     def logged(self, text):
         return [line for log in self._logs() for line in log.read_text().splitlines() if text in line]
 
+    def files_with(self, text):
+        """Those of the store and of the nodes' own folders. The cluster must be down."""
+        return [file for file in self.folder.rglob("*") if file.is_file() and text.encode() in file.read_bytes()]
+
     def log_tails(self):
         return [(str(log), "\n".join(log.read_text().splitlines()[-40:])) for log in self._logs()]
 

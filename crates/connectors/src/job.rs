@@ -17,6 +17,8 @@ use seamline_core::ipc::batch_of;
 use seamline_core::source::SourceState;
 use seamline_core::{Error, RelationId, Result, SqlState};
 
+use crate::vault::Vault;
+
 /// Upstream can't be reached, or won't serve. That may pass.
 pub const DOWN: SqlState = SqlState::new("08006");
 
@@ -25,13 +27,14 @@ pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One source's work on one worker, in one generation.
 pub struct Job {
     pub inlet: Arc<dyn Inlet>,
+    pub vault: Vault,
     last: Mutex<Option<Shared<Acknowledgement>>>,
     troubles: Mutex<BTreeMap<RelationId, String>>,
 }
 
 impl Job {
-    pub fn new(inlet: Arc<dyn Inlet>) -> Self {
-        Self { inlet, last: Mutex::default(), troubles: Mutex::default() }
+    pub fn new(inlet: Arc<dyn Inlet>, vault: Vault) -> Self {
+        Self { inlet, vault, last: Mutex::default(), troubles: Mutex::default() }
     }
 
     pub async fn admit(&self, batch: Batch) -> Result<Shared<Acknowledgement>> {

@@ -15,6 +15,7 @@ mod rows;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod vault;
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
@@ -23,12 +24,13 @@ use seamline_core::source::Secret;
 pub use self::options::Defined;
 use self::options::Options;
 pub use self::supervisor::run;
+pub use self::vault::Vault;
 
 /// Gives a table the source that its options describe. It asks upstream questions, and changes nothing there.
-pub async fn define(table: Relation, options: Vec<(String, Secret)>) -> Result<Defined> {
+pub async fn define(table: Relation, options: Vec<(String, Secret)>, vault: &Vault) -> Result<Defined> {
     let mut options = Options::new(options)?;
     match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
-        Some(kafka::CONNECTOR) => kafka::define(table, options).await,
-        _ => postgres::define(table, options).await,
+        Some(kafka::CONNECTOR) => kafka::define(table, options, vault).await,
+        _ => postgres::define(table, options, vault).await,
     }
 }

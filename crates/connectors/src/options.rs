@@ -7,8 +7,6 @@ use std::fmt::Display;
 use seamline_core::catalog::Relation;
 use seamline_core::source::{Secret, Slot, Source, SourceState};
 use seamline_core::{Error, Result, SqlState};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 /// What is shown in place of a secret.
 const MASK: &str = "********";
@@ -75,25 +73,21 @@ impl Options {
         self.text(name).map(chosen).transpose()
     }
 
+    /// Whether any [`Self::secret`] was given.
+    pub fn has_secrets(&self) -> bool {
+        self.shown.iter().any(|(_, value)| value == MASK)
+    }
+
     /// Refuses whatever has not been taken.
     pub fn no_more(&self) -> Result<()> {
         let unknown = |name| invalid(format!("there is no option \"{name}\"; there are: {}", self.known.join(", ")));
         self.given.keys().next().map_or(Ok(()), |name| Err(unknown(name)))
     }
 
-    pub fn into_source(self, connector: &str, settings: &impl Serialize, slot: Option<String>) -> Box<Source> {
+    pub fn into_source(self, connector: &str, settings: Secret, slot: Option<String>) -> Box<Source> {
         let state = if slot.is_some() { SourceState::Copying } else { SourceState::Ready };
-        Box::new(Source { connector: connector.into(), options: self.shown, settings: seal(settings), slot, state })
+        Box::new(Source { connector: connector.into(), options: self.shown, settings, slot, state })
     }
-}
-
-/// Settings, as the catalog keeps them.
-pub fn seal(settings: &impl Serialize) -> Secret {
-    Secret(serde_json::to_string(settings).expect("plain data"))
-}
-
-pub fn unseal<T: DeserializeOwned>(settings: &Secret) -> Result<T> {
-    serde_json::from_str(&settings.0).map_err(|_| SqlState::CORRUPT.error("the source's settings can't be read"))
 }
 
 pub fn missing(name: &str) -> Error {

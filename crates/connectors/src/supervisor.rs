@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::job::Job;
+use crate::vault::Vault;
 use crate::{kafka, postgres};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -26,17 +27,17 @@ enum Work {
 }
 
 /// Runs a worker's connectors, in one generation after another. Large transactions wait in files under `scratch`.
-pub async fn run(inlets: impl Stream<Item = Arc<dyn Inlet>>, scratch: PathBuf) {
+pub async fn run(inlets: impl Stream<Item = Arc<dyn Inlet>>, vault: Vault, scratch: PathBuf) {
     let mut inlets = pin!(inlets);
     while let Some(inlet) = inlets.next().await {
         tokio::select! {
             () = inlet.ended() => {}
-            () = supervise(&inlet, &scratch) => {}
+            () = supervise(&inlet, &vault, &scratch) => {}
         }
     }
 }
 
-async fn supervise(inlet: &Arc<dyn Inlet>, scratch: &Path) {
+async fn supervise(inlet: &Arc<dyn Inlet>, vault: &Vault, scratch: &Path) {
     let mut jobs = BTreeMap::new();
     loop {
         let Ok((epoch, catalog)) = inlet.snapshot().await.map(|it| (it.epoch(), it.catalog().clone())) else {
@@ -47,7 +48,7 @@ async fn supervise(inlet: &Arc<dyn Inlet>, scratch: &Path) {
         jobs.retain(|work, _| wanted.contains(work));
         for work in wanted {
             jobs.entry(work.clone()).or_insert_with(|| {
-                let job = Job::new(inlet.clone());
+                let job = Job::new(inlet.clone(), vault.clone());
                 AbortOnDropHandle::new(match work {
                     Work::Topic(table) => tokio::spawn(kafka::run(job, table)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),

@@ -36,8 +36,17 @@ pub enum SourceState {
     Copying,
     /// Readable.
     Ready,
+    /// Readable, and its offsets are places in the topic that has this id.
+    Bound(String),
     /// It can't follow upstream any more, for this reason. Neither it nor its views can be read.
     Stopped(String),
+}
+
+impl SourceState {
+    /// Whether its table can be read.
+    pub fn is_ready(&self) -> bool {
+        matches!(self, Self::Ready | Self::Bound(_))
+    }
 }
 
 /// A place in a database's log, which all tables of that database share. It stays in the catalog after the last of

@@ -51,7 +51,7 @@ impl Door {
     fn to<F: Future<Output: Send> + Send + 'static>(serve: impl FnOnce(Port) -> F) -> Self {
         let (door, arrivals) = Self::new();
         let connections = arrivals.map(|socket| Ok(Box::new(socket) as Box<dyn Socket>)).boxed();
-        tokio::spawn(serve(Port { connections, tls: None }));
+        tokio::spawn(serve(Port { connections, tls: None, is_exposed: false }));
         door
     }
 
@@ -111,7 +111,7 @@ impl Rig {
             Worker::start(name.into(), Addresses { peer: name.into(), ..Addresses::default() }, host, environment(name))
         });
         worker.serving().await;
-        let gateway = Gateway::new(Arc::new(worker.clone()), runtime, None, MEMORY_BYTES);
+        let gateway = Gateway::new(Arc::new(worker.clone()), runtime, None, Default::default(), MEMORY_BYTES);
         Self {
             sql: Door::to(|port| serve_sql(port, gateway.clone())),
             flight: Door::to(|port| serve_flight(port, gateway.clone())),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use seamline_connectors::Vault;
 use seamline_core::cluster::Cluster;
 use tokio::runtime::Handle;
 
@@ -12,6 +13,7 @@ pub struct Gateway {
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) queries: Handle,
     pub(crate) gate: Gate,
+    pub(crate) vault: Vault,
     pub(crate) memory_bytes: u64,
 }
 
@@ -24,8 +26,9 @@ impl Gateway {
         cluster: Arc<dyn Cluster>,
         queries: Handle,
         admin_password: Option<String>,
+        vault: Vault,
         memory_bytes: u64,
     ) -> Arc<Self> {
-        Arc::new(Self { gate: Gate::new(cluster.clone(), admin_password), cluster, queries, memory_bytes })
+        Arc::new(Self { gate: Gate::new(cluster.clone(), admin_password), cluster, queries, vault, memory_bytes })
     }
 }

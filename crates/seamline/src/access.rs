@@ -31,14 +31,14 @@ pub struct Access {
     /// The host that others should dial [default: the address listened on, or else this machine's name]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
-    /// A file with a secret that all nodes share, and prove to each other
+    /// A file with a secret that all nodes share, and prove to each other. The passwords of sources are encrypted under it
     #[arg(long, value_name = "FILE", conflicts_with = "insecure")]
     secret_file: Option<PathBuf>,
     /// Listen beyond loopback without a secret
     #[arg(long)]
     insecure: bool,
     /// A file with the password that the user `seamline` is given, as an admin, whenever a worker starts. Without
-    /// this, clients need no password until the first CREATE USER
+    /// this, clients need no password until the first CREATE USER, and must be on a private network
     #[arg(long, value_name = "FILE")]
     admin_password_file: Option<PathBuf>,
     /// This node's certificate chain, in PEM. With it, all four ports take TLS only
@@ -74,18 +74,31 @@ impl Access {
         Ok(Keys { secret, admin_password, tls: self.tls()? })
     }
 
+    /// Whether it is meant to be safe beyond loopback, and yet may let clients in without a password.
+    pub fn is_exposed(&self, keys: &Keys) -> bool {
+        self.must_be_safe() && keys.admin_password.is_none()
+    }
+
+    fn must_be_safe(&self) -> bool {
+        !self.listen.is_loopback() && !self.insecure
+    }
+
     /// What a node that is meant to be safe beyond loopback still leaves open.
     pub fn weaknesses(&self, keys: &Keys) -> Vec<&'static str> {
         let weaknesses = [
             (
                 keys.admin_password.is_none(),
-                "without --admin-password-file, any client is an admin until there is a user",
+                "without --admin-password-file, only clients on private networks are let in, and each is an admin until \
+                 there is a user",
             ),
             (keys.tls.is_none(), "without --tls-cert, rows and some passwords cross the network in the clear"),
             (keys.secret.len() < GOOD_SECRET_BYTES, "the secret is short: make one with `openssl rand -hex 32`"),
         ];
-        let matter = !self.listen.is_loopback() && !self.insecure;
-        weaknesses.into_iter().filter(|(is_so, _)| matter && *is_so).map(|(_, weakness)| weakness).collect()
+        weaknesses
+            .into_iter()
+            .filter(|(is_so, _)| self.must_be_safe() && *is_so)
+            .map(|(_, weakness)| weakness)
+            .collect()
     }
 
     fn tls(&self) -> Result<Option<Tls>> {

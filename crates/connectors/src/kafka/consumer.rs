@@ -1,8 +1,12 @@
 //! librdkafka, on threads of its own, as its calls block. One reads and decodes; another watches the topic, and tells
 //! the consumer group what has been committed.
+//!
+//! If a topic is deleted and made anew, librdkafka goes on in the new one from the old one's offsets, without a word. So
+//! a consumer is for one topic id, and what it has read is passed on only once the brokers have named that id again.
 
 use std::collections::BTreeSet;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::iter::once;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, TryRecvError, channel, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,21 +19,34 @@ use seamline_core::{Error, Result};
 use tokio::sync::mpsc;
 
 use super::decode::{Decoder, Message, Offsets};
+use super::native::topic_id;
 use super::settings::Settings;
-use crate::job::DOWN;
+use crate::job::{DOWN, panicked};
 
 const BATCH_BYTES: usize = 2 << 20;
 const BATCH_TIME: Duration = Duration::from_millis(50);
+/// Those that come while the brokers are asked for the id share the next question.
+const UNCONFIRMED_BATCHES: usize = 4;
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What the threads have to say.
 pub enum News {
+    /// The topic's id, if it has one. It comes before any batch.
+    Found(Option<String>),
     Batch(Batch, Offsets),
     /// Why the topic can't be read, or that it can.
     Trouble(Option<Error>),
     /// The topic is not the one that the offsets were taken from.
     Replaced(String),
+}
+
+/// What the brokers say of the topic.
+struct Survey {
+    partitions: i32,
+    /// That of any partition.
+    leader: i32,
+    trouble: Option<Error>,
 }
 
 /// Keeps librdkafka's last complaint, which says more than its error codes.
@@ -65,15 +82,26 @@ impl Consumer {
         Ok(Self { client, settings })
     }
 
-    /// How many partitions the topic has, and whether any of them is in trouble.
-    fn survey(&self) -> Result<(i32, Option<Error>)> {
+    fn survey(&self) -> Result<Survey> {
         let topic = &self.settings.topic;
         let metadata = self.client.fetch_metadata(Some(topic), PATIENCE).map_err(|error| self.down(error))?;
-        let trouble = |code: Code| DOWN.error(format!("topic \"{topic}\": {code}"));
+        let trouble = |code| self.trouble(code);
         let found = metadata.topics().first().ok_or_else(|| trouble(Code::UnknownTopic))?;
         found.error().map_or(Ok(()), |code| Err(trouble(code.into())))?;
-        let is_leaderless = found.partitions().iter().any(|partition| partition.leader() < 0);
-        Ok((found.partitions().len() as i32, is_leaderless.then(|| trouble(Code::LeaderNotAvailable))))
+        let leaders = || found.partitions().iter().map(|partition| partition.leader());
+        Ok(Survey {
+            partitions: found.partitions().len() as i32,
+            leader: leaders().find(|&leader| leader >= 0).ok_or_else(|| trouble(Code::LeaderNotAvailable))?,
+            trouble: leaders().any(|leader| leader < 0).then(|| trouble(Code::LeaderNotAvailable)),
+        })
+    }
+
+    fn trouble(&self, code: Code) -> Error {
+        DOWN.error(format!("topic \"{}\": {code}", self.settings.topic))
+    }
+
+    fn id(&self, broker: i32) -> Result<Option<String>> {
+        topic_id(self.client.client(), &self.settings.topic, broker, PATIENCE).map_err(|code| self.trouble(code))
     }
 
     /// Why the topic can't be read now, if it can't.
@@ -99,11 +127,12 @@ impl Consumer {
         news: mpsc::Sender<News>,
         committed: Receiver<Offsets>,
     ) -> Result<()> {
-        let (counted, counts) = channel();
-        let (to_tell, watcher_news) = (offsets.clone(), news.clone());
+        let ((counted, counts), (read, unconfirmed)) = (channel(), sync_channel(UNCONFIRMED_BATCHES));
+        let to_tell = offsets.clone();
         std::thread::scope(|scope| {
-            scope.spawn(move || self.watch(to_tell, committed, counted, watcher_news));
-            self.read(own, offsets, decoder, news, counts)
+            let watching = scope.spawn(move || self.watch(to_tell, committed, counted, unconfirmed, news));
+            let reading = self.read(own, offsets, decoder, read, counts);
+            watching.join().map_err(|_| panicked())?.and(reading)
         })
     }
 
@@ -112,26 +141,44 @@ impl Consumer {
         mut to_tell: Offsets,
         committed: Receiver<Offsets>,
         counted: Sender<i32>,
+        unconfirmed: Receiver<News>,
         news: mpsc::Sender<News>,
-    ) -> Option<()> {
-        loop {
-            let (partitions, trouble) = self.survey().unwrap_or_else(|error| (0, Some(error)));
-            counted.send(partitions).ok()?;
+    ) -> Result<()> {
+        let (mut known, mut broker) = (None, 0);
+        let mut confirm = |id: Option<String>| match known.replace(id.clone()) {
+            None => news.blocking_send(News::Found(id)).or(Ok(())),
+            Some(before) if before == id => Ok(()),
+            Some(_) => Err(DOWN.error(format!("topic \"{}\" has another id now", self.settings.topic))),
+        };
+        while !news.is_closed() {
+            let trouble = match self.survey().and_then(|survey| Ok((self.id(survey.leader)?, survey))) {
+                Ok((id, Survey { partitions, leader, trouble })) => {
+                    confirm(id)?;
+                    broker = leader;
+                    let _ = counted.send(partitions);
+                    trouble
+                }
+                Err(error) => Some(error),
+            };
+            to_tell.extend(committed.try_iter().flatten());
             if trouble.is_none() {
                 *self.client.context().0.lock() = None;
                 // The group is only for those who watch it, so if this fails, the next round will do.
                 let _ = self.client.commit(&self.list(to_tell.keys().copied(), &to_tell), CommitMode::Async);
             }
-            news.blocking_send(News::Trouble(trouble)).ok()?;
+            let _ = news.blocking_send(News::Trouble(trouble));
             let next = Instant::now() + WATCH_EVERY;
-            loop {
-                match committed.recv_timeout(next.saturating_duration_since(Instant::now())) {
-                    Ok(offsets) => to_tell.extend(offsets),
+            while let Some(left) = next.checked_duration_since(Instant::now()) {
+                let read = match unconfirmed.recv_timeout(left) {
+                    Ok(first) => Vec::from_iter(once(first).chain(unconfirmed.try_iter().take(UNCONFIRMED_BATCHES))),
                     Err(RecvTimeoutError::Timeout) => break,
-                    Err(RecvTimeoutError::Disconnected) => return None,
-                }
+                    Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                };
+                confirm(self.id(broker)?)?;
+                read.into_iter().for_each(|it| drop(news.blocking_send(it)));
             }
         }
+        Ok(())
     }
 
     fn read(
@@ -139,12 +186,15 @@ impl Consumer {
         own: impl Fn(i32) -> bool,
         mut offsets: Offsets,
         mut decoder: Decoder,
-        news: mpsc::Sender<News>,
+        news: SyncSender<News>,
         counts: Receiver<i32>,
     ) -> Result<()> {
         let mut assigned = BTreeSet::new();
-        while !news.is_closed() {
-            let count = counts.try_iter().max().unwrap_or(0);
+        loop {
+            let count = match counts.try_recv() {
+                Err(TryRecvError::Disconnected) => return Ok(()),
+                count => count.unwrap_or(0),
+            };
             let new: Vec<_> = (0..count).filter(|&partition| own(partition) && assigned.insert(partition)).collect();
             if !new.is_empty() {
                 self.client.incremental_assign(&self.list(new, &offsets)).map_err(|error| self.down(error))?;
@@ -152,15 +202,14 @@ impl Consumer {
             let polled = self.poll(&mut decoder, &mut offsets);
             let is_out_of_range = matches!(polled, Err(KafkaError::MessageConsumption(Code::AutoOffsetReset)));
             if is_out_of_range && let Some(reason) = self.find_gaps(&offsets, &mut decoder)? {
-                let _ = news.blocking_send(News::Replaced(reason));
+                let _ = news.send(News::Replaced(reason));
             }
             if let Some((batch, offsets)) = decoder.finish()? {
-                let _ = news.blocking_send(News::Batch(batch, offsets));
+                let _ = news.send(News::Batch(batch, offsets));
             }
             // After an error, librdkafka may go on behind messages that it never delivered.
             polled.map_err(|error| self.down(error))?;
         }
-        Ok(())
     }
 
     fn poll(&self, decoder: &mut Decoder, offsets: &mut Offsets) -> Result<(), KafkaError> {

@@ -2,10 +2,14 @@
 //!
 //! Partitions fall to the workers in turn, with no help from a consumer group, whose rebalances know nothing of
 //! generations. Each partition is a producer in the table's offsets. The group only hears what has been committed.
+//!
+//! Offsets mean nothing in another topic of the same name. So before its first message a table is bound to the topic's
+//! id, and it stops if it finds another.
 
 mod consumer;
 mod decode;
 mod json;
+mod native;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -15,6 +19,8 @@ use std::sync::mpsc::channel;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use seamline_core::catalog::{Kind, Relation};
+use seamline_core::cluster::Snapshot;
+use seamline_core::source::SourceState;
 use seamline_core::{RelationId, Result};
 use seamline_sql::Target;
 use tokio::sync::{mpsc, oneshot};
@@ -25,12 +31,13 @@ use self::consumer::{Consumer, News};
 use self::decode::Decoder;
 use self::settings::{Format, Settings};
 use crate::job::{Job, RETRY_AFTER, contained, offsets, panicked};
-use crate::options::{Defined, Options, invalid, unseal};
+use crate::options::{Defined, Options, invalid};
+use crate::vault::Vault;
 
 pub const CONNECTOR: &str = "kafka";
 
 /// A topic that can't be read yet is no error, as it may be down, or be created later.
-pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined> {
+pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) -> Result<Defined> {
     let settings = Settings::new(&table.name, &mut options)?;
     if table.columns.is_empty() {
         return Err(invalid("a topic has no schema, so the table needs its columns listed"));
@@ -39,7 +46,9 @@ pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined
     } else if table.columns.iter().any(|column| column.default.is_some()) {
         return Err(invalid("a field that a message lacks is NULL, so no column can have a DEFAULT"));
     }
-    table.source = Some(options.into_source(CONNECTOR, &settings, None));
+    // A table without passwords needn't depend on the cluster's secret.
+    let sealed = if options.has_secrets() { vault.seal(&settings) } else { Vault::default().seal(&settings) };
+    table.source = Some(options.into_source(CONNECTOR, sealed, None));
     let (probed, probe) = oneshot::channel();
     // It answers before it drops the consumer, which can take a while.
     spawn_blocking(move || match Consumer::new(settings) {
@@ -64,7 +73,8 @@ pub async fn run(job: Job, table: RelationId) {
 async fn session(job: &Job, table: RelationId) -> Result<()> {
     let snapshot = job.settled().await?;
     let Some(relation) = snapshot.catalog().get(table).cloned() else { return Ok(()) };
-    let settings: Settings = unseal(&relation.source.as_ref().expect("a table with a source").settings)?;
+    let settings: Settings = job.vault.open(&relation.source.as_ref().expect("a table with a source").settings)?;
+    let (mut bound, mut found, topic) = (bound_id(&*snapshot, table), None, settings.topic.clone());
     let inlet = job.inlet.clone();
     // Tables take two ids each, with their rejects.
     let own = move |partition: i32| inlet.is_mine(u64::from(table.0 / 2) + partition as u64);
@@ -83,7 +93,23 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
             biased;
             Some(offsets) = unacknowledged.next() => drop(committed.send(offsets?)),
             news = news.recv() => match news {
+                Some(News::Found(id)) => {
+                    if let Some(bound) = bound.as_ref().filter(|_| id != bound) {
+                        let now = id.as_deref().unwrap_or("none");
+                        let reason = format!("topic \"{topic}\" was deleted and made anew: its id was {bound}, and is {now}");
+                        return job.stop(table, reason).await;
+                    }
+                    found = id;
+                }
                 Some(News::Batch(batch, offsets)) => {
+                    if let (None, Some(id)) = (&bound, &found) {
+                        job.inlet.set_state(table, SourceState::Bound(id.clone())).await?;
+                        // Another worker may have come first, with another id. Then the next session will say so.
+                        bound = bound_id(&*job.inlet.snapshot().await?, table);
+                        if bound != found {
+                            return Ok(());
+                        }
+                    }
                     let acknowledgement = job.admit(batch).await?;
                     unacknowledged.push_back(async move { acknowledgement.await.map(|_| offsets) });
                 }
@@ -92,5 +118,12 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
                 None => return reading.await.map_err(|_| panicked())?,
             },
         }
+    }
+}
+
+fn bound_id(snapshot: &dyn Snapshot, table: RelationId) -> Option<String> {
+    match &snapshot.catalog().get(table)?.source.as_ref()?.state {
+        SourceState::Bound(id) => Some(id.clone()),
+        _ => None,
     }
 }

@@ -31,13 +31,14 @@ use seamline_core::source::Slot;
 use self::connection::{Connection, Purpose, within};
 pub use self::session::run;
 use self::settings::Database;
-use crate::options::{Defined, Options, invalid, seal};
+use crate::options::{Defined, Options, invalid};
+use crate::vault::Vault;
 
 pub const CONNECTOR: &str = "postgres";
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
-pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined> {
+pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) -> Result<Defined> {
     let (database, name) = (Database::new(&mut options)?, options.required("table")?);
     options.no_more()?;
     let look = async {
@@ -63,11 +64,12 @@ pub async fn define(mut table: Relation, mut options: Options) -> Result<Defined
             unless its REPLICA IDENTITY is FULL"
         )
     });
-    table.source =
-        Some(options.into_source(CONNECTOR, &link, Some(format!("seamline_{:016x}", rand::random::<u64>()))));
+    // Only the slot has the password, so that a newer table can give it anew for all.
+    let (link, slot) = (Vault::default().seal(&link), format!("seamline_{:016x}", rand::random::<u64>()));
+    table.source = Some(options.into_source(CONNECTOR, link, Some(slot)));
     Ok(Defined {
         relation: table,
-        slot: Some(Slot { database: database.identity(), settings: seal(&database) }),
+        slot: Some(Slot { database: database.identity(), settings: vault.seal(&database) }),
         notice,
     })
 }

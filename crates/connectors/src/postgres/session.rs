@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::mem::replace;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,7 +22,6 @@ use super::shape::Link;
 use super::slot::Keeper;
 use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
-use crate::options::unseal;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECK_PATIENCE: Duration = Duration::from_secs(10);
@@ -47,11 +47,11 @@ struct Session<'a> {
 }
 
 pub async fn run(job: Job, slot: String, scratch: PathBuf) {
-    let mut tables = BTreeSet::new();
+    let (mut tables, mut has_warned) = (BTreeSet::new(), false);
     loop {
         let Err(error) = contained(session(&job, &slot, &scratch, &mut tables)).await else { continue };
-        if tables.is_empty() {
-            tracing::debug!(slot, "a slot can't be dropped yet: {error}");
+        if tables.is_empty() && !replace(&mut has_warned, true) {
+            tracing::warn!(slot, "a slot can't be dropped yet, and keeps its database's log: {error}");
         }
         tables.iter().for_each(|&table| job.report(table, Some(&error)));
         sleep(RETRY_AFTER).await;
@@ -63,7 +63,7 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
     let catalog = job.settled().await?.catalog().clone();
     let Some(settings) = catalog.slots().get(slot).map(|slot| &slot.settings) else { return pending().await };
     *concerned = followers(&catalog, slot);
-    let database = unseal(settings)?;
+    let database = job.vault.open(settings)?;
     let mut keeper = within(CHECK_PATIENCE, Keeper::take_over(&database, slot)).await?;
 
     let session = Session::new(job, slot, database, &*job.inlet.snapshot().await?).await?;
@@ -88,7 +88,7 @@ impl<'a> Session<'a> {
         let mut tables = Vec::new();
         for id in followers(snapshot.catalog(), slot) {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
-            let link = unseal(&relation.source.as_ref().expect("a follower").settings)?;
+            let link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
             let offset = offsets(snapshot, id).await?.get(PRODUCER).copied();
             tables.push(Table { target: Target::new(id, relation), link, offset });
         }

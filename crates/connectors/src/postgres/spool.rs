@@ -66,6 +66,7 @@ impl<'a> Spool<'a> {
         file.flush().await.map_err(failed)?;
         file.seek(SeekFrom::Start(0)).await.map_err(failed)?;
         let release = self.job.inlet.hold_commits().await?;
+        tracing::info!(bytes = self.parts.iter().sum::<usize>(), "commits wait for a large transaction");
         for (number, size) in take(&mut self.parts).into_iter().enumerate() {
             let mut bytes = vec![0; size];
             file.read_exact(&mut bytes).await.map_err(failed)?;

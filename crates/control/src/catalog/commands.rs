@@ -29,7 +29,8 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let source = catalog.get(id).and_then(|table| table.source.as_ref());
             let moves_on = source.is_some_and(|source| match source.state {
                 SourceState::Copying => true,
-                SourceState::Ready => matches!(state, SourceState::Stopped(_)),
+                SourceState::Ready => matches!(state, SourceState::Bound(_) | SourceState::Stopped(_)),
+                SourceState::Bound(_) => matches!(state, SourceState::Stopped(_)),
                 SourceState::Stopped(_) => false,
             });
             Ok((Vec::from_iter(moves_on.then_some(Definition::SetSourceState(id, state))), Outcome::default()))

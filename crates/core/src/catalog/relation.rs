@@ -161,7 +161,7 @@ impl Relation {
     /// Whether it can be read, and backfilled from.
     pub fn is_ready(&self) -> bool {
         self.view().is_none_or(|view| matches!(view.state, ViewState::Ready { .. }))
-            && self.source.as_ref().is_none_or(|source| source.state == SourceState::Ready)
+            && self.source.as_ref().is_none_or(|source| source.state.is_ready())
     }
 
     /// Why it will never be ready, if that is so.

@@ -105,7 +105,7 @@ fn check_ready(catalog: &Catalog, id: RelationId) -> Result<()> {
 
 fn check_source(table: &Relation) -> Result<()> {
     let why = match table.source.as_ref().map(|source| &source.state) {
-        None | Some(SourceState::Ready) => return Ok(()),
+        None | Some(SourceState::Ready | SourceState::Bound(_)) => return Ok(()),
         Some(SourceState::Copying) => "is still being copied from its source; see seamline.sources".to_owned(),
         Some(SourceState::Stopped(reason)) => format!("has stopped following its source: {reason}"),
     };

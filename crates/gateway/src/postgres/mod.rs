@@ -22,17 +22,19 @@ use self::wire::{Failure, Wire, violation};
 use crate::gateway::Gateway;
 use crate::login::Login;
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
-use crate::session::Settings;
+use crate::session::{Notice, Settings, WARNING};
 
 const INVALID_AUTHORIZATION: SqlState = SqlState::new("28000");
+const OPEN: &str = "this cluster has no users, so anyone on its network is an admin: CREATE USER closes it, and so does \
+    starting its workers with --admin-password-file";
 
 /// Serves SQL clients until dropped, which closes their connections.
 pub async fn serve_sql(port: Port, gateway: Arc<Gateway>) -> Infallible {
-    let registry = Arc::new(Registry::default());
-    port.serve("postgresql", |socket, tls| serve(socket, tls, gateway.clone(), registry.clone())).await
+    let (registry, is_exposed) = (Arc::new(Registry::default()), port.is_exposed);
+    port.serve("postgresql", |socket, tls| serve(socket, tls, is_exposed, gateway.clone(), registry.clone())).await
 }
 
-async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>, registry: Arc<Registry>) {
+async fn serve(socket: Box<dyn Socket>, tls: Tls, is_exposed: bool, gateway: Arc<Gateway>, registry: Arc<Registry>) {
     let mut wire = Wire::new(socket);
     let served = async {
         let greeted = timeout(LOGIN_TIMEOUT, async {
@@ -43,6 +45,9 @@ async fn serve(socket: Box<dyn Socket>, tls: Tls, gateway: Arc<Gateway>, registr
         let registration = registry.register()?;
         wire.welcome();
         wire.send(registration.key_data());
+        if is_exposed && matches!(login, Login::Anonymous) {
+            wire.send_notice(Notice { severity: "WARNING", content: WARNING.error(OPEN) });
+        }
         Connection::new(&mut wire, &gateway, login, settings, registration).serve().await
     };
     if let Err(Failure::Fatal(error) | Failure::Statement(error, _)) = served.await {

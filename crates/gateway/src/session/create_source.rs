@@ -30,7 +30,7 @@ impl Session {
             return Ok(());
         }
         let Defined { relation, slot, notice } =
-            interrupt.guard(seamline_connectors::define(relation, options)).await?;
+            interrupt.guard(seamline_connectors::define(relation, options, &self.vault)).await?;
         let is_ready = relation.is_ready();
         let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists };
         // This can't be interrupted: until it returns, there is no id to drop.

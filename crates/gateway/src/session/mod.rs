@@ -17,6 +17,7 @@ mod transaction;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use seamline_connectors::Vault;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
@@ -39,7 +40,7 @@ use crate::guard::{compute, joined};
 use crate::login::Login;
 
 const SUCCESS: SqlState = SqlState::new("00000");
-const WARNING: SqlState = SqlState::new("01000");
+pub const WARNING: SqlState = SqlState::new("01000");
 const IN_FAILED_TRANSACTION: SqlState = SqlState::new("25P02");
 
 /// The value of a statement's parameter, as an array of one row.
@@ -64,6 +65,7 @@ pub struct Notice {
 pub struct Session {
     cluster: Arc<dyn Cluster>,
     queries: Handle,
+    vault: Vault,
     login: Login,
     notices: mpsc::UnboundedSender<Notice>,
     settings: Arc<Settings>,
@@ -80,6 +82,7 @@ impl Session {
         Self {
             cluster,
             queries,
+            vault: gateway.vault.clone(),
             login,
             notices,
             settings: Arc::new(settings),

@@ -64,7 +64,7 @@ impl Fake {
     }
 
     pub fn gateway(&self) -> Arc<Gateway> {
-        Gateway::new(Arc::new(self.clone()), one_thread(), None, 1 << 30)
+        Gateway::new(Arc::new(self.clone()), one_thread(), None, Default::default(), 1 << 30)
     }
 
     pub fn state(&self) -> parking_lot::MutexGuard<'_, State> {
@@ -293,7 +293,7 @@ impl Client {
 pub async fn port() -> (Port, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    (Port::new(listener, None), address)
+    (Port::new(listener, None, false), address)
 }
 
 /// A runtime for queries, which any one of them can take up entirely.

@@ -67,6 +67,7 @@ impl Identity {
     fn settle(&self, default_port: u16, peers: &Handle, clients: &Handle) -> Result<Footing> {
         let keys = self.access.keys()?;
         self.access.weaknesses(&keys).into_iter().for_each(|weakness| tracing::warn!("{weakness}"));
+        let is_exposed = self.access.is_exposed(&keys);
         let Keys { secret, admin_password, tls } = keys;
         lock::hold(&self.dir)?;
         let ports = Ports::choose(self.access.listen, self.port.unwrap_or(default_port))?;
@@ -75,7 +76,7 @@ impl Identity {
 
         let door = |listener| {
             let _context = clients.enter();
-            anyhow::Ok(Port::new(TcpListener::from_std(listener)?, tls.clone().map(|tls| tls.server)))
+            anyhow::Ok(Port::new(TcpListener::from_std(listener)?, tls.clone().map(|tls| tls.server), is_exposed))
         };
         let doors = [door(sql)?, door(flight)?, door(http)?];
 

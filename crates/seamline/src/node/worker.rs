@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use seamline_connectors::Vault;
 use seamline_core::Addresses;
 use seamline_dataflow::{Host, Pages, Tuning};
 use seamline_gateway::{Gateway, serve_flight, serve_http, serve_sql};
@@ -71,10 +72,11 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     clients.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let start = if backfill_only { Worker::start_backfill_only } else { Worker::start };
+        let vault = Vault::new(&environment.secret);
         let worker = start(identity.name, addresses, host, environment);
-        sources.spawn(seamline_connectors::run(worker.inlets(), identity.dir));
+        sources.spawn(seamline_connectors::run(worker.inlets(), vault.clone(), identity.dir));
         let gateway =
-            Gateway::new(Arc::new(worker.clone()), queries.handle().clone(), admin_password, resources.memory);
+            Gateway::new(Arc::new(worker.clone()), queries.handle().clone(), admin_password, vault, resources.memory);
         let leave = async {
             terminate.recv().await;
             tracing::info!("handing its partitions over");

@@ -255,7 +255,7 @@ fn sources(catalog: &Catalog, status: &Status) -> Vec<Row> {
             (SourceState::Stopped(reason), _) => ("stopped", text(reason)),
             (_, Some(reason)) => ("down", text(reason)),
             (SourceState::Copying, None) => ("copying", None),
-            (SourceState::Ready, None) => ("running", None),
+            (SourceState::Ready | SourceState::Bound(_), None) => ("running", None),
         };
         Some(vec![text(&table.name), text(&source.connector), text(state), error, source.slot.clone(), text(source)])
     };
