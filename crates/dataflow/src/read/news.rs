@@ -11,13 +11,22 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use seamline_core::subscription::News;
 use seamline_core::{Catalog, Commit, Epoch, Member, RelationId, Result, SqlState};
-use seamline_store::History;
+use seamline_store::{ArrangementId, History};
 
 use crate::graph::rows_of;
 use crate::read::Reader;
 use crate::request::{Ask, Reply};
 use crate::selection::{HistoryRead, PageRead, Selector};
 use crate::{Caller, Host};
+
+/// What a subscriber is told before each progress row.
+struct Span {
+    /// The epoch that it has by then, if any.
+    after: Option<Epoch>,
+    epoch: Epoch,
+    /// The owners that have changes in between.
+    changed: Vec<usize>,
+}
 
 /// How `relation` came to be as it is at `commit`: from `since`, commit by commit; or without, from nothing at one go.
 ///
@@ -37,47 +46,21 @@ pub async fn news(
         commit.members.iter().enumerate().filter(|(at, _)| commit.ownership.partitions_of(*at).next().is_some());
     let owners = Vec::from_iter(owners.map(|(_, member)| member.clone()));
 
-    // Each epoch to be told of, with the one before it and the owners that have anything to say.
-    let mut legs = Vec::new();
-    match since {
-        None => legs.push((None, commit.epoch, (0..owners.len()).collect())),
+    let spans = match since {
+        None => vec![Span { after: None, epoch: commit.epoch, changed: (0..owners.len()).collect() }],
         Some(since) if since > commit.epoch => {
             let message = format!("epoch {since} is not committed; the latest is {}", commit.epoch);
             return Err(SqlState::INVALID_ARGUMENT.error(message));
         }
-        Some(since) if since == commit.epoch => legs.push((Some(since), since, Vec::new())),
+        Some(since) if since == commit.epoch => vec![Span { after: Some(since), epoch: since, changed: Vec::new() }],
         Some(since) => {
-            let ask = |owner: &'_ Member| {
-                let read = HistoryRead { manifest: owner.manifest, arrangement, since };
-                let (reader, mut address) = (&reader, Some(owner.address.clone()));
-                async move {
-                    match reader.ask(&mut address, || Ask::History(read.clone())).await? {
-                        Reply::History(history) => {
-                            Ok(history.unwrap_or(History { floor: commit.epoch, ..History::default() }))
-                        }
-                        _ => Err(SqlState::INTERNAL.error("the wrong reply to a read")),
-                    }
-                }
-            };
-            let histories = try_join_all(owners.iter().map(ask)).await?;
-            if let Some(floor) = histories.iter().map(|history| history.floor).max().filter(|&floor| floor > since) {
-                return Err(SqlState::SNAPSHOT_TOO_OLD.error(format!(
-                    "the changes of \"{}\" are retained only since epoch {floor}, not since {since}; \
-                     subscribe without SINCE, to start again from a snapshot",
-                    subject.name
-                )));
-            }
-            let mut last = since;
-            for epoch in sound_commits(&histories).into_iter().filter(|&it| it < commit.epoch).chain([commit.epoch]) {
-                let has_any = |&owner: &usize| histories[owner].commits.range(last.next()..=epoch).next().is_some();
-                legs.push((Some(last), epoch, (0..owners.len()).filter(has_any).collect()));
-                last = epoch;
-            }
+            let asking = owners.iter().map(|owner| history(&reader, owner, arrangement, since, commit.epoch));
+            spans(&try_join_all(asking).await?, since, commit.epoch, &subject.name)?
         }
-    }
+    };
 
     let columns = Vec::from_iter(0..subject.columns.len());
-    let leg = move |(after, epoch, changed): (Option<Epoch>, Epoch, Vec<usize>)| {
+    let tell = move |Span { after, epoch, changed }| {
         let pages = changed.into_iter().map(|owner| {
             let all = PageRead::first(&owners[owner], arrangement, Selector::default(), columns.clone());
             reader.pages(&owners[owner], PageRead { between: after.map(|after| (after, epoch)), ..all }).boxed()
@@ -87,7 +70,39 @@ pub async fn news(
             .map_ok(move |(rows, lease)| stream::iter([Ok(News::Changes(epoch, rows))]).inspect(move |_| _ = &lease));
         changes.try_flatten().chain(stream::iter([Ok(News::Progress(epoch))]))
     };
-    Ok(stream::iter(legs).flat_map(leg).boxed())
+    Ok(stream::iter(spans).flat_map(tell).boxed())
+}
+
+/// An owner's history after `since`. One that keeps none has nothing before the `latest` commit.
+async fn history(
+    reader: &Reader,
+    owner: &Member,
+    arrangement: ArrangementId,
+    since: Epoch,
+    latest: Epoch,
+) -> Result<History> {
+    let read = HistoryRead { manifest: owner.manifest, arrangement, since };
+    match reader.ask(&mut Some(owner.address.clone()), || Ask::History(read.clone())).await? {
+        Reply::History(history) => Ok(history.unwrap_or(History { floor: latest, ..History::default() })),
+        _ => Err(SqlState::INTERNAL.error("the wrong reply to a read")),
+    }
+}
+
+/// The way from `since` to the `latest` commit, by the owners' histories of the relation with this `name`.
+fn spans(histories: &[History], since: Epoch, latest: Epoch, name: &str) -> Result<Vec<Span>> {
+    if let Some(floor) = histories.iter().map(|history| history.floor).max().filter(|&floor| floor > since) {
+        return Err(SqlState::SNAPSHOT_TOO_OLD.error(format!(
+            "the changes of \"{name}\" are retained only since epoch {floor}, not since {since}; \
+             subscribe without SINCE, to start again from a snapshot"
+        )));
+    }
+    let (mut spans, mut last) = (Vec::new(), since);
+    for epoch in sound_commits(histories).into_iter().filter(|&it| it < latest).chain([latest]) {
+        let has_any = |&owner: &usize| histories[owner].commits.range(last.next()..=epoch).next().is_some();
+        spans.push(Span { after: Some(last), epoch, changed: (0..histories.len()).filter(has_any).collect() });
+        last = epoch;
+    }
+    Ok(spans)
 }
 
 /// Those that some worker lists, and none doubts.

@@ -17,6 +17,7 @@ use arrow::array::{ArrayRef, Decimal128Array};
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
 use seamline_core::expr::Expr;
+use seamline_core::source::SourceState;
 use seamline_core::write::{Action, Edit, Put, Replay, Write};
 use seamline_core::{Barrier, Catalog, Changes, Error, RelationId, Result, SqlState};
 use seamline_store::{Sorted, State, persevere};
@@ -29,7 +30,9 @@ use crate::graph::{HIDDEN_KEY, rows_of};
 use crate::host::run_on;
 use crate::selection::Selector;
 use crate::{Frame, Host};
-use seamline_core::source::SourceState;
+
+/// Changes, by the table that they are to.
+type ByTable = BTreeMap<RelationId, Vec<Sorted>>;
 
 /// One worker's part in applying one epoch's writes.
 pub(crate) struct Writer<'a> {
@@ -44,7 +47,7 @@ pub(crate) struct Writer<'a> {
 /// What an epoch's writes came to.
 pub(crate) struct Written {
     /// The changes to this worker's partitions of each table.
-    pub changes: BTreeMap<RelationId, Vec<Sorted>>,
+    pub changes: ByTable,
     /// For each write that this worker admitted, the rows that it wrote or why it did nothing.
     pub outcomes: Vec<Result<u64>>,
     /// The tables whose copy begins anew. Nothing reads their old rows, so those are dropped instead of undone.
@@ -76,6 +79,27 @@ impl Writer<'_> {
             edits.extend(frame.edits.into_iter().enumerate().map(|(index, edit)| (sender, index, edit)));
         }
 
+        let mut changes = self.resolve(puts, &truncated).await?;
+        let restarted = self.truncate(truncated, &mut changes).await?;
+        self.forget_offsets_of_dropped(&mut changes).await?;
+
+        let mut edited_bytes = 0;
+        for (sender, index, edit) in edits {
+            let changes = changes.entry(edit.table).or_default();
+            let outcome = match self.selector(&edit, changes, searches).await? {
+                Ok(selector) => self.edit(&edit, selector, changes, &mut edited_bytes).await?,
+                Err(error) => Err(error),
+            };
+            if sender == self.exchange.me {
+                outcomes[edit_places[index]] = outcome;
+            }
+        }
+        searches.follow(self.host, self.barrier, &changes);
+        Ok(Written { changes, outcomes, restarted })
+    }
+
+    /// What the puts to this worker's partitions change, given the rows that they replace.
+    async fn resolve(&self, puts: BTreeMap<RelationId, Vec<Changes>>, truncated: &[RelationId]) -> Result<ByTable> {
         let resolving = puts.into_iter().map(|(table, rows)| {
             let (store, trace) = (self.host.store.clone(), self.state.trace(rows_of(table)));
             let trace = if truncated.contains(&table) { trace.blank() } else { trace };
@@ -93,8 +117,11 @@ impl Writer<'_> {
                 Ok((table, vec![changes]))
             })
         });
-        let mut changes: BTreeMap<_, Vec<_>> = try_join_all(resolving).await?.into_iter().collect();
+        Ok(try_join_all(resolving).await?.into_iter().collect())
+    }
 
+    /// Takes away the tables' old rows. Returns those that are left to be [restarted](Written::restarted) instead.
+    async fn truncate(&self, truncated: Vec<RelationId>, changes: &mut ByTable) -> Result<Vec<RelationId>> {
         let source = |table: &RelationId| self.catalog.get(*table)?.source.as_ref();
         let is_copying = |table: &RelationId| source(table).is_some_and(|it| it.state == SourceState::Copying);
         let (restarted, truncated): (Vec<_>, Vec<_>) = truncated.into_iter().partition(is_copying);
@@ -103,7 +130,10 @@ impl Writer<'_> {
             changes.extend(persevere(|| replay::undo(&self.host.store, &trace)).await?);
             *changes = vec![Sorted::merge(trace.layout(), changes)];
         }
+        Ok(restarted)
+    }
 
+    async fn forget_offsets_of_dropped(&self, changes: &mut ByTable) -> Result<()> {
         if self.barrier.definitions.iter().any(|definition| matches!(definition, Definition::Drop(_))) {
             let offsets = self.state.trace(rows_of(RelationId::OFFSETS));
             match persevere(|| offsets::of_dropped(&self.host.store, &offsets, self.catalog)).await {
@@ -112,20 +142,7 @@ impl Writer<'_> {
                 removal => changes.entry(RelationId::OFFSETS).or_default().push(removal?),
             }
         }
-
-        let mut edited_bytes = 0;
-        for (sender, index, edit) in edits {
-            let changes = changes.entry(edit.table).or_default();
-            let outcome = match self.selector(&edit, changes, searches).await? {
-                Ok(selector) => self.edit(&edit, selector, changes, &mut edited_bytes).await?,
-                Err(error) => Err(error),
-            };
-            if sender == self.exchange.me {
-                outcomes[edit_places[index]] = outcome;
-            }
-        }
-        searches.follow(self.host, self.barrier, &changes);
-        Ok(Written { changes, outcomes, restarted })
+        Ok(())
     }
 
     /// What finds an edit's rows here without a long scan, once all workers have one. The inner result is the statement's.
