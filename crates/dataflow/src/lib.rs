@@ -3,8 +3,8 @@
 //! * A view is lowered to a `graph` of *flows*. A flow reads arrangements through an `operator`, maps the result
 //!   row by row, and adds it to other arrangements, through the `exchange`.
 //! * Each flow starts by `backfill`: one rule, whatever its operator and whatever it reads.
-//! * [`Dataflow`] runs all flows, one epoch at a time, after applying that epoch's writes to the tables.
-//!   An unfinished view's flows run in the background instead, as the `scheduler` allows.
+//! * The `runtime` is a [`Dataflow`]. In each epoch it applies every `write` to the tables, and then runs all flows.
+//!   An unfinished view's flows run in the background instead, as its scheduler allows.
 //! * [`read()`] serves committed epochs from the store, and needs no [`Dataflow`].
 //!
 //! The network is passed in, as [`Peers`] and [`Caller`].

@@ -1,7 +1,7 @@
 //! Feeds damaged input to each decoder, until something panics or hangs.
 //!
 //! A [`target`] has valid inputs, and a way to put one to a real cluster in this process (the [`rig`]). They are
-//! [`mutate`]d, and one that gets an answer not seen before is kept to be mutated further. So the decoders' own error
+//! [`mutate()`]d, and one that gets an answer not seen before is kept to be mutated further. So the decoders' own error
 //! messages guide the search, and the build needs no instrumentation.
 
 mod mutate;

@@ -40,7 +40,7 @@ pub enum Op {
     Slow(u32),
     /// A small number that goes round as its argument, a time, goes on.
     Phase,
-    /// For a window, of a group, a peer and a value: see [`running_sums`].
+    /// For a window, of a group, a peer and a value: see `running_sums`.
     RunningSum,
 }
 

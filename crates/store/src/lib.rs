@@ -10,6 +10,9 @@
 //!                          |                  |
 //!                          +---> Manifest ----+        (named by a commit in the log)
 //! ```
+//!
+//! Each folder builds on those before it: `packed` columns, the `order` of rows, a sorted `batch`, a `block`, a `trace`
+//! of runs of blocks, their `storage`, the ways to `read` them, and a worker's `state`. The [`log`] stands alone.
 
 pub mod log;
 

@@ -1,7 +1,7 @@
 //! What a view must hold, worked out from what was sent and from nothing that the cluster says but its offsets.
 //!
 //! A check reads a view and the source offsets at one epoch. The offsets give the count of changes in each table, the
-//! counts give every row, and [`recompute`] runs the query over those rows from scratch. The two answers must be equal
+//! counts give every row, and [`recompute()`] runs the query over those rows from scratch. The two answers must be equal
 //! as multisets.
 
 mod recompute;

@@ -1,7 +1,7 @@
 //! The order of rows: by partition, then key, then the other columns.
 //!
 //! It is used in three forms, which a property test holds to one another: rows are compared where they lie ([`Rows`]),
-//! sorted in bulk ([`sort`]), and written as bytes that compare alike ([`Key`]). A scan and the filter on its position
+//! sorted in bulk ([`sort()`]), and written as bytes that compare alike ([`Key`]). A scan and the filter on its position
 //! therefore can't disagree about which side of it a row is on.
 
 mod column;
