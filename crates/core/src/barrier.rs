@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use crate::WorkerIndex;
 use crate::catalog::Definition;
 use crate::{Epoch, RelationId};
 
@@ -31,13 +32,28 @@ pub struct Barrier {
 pub struct Allowance {
     /// Above 0, and 1 for all that they can use.
     pub share: f64,
-    /// Whether scans may be started. They aren't while a commit is stuck, as a failure would undo all that they did;
-    /// or while a worker is swamped.
+    /// Whether scans may be started. They aren't while a commit is stuck, as a failure would undo all that they did.
     pub may_scan: bool,
     /// Whether their output is held to what can be flushed in time. Only to see what happens otherwise is it ever false.
     pub is_enforced: bool,
     /// The workers that are there to take scans.
     pub scanners: Vec<Scanner>,
+    /// What their output may be.
+    pub clearance: Clearance,
+}
+
+/// What backfills may send, given the room that its receivers have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Clearance {
+    /// From each worker to each other, in the epoch after this one.
+    pub unasked_bytes: u64,
+    /// The workers that are to send, in this epoch, what they have reported as [`EpochReport::waiting_bytes`].
+    pub senders: Vec<WorkerIndex>,
+}
+
+impl Clearance {
+    /// Nothing ever waits.
+    pub const UNLIMITED: Self = Self { unasked_bytes: u64::MAX, senders: Vec::new() };
 }
 
 /// A worker that owns no partitions and takes no part in barriers. It runs scans for those that do.
@@ -53,7 +69,7 @@ pub struct Scanner {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { share: 1.0, may_scan: true, is_enforced: true, scanners: Vec::new() }
+        Self { share: 1.0, may_scan: true, is_enforced: true, scanners: Vec::new(), clearance: Clearance::UNLIMITED }
     }
 }
 
@@ -70,8 +86,10 @@ pub struct EpochReport {
     pub store_free_bytes: Option<u64>,
     /// Whether writes had to wait for room in this epoch.
     pub pushed_back: bool,
-    /// Whether backfills have sent it so much that all workers should stop theirs until it has flushed.
-    pub is_swamped: bool,
+    /// How much more of backfills' output it could flush in time.
+    pub room_bytes: u64,
+    /// The output that it wants a [`Clearance`] for, by the worker that it is for; or nothing.
+    pub waiting_bytes: Vec<u64>,
     /// Its rows that only memory holds, as a share of what makes it push back.
     pub memory_used: f64,
     /// The most stored runs that any table or ready view has in one arrangement. Each lookup visits them all.

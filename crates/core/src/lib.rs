@@ -27,7 +27,7 @@ mod error;
 mod id;
 mod partition;
 
-pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Scanner};
+pub use barrier::{Allowance, Barrier, BuildProgress, Clearance, EpochReport, Scanner};
 pub use catalog::Catalog;
 pub use changes::Changes;
 pub use commit::{Addresses, Commit, Extent, Member, ObjectName, RowsScanned, Upload};

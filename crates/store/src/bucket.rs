@@ -4,7 +4,8 @@
 //! the [`Extent`] that led to it, so a damaged object is an error and never wrong rows.
 //!
 //! A commit waits for the slowest of many requests. So one that takes far longer than usual is made a second time, and
-//! the first answer counts; objects being immutable, that is always safe.
+//! the first answer counts; objects being immutable, that is always safe. What is usual depends on all the bytes that are
+//! under way: requests that are slow because they share a full link would only get slower by being repeated.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -53,6 +54,8 @@ pub struct Bucket {
     folder: Option<Arc<str>>,
     /// What a small request has taken of late.
     usual: Arc<Mutex<Duration>>,
+    /// The bytes of the requests that are under way.
+    under_way: Arc<AtomicU64>,
     /// If it has been [`Self::slowed`], the requests so far.
     slowed: Option<Arc<AtomicU64>>,
 }
@@ -66,6 +69,7 @@ impl Bucket {
             writing_since: Arc::default(),
             folder: None,
             usual: Arc::default(),
+            under_way: Arc::default(),
             slowed: None,
         }
     }
@@ -213,10 +217,12 @@ impl Bucket {
             }
             request().await
         };
-        let (began, size) = (Instant::now(), 1.0 + bytes as f64 / BYTES_LIKE_A_REQUEST);
-        let patience = (*self.usual.lock() * 3).max(LEAST_PATIENCE).mul_f64(size);
+        let _counted = UnderWay::count(&self.under_way, bytes);
+        let size = || 1.0 + self.under_way.load(Ordering::Relaxed) as f64 / BYTES_LIKE_A_REQUEST;
+        let (began, patience) = (Instant::now(), (*self.usual.lock() * 3).max(LEAST_PATIENCE));
         let again = async {
             sleep(patience).await;
+            sleep(patience.mul_f64(size() - 1.0)).await;
             attempt().await
         };
         let answer = tokio::select! {
@@ -225,7 +231,7 @@ impl Bucket {
             answer = again => answer,
         };
         let mut usual = self.usual.lock();
-        *usual = (*usual * 7 + began.elapsed().div_f64(size)) / 8;
+        *usual = (*usual * 7 + began.elapsed().div_f64(size())) / 8;
         answer
     }
 
@@ -243,6 +249,22 @@ impl Bucket {
     fn noted(&self, error: Error) -> Error {
         *self.last_failure.lock() = Some((Instant::now(), error.clone()));
         error
+    }
+}
+
+/// Some bytes in a count, for as long as it lives.
+struct UnderWay<'a>(&'a AtomicU64, u64);
+
+impl<'a> UnderWay<'a> {
+    fn count(all: &'a AtomicU64, bytes: u64) -> Self {
+        all.fetch_add(bytes, Ordering::Relaxed);
+        Self(all, bytes)
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Ordering::Relaxed);
     }
 }
 

@@ -31,8 +31,6 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(15);
 pub(crate) struct Governor {
     share: f64,
     is_building: bool,
-    /// Whether any worker is. A window holds back only the steps of its own worker, and their rows go to all.
-    pub(crate) is_swamped: bool,
     /// Why it was last cut, and when.
     cut: Option<(&'static str, Duration)>,
     /// That of the last commit, and whether the share has yet to answer for it.
@@ -52,7 +50,6 @@ impl Governor {
         Self {
             share: 1.0,
             is_building: false,
-            is_swamped: false,
             cut: None,
             latency: zero,
             is_news: false,
@@ -105,7 +102,6 @@ impl Governor {
         self.queue_closed_for = if self.has_slack() { Duration::ZERO } else { self.queue_closed_for + lap.elapsed };
         let news = if std::mem::take(&mut self.is_news) { self.latency } else { Duration::ZERO };
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
-        self.is_swamped = reports.iter().any(|report| report.is_swamped);
         if !self.is_building {
             // Whatever is wrong is not the doing of the next backfill, which gets its chance.
             (self.share, self.cut) = ((FEW_WORKERS / reports.len() as f64).clamp(FIRST_SHARE, 1.0), None);

@@ -5,6 +5,7 @@
 
 pub mod admission;
 pub mod governor;
+pub mod traffic;
 
 mod fan_out;
 

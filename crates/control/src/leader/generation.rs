@@ -10,12 +10,13 @@ use std::time::Duration;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
 use seamline_core::{
-    Allowance, Barrier, Catalog, Epoch, EpochReport, Error, Member, RelationId, Result, RowsScanned, SqlState, Upload,
-    WorkerIndex,
+    Allowance, Barrier, Catalog, Clearance, Epoch, EpochReport, Error, Member, RelationId, Result, RowsScanned,
+    SqlState, Upload, WorkerIndex,
 };
 
 use crate::builds::admission::Lap;
 use crate::builds::governor::Governor;
+use crate::builds::traffic::Traffic;
 use crate::builds::{self, Builds};
 use crate::catalog::{commands, indexes};
 use crate::leader::pace::{Beat, Pace};
@@ -82,9 +83,10 @@ pub(crate) struct Run {
     pace: Pace,
     /// Without protection, it hears of nothing and so holds nothing back.
     pub(crate) governor: Governor,
+    traffic: Traffic,
     protection: bool,
     course: Course,
-    reports: BTreeMap<Epoch, Vec<EpochReport>>,
+    reports: BTreeMap<Epoch, BTreeMap<WorkerIndex, EpochReport>>,
     uncommitted: Uncommitted,
     committing: Option<Committing>,
     /// As of the last epoch that all have run.
@@ -100,6 +102,7 @@ impl Run {
         let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
         Self {
             governor: if is_building && settings.protection { Governor::wary() } else { Governor::new() },
+            traffic: Traffic::default(),
             protection: settings.protection,
             pace: Pace::new(settings, terms.epoch(), now),
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
@@ -254,7 +257,14 @@ impl Run {
         self.pace.await_commit(epoch);
     }
 
-    pub(crate) fn ran(&mut self, now: Duration, epoch: Epoch, report: EpochReport, builds: &mut Builds) {
+    pub(crate) fn ran(
+        &mut self,
+        now: Duration,
+        worker: WorkerIndex,
+        epoch: Epoch,
+        report: EpochReport,
+        builds: &mut Builds,
+    ) {
         if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
             for part in &report.builds {
                 let scanned = committing.scanned.entry(part.view).or_default();
@@ -264,11 +274,11 @@ impl Run {
         }
 
         let reports = self.reports.entry(epoch).or_default();
-        reports.push(report);
+        reports.insert(worker, report);
         if reports.len() < self.links.len() {
             return;
         }
-        let reports = self.reports.remove(&epoch).expect("just added to");
+        let reports = Vec::from_iter(self.reports.remove(&epoch).expect("just added to").into_values());
         self.congested = reports.iter().any(EpochReport::is_congested);
         let (elapsed, took) = self.pace.finish(epoch, now);
         let was_governed = self.governor.share() < 1.0;
@@ -285,6 +295,10 @@ impl Run {
         if self.protection {
             let waiting = self.committing.as_ref().map(|committing| now - committing.barrier_at.elapsed);
             self.governor.observe(lap, waiting.unwrap_or_default(), &reports);
+        }
+
+        if self.traffic.observe(epoch, &reports) {
+            self.pace.nudge(epoch);
         }
 
         let steps = builds.observe(lap, &self.catalog, &reports, self.protection);
@@ -377,9 +391,10 @@ impl Run {
         let is_stuck = self.committing.as_ref().is_some_and(|it| now.elapsed >= it.barrier_at.elapsed + STUCK_AFTER);
         let allowance = Allowance {
             share: self.governor.share(),
-            may_scan: !is_stuck && !self.governor.is_swamped,
+            may_scan: !is_stuck,
             is_enforced: self.protection,
             scanners: roster.scanners(),
+            clearance: if self.protection { self.traffic.clear(epoch) } else { Clearance::UNLIMITED },
         };
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
         let barrier = Barrier { epoch, at: now.wall, commit, intake, congested, definitions, allowance };

@@ -243,7 +243,7 @@ impl Leader {
                 let worker = run.links.iter().position(|member| *member == link);
                 let Some(worker) = worker.filter(|_| generation == run.terms.generation) else { return };
                 match progress {
-                    Progress::Ran(epoch, report) => run.ran(now, epoch, report, &mut self.builds),
+                    Progress::Ran(epoch, report) => run.ran(now, worker, epoch, report, &mut self.builds),
                     Progress::Uploaded(upload) => out.extend(run.uploaded(now, worker, upload)),
                     Progress::Hurry(after) => run.hurry(after),
                     Progress::Nudge(after) => run.nudge(after),

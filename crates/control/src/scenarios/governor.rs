@@ -20,13 +20,6 @@ fn scans_wait_while_a_commit_is_stuck() {
 }
 
 #[test]
-fn scans_wait_while_a_worker_is_swamped() {
-    let mut story = backfilling(false);
-    assert!(!story.symptoms(|_, report| report.is_swamped = true).wait(500).may_scan);
-    assert!(story.symptoms(|_, _| {}).wait(500).may_scan);
-}
-
-#[test]
 fn many_workers_start_a_backfill_with_a_small_share() {
     let mut story = Story::running(true);
     "c d e f g h".split(' ').for_each(|name| _ = story.connect(name));

@@ -10,6 +10,7 @@ pub mod witness;
 
 mod checkpoint;
 mod definitions;
+mod gate;
 mod round;
 mod scheduler;
 
@@ -106,7 +107,7 @@ impl Dataflow {
             views: BTreeMap::new(),
             failed: None,
             brake: Brake::default(),
-            scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership.clone(), start),
+            scheduler: Scheduler::new(host.clone(), caller, other, (me, workers.len()), ownership.clone(), start),
             exchange: Exchange { peers, me, workers: workers.len(), ownership },
             names: workers.into_iter().map(|(name, _)| name).collect(),
             hurried: false,
@@ -144,6 +145,7 @@ impl Dataflow {
         if let Poll::Ready(outcome) = self.scheduler.poll(&mut self.views, &mut Context::from_waker(Waker::noop())) {
             outcome?;
         }
+        self.scheduler.release(barrier, &mut self.views)?;
         let (mut cargo, surplus) = (Cargo::new(), &Arc::default());
         let loads = self
             .views
@@ -189,7 +191,8 @@ impl Dataflow {
             // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
             memory_used: if was_flushed { 0.0 } else { memory_used },
             pushed_back: false,
-            is_swamped: self.scheduler.is_swamped(&self.views, &self.state),
+            room_bytes: self.scheduler.room_bytes(&self.views, &self.state),
+            waiting_bytes: self.scheduler.ask(),
         };
         Ok(Sealed { report, outcomes, upload })
     }

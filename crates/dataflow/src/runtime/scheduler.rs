@@ -6,7 +6,8 @@
 //! all that it takes. A small share also limits the processor time of scans.
 //!
 //! The governor hears of a slow commit only when the harm is done, so the window is also no more than the worker has
-//! lately been able to flush in a second and a half.
+//! lately been able to flush in a second and a half. Most of the window is also *room* for what other workers send, whose
+//! steps wait at a [`Gate`] until there is some.
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
@@ -17,13 +18,16 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
-use seamline_core::{Allowance, Barrier, Epoch, Ownership, Partition, RelationId, Result, Scanner, SqlState};
+use seamline_core::{
+    Allowance, Barrier, Epoch, Ownership, Partition, RelationId, Result, Scanner, SqlState, WorkerIndex,
+};
 use seamline_store::{State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, Lags, Pace, Ticket};
 use crate::host::run_on;
 use crate::request::step_at;
+use crate::runtime::gate::Gate;
 use crate::runtime::view::View;
 use crate::{Caller, Host, Spending, Tuning};
 
@@ -53,6 +57,7 @@ pub(crate) struct Scheduler {
     flush_bytes: u64,
     processor: Pace,
     running: Vec<Running>,
+    gate: Gate<(Running, Stepped)>,
     next_ticket: Ticket,
     /// The view that last had a turn.
     turn: RelationId,
@@ -82,12 +87,13 @@ impl Scheduler {
         host: Host,
         caller: Arc<dyn Caller>,
         other: Option<Scanner>,
-        owners: usize,
+        (me, owners): (WorkerIndex, usize),
         ownership: Arc<Ownership>,
         start: Epoch,
     ) -> Self {
         Self {
             flush_bytes: host.tuning.sizes.flush_bytes,
+            gate: Gate::new(me, owners, host.tuning.sizes.flush_bytes / 64),
             host,
             caller,
             other,
@@ -108,6 +114,7 @@ impl Scheduler {
         self.lags.seal(barrier.epoch, barrier.at);
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.pace.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
+        self.gate.renew(&barrier.allowance.clearance);
         self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < SHARE_OF_ALL_THREADS));
         self.processor.fill(barrier.at);
         let most = self.host.tuning.sizes.flush_bytes as f64;
@@ -126,7 +133,9 @@ impl Scheduler {
         if !self.allowance.may_scan || unfinished.is_empty() {
             return false;
         }
-        if unflushed_bytes(views, state) + output_bytes(views) >= FLUSHES_AHEAD * self.flush_bytes {
+        if unflushed_bytes(views, state) + output_bytes(views) + self.gate.waiting_bytes()
+            >= FLUSHES_AHEAD * self.flush_bytes
+        {
             return true;
         }
         loop {
@@ -143,26 +152,45 @@ impl Scheduler {
         }
     }
 
-    /// Whether the other workers have sent it far more than its window, as they do to the owner of a hot key.
-    pub fn is_swamped(&self, views: &Views, state: &State) -> bool {
-        let least = self.host.tuning.sizes.flush_bytes;
-        unflushed_bytes(views, state) > (2 * FLUSHES_AHEAD * self.flush_bytes).max(least)
+    /// What all workers may send it. A part of the window is left for its own steps, or a hot key's owner would start none.
+    pub fn room_bytes(&self, views: &Views, state: &State) -> u64 {
+        ((FLUSHES_AHEAD - 1) * self.flush_bytes).saturating_sub(unflushed_bytes(views, state))
     }
 
-    /// Hands finished steps to their backfills. It is ready if there were any.
+    /// What it would like to send each worker.
+    pub fn ask(&mut self) -> Vec<u64> {
+        self.gate.ask(self.flush_bytes)
+    }
+
+    /// Hands the steps that are cleared to their backfills, before the epoch that is to carry their output.
+    pub fn release(&mut self, barrier: &Barrier, views: &mut Views) -> Result<()> {
+        let cleared = self.gate.open(&barrier.allowance.clearance);
+        cleared.into_iter().try_for_each(|(running, stepped)| running.finish(views, Ok(stepped)))
+    }
+
+    /// Hands finished steps to their backfills, or to the gate. It is ready if there were any.
     pub fn poll(&mut self, views: &mut Views, context: &mut Context) -> Poll<Result<()>> {
         let mut outcome = Poll::Pending;
-        self.running.retain_mut(|running| {
-            let Poll::Ready(stepped) = running.result.poll_unpin(context) else { return true };
+        for mut running in std::mem::take(&mut self.running) {
+            let Poll::Ready(stepped) = running.result.poll_unpin(context) else {
+                self.running.push(running);
+                continue;
+            };
             stepped.iter().for_each(|stepped| self.spending.add(running.view, stepped.time));
             let is_own = |stepped: &&Stepped| running.scanner.is_none() || stepped.scanner.is_none();
             let own_scan = stepped.as_ref().ok().filter(is_own).filter(|_| running.is_scan);
             self.processor.spend(own_scan.map_or(0, |stepped| stepped.time.as_micros() as i64));
             if !matches!(outcome, Poll::Ready(Err(_))) {
-                outcome = Poll::Ready(running.finish(views, stepped));
+                outcome = Poll::Ready(match stepped {
+                    Ok(stepped) => {
+                        let bytes = self.gate.weigh(&stepped.pieces);
+                        let passed = self.gate.pass((running, stepped), bytes);
+                        passed.map_or(Ok(()), |(running, stepped)| running.finish(views, Ok(stepped)))
+                    }
+                    failed => running.finish(views, failed),
+                });
             }
-            false
-        });
+        }
         outcome
     }
 
@@ -172,7 +200,7 @@ impl Scheduler {
             view.build.as_ref().is_some_and(|build| !build.was_done && build.is_scanned())
                 && view.has_seen(state, self.lags.sealed())
         };
-        views.values().any(ends_stage) || output_bytes(views) >= self.flush_bytes
+        views.values().any(ends_stage) || output_bytes(views) >= self.flush_bytes || self.gate.has_news()
     }
 
     /// The threads' worth of time that scans may take. Twice as many steps run, as none is started during an epoch.
