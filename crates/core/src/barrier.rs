@@ -4,9 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::WorkerIndex;
 use crate::catalog::Definition;
-use crate::{Epoch, RelationId};
+use crate::{Epoch, RelationId, WorkerIndex};
 
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]

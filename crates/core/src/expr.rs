@@ -65,6 +65,11 @@ pub trait Function: Send + Sync {
     fn is_volatile(&self) -> bool {
         false
     }
+
+    /// For a test: a floor and a ceiling, each of one value, that this argument is within whenever it is true.
+    fn bounds(&self, _argument: usize) -> [Option<ArrayRef>; 2] {
+        [None, None]
+    }
 }
 
 /// Turns the code of an [`Expr::Call`] into a function.

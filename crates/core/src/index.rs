@@ -3,7 +3,8 @@
 //! An index is a view of some columns of a relation, with no filter, and with a key and an order of its own. It comes to
 //! be in one of two ways. `CREATE INDEX` backfills it like any view. Or else a view that [`Want`]s one builds it as a part
 //! of its own state, under its own rate limit, and gives it up to the catalog once it is ready. So whatever is shared is
-//! complete: no view ever waits for another's backfill, or notices that it is paused, refused or dropped.
+//! complete. A view that wants the same meanwhile waits for it, but only while its builder goes at full speed: if that is
+//! limited, paused, refused or dropped, the other builds its own.
 
 use std::collections::BTreeSet;
 

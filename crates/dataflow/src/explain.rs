@@ -78,21 +78,21 @@ impl Teller<'_> {
 
     /// What it does, and the columns that come of that.
     fn operator(&self, flow: &Flow) -> (String, Names) {
-        let (titles, inputs): (Vec<_>, Vec<_>) = flow.inputs.iter().map(|&input| self.input(input)).unzip();
+        let (mut titles, inputs): (Vec<_>, Vec<_>) = flow.inputs.iter().map(|&input| self.input(input)).unzip();
+        for (input, Lens { filters, .. }) in flow.operator.lenses().iter().enumerate() {
+            if !filters.is_empty() {
+                let tested = filters.iter().flat_map(|filter| filter.expr().columns()).copied();
+                titles[input] += &format!(", filtered on ({})", pick(&inputs[input], tested).join(", "));
+            }
+        }
         match &flow.operator {
             Operator::Pass(_) => (format!("scan {}", titles[0]), inputs.concat()),
             Operator::Join(join) => {
-                let seen = |side: usize| {
-                    let Lens { filters, columns } = &join.lenses[side];
-                    let tested = filters.iter().flat_map(|filter| filter.expr().columns()).copied();
-                    let tested = pick(&inputs[side], tested).join(", ");
-                    let filter = if filters.is_empty() { String::new() } else { format!(", filtered on ({tested})") };
-                    (format!("{}{filter}", titles[side]), pick(&inputs[side], columns.iter().copied()))
-                };
-                let ((left, left_names), (right, right_names)) = (seen(0), seen(1));
+                let [left_names, right_names] =
+                    [0, 1].map(|side| pick(&inputs[side], join.lenses[side].columns.clone()));
                 let right_names = if join.kind == JoinKind::Mark { vec!["matched".into()] } else { right_names };
                 let kind = format!("{:?}", join.kind).to_lowercase();
-                (format!("{kind} join: scan {left}; look up {right}"), [left_names, right_names].concat())
+                (format!("{kind} join: scan {}; look up {}", titles[0], titles[1]), [left_names, right_names].concat())
             }
             Operator::Reduce(reduce) => {
                 let ArrangementId { relation, index } = flow.inputs[0];

@@ -51,6 +51,14 @@ impl Scalar {
         }
     }
 
+    /// See [`Function::bounds`].
+    pub fn bounds(&self, compiler: &dyn Compiler, column: usize) -> [Option<ArrayRef>; 2] {
+        let Expr::Call { code, arguments, .. } = &self.expr else { return [None, None] };
+        let function = self.function.get_or_init(|| compiler.compile(code)).as_ref().ok();
+        let argument = arguments.iter().position(|&argument| argument == column);
+        function.zip(argument).map_or([None, None], |(function, argument)| function.bounds(argument))
+    }
+
     /// Its value for each row, with NULL for the rows that fail. `failed` is told their errors and weights. If rows have
     /// `groups`, which rise, then each group is evaluated whole and fails as one.
     pub fn evaluate_each(

@@ -36,6 +36,8 @@ pub enum Op {
     Divide,
     /// Whether the first is below the second.
     Less,
+    /// Whether the first lies in this range, ends included, and the second is not 0.
+    Between(i64, i64),
     /// Its argument, after this many milliseconds of work.
     Slow(u32),
     /// A small number that goes round as its argument, a time, goes on.
@@ -52,7 +54,7 @@ thread_local! {
 impl Op {
     /// A call of it on these columns.
     pub fn of(self, arguments: &[usize]) -> Expr {
-        let returns = if matches!(self, Self::Less) { DataType::Boolean } else { DataType::Int64 };
+        let returns = if matches!(self, Self::Less | Self::Between(..)) { DataType::Boolean } else { DataType::Int64 };
         Expr::Call {
             code: postcard::to_stdvec(&self).unwrap().into(),
             arguments: arguments.to_vec(),
@@ -73,6 +75,7 @@ impl Op {
                 arguments[0].checked_div(arguments[1]).ok_or(SqlState::new("22012").error("division by zero"))?
             }
             Self::Less => (arguments[0] < arguments[1]).into(),
+            Self::Between(low, high) => ((low..=high).contains(&arguments[0]) && arguments[1] != 0).into(),
         }))
     }
 }
@@ -88,9 +91,16 @@ impl Function for Op {
             _ => rows_of(arguments).iter().map(|row| self.apply(row)).collect::<Result<Vec<_>>>()?,
         };
         Ok(match self {
-            Self::Less => Arc::new(values.iter().map(|value| value.map(|value| value == 1)).collect::<BooleanArray>()),
+            Self::Less | Self::Between(..) => {
+                Arc::new(values.iter().map(|value| value.map(|value| value == 1)).collect::<BooleanArray>())
+            }
             _ => Arc::new(Int64Array::from(values)),
         })
+    }
+
+    fn bounds(&self, argument: usize) -> [Option<ArrayRef>; 2] {
+        let (&Self::Between(low, high), 0) = (self, argument) else { return [None, None] };
+        [low, high].map(|bound| Some(Arc::new(Int64Array::from(vec![bound])) as ArrayRef))
     }
 }
 

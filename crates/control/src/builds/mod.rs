@@ -23,22 +23,27 @@ use crate::catalog::indexes;
 /// How far back a backfill's speed is measured.
 const RECENT: Duration = Duration::from_secs(5);
 
-/// Starts each queued view whose upstream is all ready, if there is slack, and fails each whose upstream has failed.
+/// Starts the first queued view that has all it waits for, if there is slack, or fails it if its upstream has failed.
+/// One at a time, as the next may share what it builds.
 pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
     let next = |(id, view): (RelationId, &View)| {
         let upstream: Vec<_> = view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).collect();
         match upstream.iter().find(|upstream| upstream.failure().is_some()) {
             Some(failed) => {
                 let reason = format!("it reads \"{}\", which has failed", failed.name);
-                vec![Definition::SetState(id, ViewState::Failed(reason))]
+                Some(vec![Definition::SetState(id, ViewState::Failed(reason))])
             }
-            None if has_slack && upstream.iter().all(|upstream| upstream.is_ready()) => {
-                indexes::start(catalog, id, view)
-            }
-            None => Vec::new(),
+            None if has_slack && !must_wait(catalog, view) => Some(indexes::start(catalog, id, view)),
+            None => None,
         }
     };
-    catalog.views().filter(|(_, view)| view.state == ViewState::Queued).flat_map(next).collect()
+    catalog.views().filter(|(_, view)| view.state == ViewState::Queued).find_map(next).unwrap_or_default()
+}
+
+/// Whether a queued view waits for a relation or an index that it is to read.
+fn must_wait(catalog: &Catalog, view: &View) -> bool {
+    let mut upstream = view.plan.upstream().into_iter().filter_map(|id| catalog.get(id));
+    upstream.any(|upstream| !upstream.is_ready()) || indexes::awaits(catalog, view)
 }
 
 /// Sends ready views whose upkeep came to an impasse back to the queue, with all that are built on them. A backfill needs
@@ -162,7 +167,6 @@ impl Builds {
     /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
     /// `governed_by` is why the governor is holding all backfills back.
     pub(crate) fn status(&self, present: &Catalog, committed: &Catalog, governed_by: Option<&str>) -> Vec<ViewStatus> {
-        let is_ready = |id: &RelationId| present.get(*id).is_none_or(|upstream| upstream.is_ready());
         let status = |id, name: &String, view: &View| {
             let build = self.builds.get(&id);
             let (rows_scanned, rows_total) = match view.state {
@@ -176,7 +180,7 @@ impl Builds {
                 state => state.clone(),
             };
             let (throttled_by, eta_seconds) = match (&view.state, view.rate_limit) {
-                (ViewState::Queued, _) if view.plan.upstream().iter().all(is_ready) => (Some("staleness"), None),
+                (ViewState::Queued, _) if !must_wait(present, view) => (Some("staleness"), None),
                 (ViewState::Queued, _) => (Some("upstream"), None),
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),

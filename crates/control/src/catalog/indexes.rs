@@ -29,7 +29,7 @@ pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
         // A limit can't pace the rows that one key brings with it, so such a view reads upstream, and moves in later.
         Some(_) => Supply::Own(want.index.clone()),
         None => {
-            let is_peer = |other: &&Want| other.supply != Supply::Open && other.index.is_like(&want.index);
+            let is_peer = |other: &&Want| other.supply != Supply::Open && other.index.merged(&want.index).is_some();
             let peers = catalog.views().flat_map(|(_, view)| &view.wants).filter(is_peer);
             let (copies, sharers): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.supply == Supply::Private);
             let copied: f32 = copies.iter().map(|copy| copy.fraction.unwrap_or(USUAL_FRACTION)).sum();
@@ -41,6 +41,20 @@ pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
             )
         }
     }
+}
+
+/// Whether a queued view is to wait for an index that another is building at full speed, and so not build it too.
+pub(crate) fn awaits(catalog: &Catalog, view: &View) -> bool {
+    let is_coming = |want: &Want| {
+        let is_moving = |other: &View| match other.state {
+            ViewState::Backfilling { .. } => other.rate_limit.is_none(),
+            ref state => matches!(state, ViewState::Ready { .. }),
+        };
+        let mut theirs = catalog.views().filter(|(_, other)| is_moving(other)).flat_map(|(_, other)| &other.wants);
+        theirs.any(|other| matches!(&other.supply, Supply::Own(index) if index.covers(&want.index)))
+            && matches!(choose(catalog, view, want), Supply::Own(_))
+    };
+    view.rate_limit.is_none() && view.wants.iter().filter(|want| want.supply == Supply::Open).any(is_coming)
 }
 
 /// What starts a queued view.

@@ -66,20 +66,31 @@ impl Tallies {
 
 impl Lowering<'_> {
     pub(super) fn aggregate(&mut self, input: &Plan, keys: &[usize], aggregates: &[Aggregate]) -> Stream {
-        let Tallies { tallies, readings } = Tallies::of(aggregates, keys.len());
+        let Tallies { tallies, mut readings } = Tallies::of(aggregates, keys.len());
         if let [(Tally::Totals, measures)] = &tallies[..]
             && let Some(totals) = self.totals_through_join(input, keys, measures)
         {
+            let totals = self.whole(totals);
             return self.reduce(vec![totals], readings);
         }
         let input = self.lower(input);
+        let mut totals = tallies.iter().position(|(tally, _)| *tally == Tally::Totals);
         let inputs = tallies.into_iter().map(|(tally, measures)| self.tally(&input, keys, tally, measures));
-        let (inputs, lenses): (Vec<_>, Vec<_>) = inputs.unzip();
-        let through_lens = |(input, reading): (usize, Reading)| match reading {
-            Reading::Value(column) => (input, Reading::Value(lenses[input].columns[column])),
-            _ => (input, reading),
-        };
-        self.reduce(inputs, readings.into_iter().map(through_lens).collect())
+        let mut inputs = Vec::from_iter(inputs);
+        for (from, reading) in &mut readings {
+            match reading {
+                Reading::Value(column) => *column = inputs[*from].1.columns[*column],
+                // To count the rows that pass a filter, it would have to read them all.
+                Reading::Weight if !inputs[*from].1.filters.is_empty() => {
+                    *from = *totals.get_or_insert_with(|| {
+                        inputs.push(self.tally(&input, keys, Tally::Totals, Vec::new()));
+                        inputs.len() - 1
+                    });
+                }
+                _ => {}
+            }
+        }
+        self.reduce(inputs, readings)
     }
 
     fn tally(&mut self, input: &Stream, keys: &[usize], tally: Tally, measures: Vec<Measure>) -> Input {
@@ -87,7 +98,7 @@ impl Lowering<'_> {
         let totals = match tally {
             Tally::Totals => self.totals(input, keys, &group, measures),
             Tally::DistinctTotals(column) => {
-                let (values, _) = self.tally(input, &[keys, &[column]].concat(), Tally::Totals, Vec::new());
+                let values = self.tally(input, &[keys, &[column]].concat(), Tally::Totals, Vec::new());
                 let distinct = self.reduce(vec![values], Vec::new());
                 self.totals(
                     &distinct,
@@ -102,7 +113,11 @@ impl Lowering<'_> {
                 return self.ordered(&values, Layout::new(values.types.clone(), &group, &[by_value]));
             }
         };
-        (totals, Lens::clear(self.layout(totals).types().len()))
+        self.whole(totals)
+    }
+
+    fn whole(&mut self, id: ArrangementId) -> Input {
+        (id, Lens::clear(self.layout(id).types().len()))
     }
 
     /// An arrangement of the columns `kept`, keyed by those of them in `key`, whose sums are `measures`.
@@ -112,16 +127,18 @@ impl Lowering<'_> {
         self.arrange(&input.clone().then(Step::Measure(kept.to_vec(), measures)), layout)
     }
 
-    fn reduce(&mut self, mut inputs: Vec<ArrangementId>, mut readings: Vec<(usize, Reading)>) -> Stream {
+    fn reduce(&mut self, inputs: Vec<Input>, mut readings: Vec<(usize, Reading)>) -> Stream {
+        let (mut inputs, mut lenses): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let mut types = self.layout(inputs[0]).of_key().types().to_vec();
         let key: Vec<usize> = (0..types.len()).collect();
         types.extend(readings.iter().map(|(input, reading)| reading.data_type(self.layout(inputs[*input]).types())));
         // The first input says which groups exist. Without a key, the one group always does.
         if key.is_empty() {
             inputs.insert(0, rows_of(RelationId::UNIT));
+            lenses.insert(0, Lens::clear(0));
             readings.iter_mut().for_each(|(input, _)| *input += 1);
         }
-        self.flow(Operator::Reduce(Reduce { readings }), inputs, types, Some(key))
+        self.flow(Operator::Reduce(Reduce { lenses, readings }), inputs, types, Some(key))
     }
 
     /// If all that is summed comes from one side of a join, that side is summed *before* the join, which then carries

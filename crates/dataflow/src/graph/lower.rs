@@ -142,9 +142,10 @@ impl Lowering<'_> {
             }
             Plan::TopN { input, keys, order, ranking, limit } => {
                 let input = self.lower(input);
-                let (rows, Lens { columns, .. }) = self.ordered(&input, Layout::new(input.types.clone(), keys, order));
+                let (rows, lens) = self.ordered(&input, Layout::new(input.types.clone(), keys, order));
+                let columns = lens.columns.clone();
                 let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();
-                let operator = Operator::TopN(TopN { order, ranking: *ranking, limit: *limit });
+                let operator = Operator::TopN(TopN { lens, order, ranking: *ranking, limit: *limit });
                 let types = [self.layout(rows).types(), &[DataType::Int64]].concat();
                 let shown = [columns, vec![types.len() - 1]].concat();
                 Stream { key: Some(keys.clone()), ..self.flow(operator, vec![rows], types, None).select(&shown) }

@@ -30,13 +30,12 @@ impl Lowering<'_> {
         self.want(Index::new(relation, key, &[], lens.reads()), &lens)
     }
 
-    /// Some `rows` in the order of `layout`, for an operator that reads the head of each key. A filter would have it search
-    /// whole keys for their heads in every epoch, so the lens has none.
+    /// Some `rows` in the order of `layout`, for an operator that reads the head of each key.
     pub(super) fn ordered(&mut self, rows: &Stream, layout: Layout) -> Input {
-        let shared = self.lens(rows).filter(|(_, lens)| lens.filters.is_empty()).and_then(|(relation, lens)| {
+        let shared = self.lens(rows).and_then(|(relation, lens)| {
             let key = layout.key().iter().map(|by| lens.columns[by.column]).collect();
             let order = layout.rest().iter().map(|&by| SortKey { column: lens.columns[by.column], ..by });
-            self.want(Index::new(relation, key, &Vec::from_iter(order), []), &lens)
+            self.want(Index::new(relation, key, &Vec::from_iter(order), lens.reads()), &lens)
         });
         shared.unwrap_or_else(|| (self.arrange(rows, layout), Lens::clear(rows.types.len())))
     }

@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, NullArray};
+use arrow::array::{ArrayRef, BooleanArray, NullArray};
 use arrow::buffer::BooleanBuffer;
 use seamline_core::Changes;
 use seamline_core::expr::Expr;
-use seamline_store::{Found, Layout, Sorted};
+use seamline_core::plan::SortKey;
+use seamline_store::{Found, Layout, Located, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Output;
@@ -76,6 +77,21 @@ impl Lens {
     /// What it shows of rows that are known to pass.
     pub(super) fn narrow(&self, rows: Found) -> Found {
         Found { changes: rows.changes.project(&self.columns), keys: rows.keys }
+    }
+
+    /// The first rows of each key that pass, still with all their columns: `count` at least, unless it has no more.
+    pub(super) fn first(&self, rows: &Located, count: usize, output: &mut Output) -> Found {
+        if self.filters.is_empty() {
+            return rows.first(count);
+        }
+        let (layout, mut rows) = (rows.layout(), rows.clone());
+        if let Some(&SortKey { column, .. }) = layout.rest().first() {
+            let is_comparable = |value: &ArrayRef| *value.data_type() == layout.types()[column];
+            for filter in &self.filters {
+                rows.keep_between(filter.bounds(&*output.host.compiler, column).map(|it| it.filter(is_comparable)));
+            }
+        }
+        rows.first_that(count, |rows| self.passes(rows, output).expect("a filter"))
     }
 
     fn passes(&self, rows: &Changes, output: &mut Output) -> Option<BooleanArray> {

@@ -90,7 +90,8 @@ impl Operator {
             Self::Reduce(_) | Self::TopN(_) => {
                 let (keys, first) = page.by_key();
                 let located = [vec![first], locate(store, &inputs[1..], &keys).await?].concat();
-                output.emit(&self.of_groups(&keys, &located));
+                let rows = self.of_groups(&keys, &located, output);
+                output.emit(&rows);
             }
         }
         Ok(Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end })
@@ -108,24 +109,36 @@ impl Operator {
             Self::Compare(_) => Compare::update(before, &added_up(), region, output).await?,
             Self::Window(window) => window.update(&before[0], &region.select(layout, &added_up()[0]), output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
-                let (changes, layout) = (added_up(), layout.of_key());
+                let seen = self.lenses().iter().zip(added_up()).map(|(lens, changes)| lens.select(changes, output));
+                let (changes, layout) = (Vec::from_iter(seen), layout.of_key());
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
                 let before = locate(store, before, &keys).await?;
                 let after: Vec<_> =
                     before.iter().zip(&changes).map(|(input, changes)| input.with(&keys, changes)).collect();
-                output.emit(&self.of_groups(&keys, &before).negated());
-                output.emit(&self.of_groups(&keys, &after));
+                let [was, is] = [before, after].map(|inputs| self.of_groups(&keys, &inputs, output));
+                output.emit(&was.negated());
+                output.emit(&is);
             }
         }
         Ok(())
     }
 
-    /// The whole output for some keys, of an operator that reads only the head of each group.
-    fn of_groups(&self, keys: &Sorted, inputs: &[Located]) -> Changes {
+    /// How it sees each input, if it can read any that was not made for it.
+    pub fn lenses(&self) -> &[Lens] {
         match self {
-            Self::Reduce(reduce) => reduce.of_groups(keys, inputs),
-            Self::TopN(top_n) => top_n.of_groups(keys, &inputs[0]),
+            Self::Join(join) => &join.lenses,
+            Self::Reduce(reduce) => &reduce.lenses,
+            Self::TopN(top_n) => std::slice::from_ref(&top_n.lens),
+            Self::Pass(_) | Self::Window(_) | Self::Compare(_) => &[],
+        }
+    }
+
+    /// The whole output for some keys, of an operator that reads only the head of each group.
+    fn of_groups(&self, keys: &Sorted, inputs: &[Located], output: &mut Output) -> Changes {
+        match self {
+            Self::Reduce(reduce) => reduce.of_groups(keys, inputs, output),
+            Self::TopN(top_n) => top_n.of_groups(keys, &inputs[0], output),
             _ => unreachable!("it emits for itself"),
         }
     }

@@ -1,7 +1,7 @@
 //! `GROUP BY`. The arrangements have done the work: they add up counts and sums, and keep each group's values in
 //! order. What is left is to read a group's totals and first row, at a cost that doesn't grow with the group.
 
-use std::cell::LazyCell;
+use std::cell::{LazyCell, OnceCell};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, Int64Array, UInt32Array};
@@ -12,9 +12,14 @@ use seamline_core::Changes;
 use seamline_store::{Located, Sorted};
 use serde::{Deserialize, Serialize};
 
+use super::lens::Lens;
+use crate::output::Output;
+
 /// One row for each key of its first input: that key, then the readings.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reduce {
+    /// One for each input. Only values are read through filters, and only the filters are used.
+    pub lenses: Vec<Lens>,
     /// Each with the input that it is read from.
     pub readings: Vec<(usize, Reading)>,
 }
@@ -42,9 +47,11 @@ impl Reading {
 }
 
 impl Reduce {
-    pub(super) fn of_groups(&self, keys: &Sorted, inputs: &[Located]) -> Changes {
-        let weights: Vec<_> = inputs.iter().map(Located::weights).collect();
-        let firsts: Vec<_> = inputs.iter().map(|input| LazyCell::new(|| input.first(1))).collect();
+    pub(super) fn of_groups(&self, keys: &Sorted, inputs: &[Located], output: &mut Output) -> Changes {
+        let weights: Vec<_> = inputs.iter().map(|input| LazyCell::new(|| input.weights())).collect();
+        let firsts = Vec::from_iter(inputs.iter().map(|_| OnceCell::new()));
+        let mut first =
+            |input: usize| firsts[input].get_or_init(|| self.lenses[input].first(&inputs[input], 1, output));
         let sums: Vec<_> = inputs.iter().map(|input| LazyCell::new(|| input.sums())).collect();
         let mut columns = keys.changes().columns.clone();
         for &(input, reading) in &self.readings {
@@ -57,13 +64,16 @@ impl Reduce {
                     nullif(&sums[input][sum], &is_empty).expect("a count for each sum")
                 }
                 Reading::Value(column) => {
-                    let rows = firsts[input].by_key(keys.len()).map(|mut rows| rows.next().map(|row| row as u32));
-                    take(&firsts[input].changes.columns[column], &rows.collect::<UInt32Array>(), None)
-                        .expect("rows in range")
+                    let first = first(input);
+                    let rows = first.by_key(keys.len()).map(|mut rows| rows.next().map(|row| row as u32));
+                    take(&first.changes.columns[column], &rows.collect::<UInt32Array>(), None).expect("rows in range")
                 }
             });
         }
-        let exists = BooleanBuffer::collect_bool(keys.len(), |key| weights[0][key] > 0);
+        let exists = match self.lenses[0].filters.is_empty() {
+            true => BooleanBuffer::collect_bool(keys.len(), |key| weights[0][key] > 0),
+            false => first(0).by_key(keys.len()).map(|rows| !rows.is_empty()).collect(),
+        };
         Changes { columns, weights: vec![1; keys.len()].into() }.filter(&exists.into())
     }
 }

@@ -10,9 +10,14 @@ use seamline_core::plan::{Ranking, SortKey};
 use seamline_store::{Located, Rows, Sorted};
 use serde::{Deserialize, Serialize};
 
+use super::lens::Lens;
+use crate::output::Output;
+
 /// The rows of its input that rank `limit` or better in their key, each with its rank.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TopN {
+    /// Only its filters are used.
+    pub lens: Lens,
     pub order: Vec<SortKey>,
     pub ranking: Ranking,
     pub limit: u64,
@@ -26,10 +31,10 @@ struct Ranked {
 }
 
 impl TopN {
-    pub(super) fn of_groups(&self, keys: &Sorted, input: &Located) -> Changes {
+    pub(super) fn of_groups(&self, keys: &Sorted, input: &Located, output: &mut Output) -> Changes {
         let mut depth = (self.limit as usize).saturating_add(1);
         loop {
-            let found = input.first(depth);
+            let found = self.lens.first(input, depth, output);
             let partitions = found.partitions(keys);
             let order = Rows::new(&partitions, &found.changes.columns, &self.order);
             let mut ranked = Ranked::default();

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::{Comparison, Function, Id, Node, Scalar, Var};
 use crate::value::Lists;
 
+const FLOORS: [Comparison; 2] = [Comparison::Greater, Comparison::AtLeast];
+const CEILINGS: [Comparison; 2] = [Comparison::Less, Comparison::AtMost];
+
 /// Compiles the expressions in views, reads and edits.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SqlCompiler;
@@ -38,6 +41,14 @@ impl expr::Function for Code {
 
     fn is_volatile(&self) -> bool {
         self.scalar.is_volatile()
+    }
+
+    fn bounds(&self, argument: usize) -> [Option<ArrayRef>; 2] {
+        let tests = self.scalar.clone().conjuncts();
+        [FLOORS, CEILINGS].map(|[strict, loose]| {
+            let mut bounds = tests.iter().filter_map(|test| test.bound_by(&[strict, loose, Comparison::Equal]));
+            bounds.find(|(var, _)| var.id == argument as Id).map(|(_, value)| value)
+        })
     }
 }
 
@@ -89,21 +100,21 @@ impl Scalar {
                 pins.push(Pin { column, values: batch_of(vec![values], count) });
             }
         }
-        let bounds = |comparisons: [Comparison; 2]| {
-            let bounds = tests.iter().filter_map(Self::as_bound);
-            let is_stored_in_order = |var: Var| var.ty.is_ordered() && Self::from(var).key().as_var().is_some();
-            let bounds =
-                bounds.filter(|&(var, comparison, _)| comparisons.contains(&comparison) && is_stored_in_order(var));
-            // A value may be rounded here, but only to a neighbour, and the bound includes it.
-            let pin = |(var, _, value): (Var, _, &str)| {
-                let column = row.iter().position(|own| own.id == var.id)?;
-                Some(Pin { column, values: batch_of(vec![var.ty.parse([Some(value)]).ok()?], 1) })
+        let [floors, ceilings] = [FLOORS, CEILINGS].map(|comparisons| {
+            let pin = |(var, value): (Var, _)| {
+                Some(Pin { column: row.iter().position(|own| own.id == var.id)?, values: batch_of(vec![value], 1) })
             };
-            bounds.filter_map(pin).collect()
-        };
-        let floors = bounds([Comparison::Greater, Comparison::AtLeast]);
-        let ceilings = bounds([Comparison::Less, Comparison::AtMost]);
+            tests.iter().filter_map(|test| pin(test.bound_by(&comparisons)?)).collect()
+        });
         Ok(Selection { filter: Self::all(tests).map(|filter| filter.encode(row)), pins, floors, ceilings })
+    }
+
+    /// A column that is stored in the order of its values, and the one that this compares it with in one of these ways.
+    fn bound_by(&self, comparisons: &[Comparison]) -> Option<(Var, ArrayRef)> {
+        let (var, _, value) = self.as_bound().filter(|(_, comparison, _)| comparisons.contains(comparison))?;
+        let is_stored_in_order = var.ty.is_ordered() && Self::from(var).key().as_var().is_some();
+        // A value may be rounded here, but only to a neighbour, and the bound includes it.
+        Some((var, var.ty.parse([Some(value)]).ok().filter(|_| is_stored_in_order)?))
     }
 
     /// A column, and the only values that it can have if this is true.

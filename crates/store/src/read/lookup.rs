@@ -139,6 +139,11 @@ impl Located {
         located
     }
 
+    /// The shape of the rows.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
     /// How many rows there are, before they are added up.
     pub fn rows(&self) -> usize {
         self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum()

@@ -6,3 +6,4 @@ pub mod page;
 pub mod probes;
 
 mod approach;
+mod heads;
