@@ -1,5 +1,6 @@
 """Indexes, those that views share by themselves and those that users make; and `EXPLAIN`, which shows them."""
 
+import pytest
 from harness import churn, patiently, refused, until
 from shop import CUSTOMERS, ORDERS
 
@@ -82,6 +83,26 @@ def test_views_share_one_index_whatever_their_filters_and_it_goes_with_the_last(
         assert storage(cluster) == ([], [])
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT customer, min(price) FROM orders WHERE price >= {n}00.5 GROUP BY customer",
+        "SELECT customer, max(placed) FROM orders WHERE quantity > {n} GROUP BY customer",
+        """SELECT customer, id FROM (SELECT customer, id, row_number() OVER (PARTITION BY customer ORDER BY quantity DESC, id) n
+           FROM orders WHERE quantity BETWEEN {n} AND 35) ranked WHERE n <= 2""",
+        joined("o.quantity > {n}"),
+    ],
+    ids=["min", "max", "top", "join"],
+)
+def test_filtered_views_that_start_together_keep_one_index_and_two_copies_at_most(cluster, oracle, query):
+    feeds = oracle.load(ORDERS, CUSTOMERS)
+    with churn(*feeds):
+        oracle.create_views({f"v{n}": query.format(n=n) for n in range(12)})
+        oracle.check_as_writes_flow(epochs=3)
+    until(lambda: storage(cluster)[0] == [SHARED], "there is one index")
+    assert set(storage(cluster)[1]) <= {"v0", "v1"}
+
+
 def test_a_filter_that_fails_on_a_row_without_a_match_still_fails_its_view(cluster):
     cluster.sql("CREATE TABLE a (k int PRIMARY KEY)", "CREATE TABLE b (k int PRIMARY KEY, n int)")
     cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT k FROM a JOIN (SELECT k FROM b WHERE 10 / n > 1) b USING (k)")
@@ -90,7 +111,7 @@ def test_a_filter_that_fails_on_a_row_without_a_match_still_fails_its_view(clust
         cluster.sql("SELECT * FROM v")
 
 
-def test_no_view_waits_for_another_and_a_limit_holds_beside_an_index(cluster, oracle):
+def test_no_view_waits_for_a_paused_one_and_a_limit_holds_beside_an_index(cluster, oracle):
     oracle.load(ORDERS, CUSTOMERS)
     oracle.create_views({"paused": joined()}, rate=0)
     create_in_turn(oracle, {"free": joined()})

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 
 use seamline_core::{Clearance, Epoch, EpochReport, WorkerIndex};
 
+/// The room that all workers have, and the senders that wait for it.
 #[derive(Default)]
-pub(crate) struct Traffic {
+pub struct Traffic {
     /// Each worker's, less what has been cleared since it reported.
     rooms: Vec<u64>,
     /// What each sender has waiting for each worker.
@@ -21,7 +22,7 @@ pub(crate) struct Traffic {
 
 impl Traffic {
     /// Takes all reports of `epoch`, in the order of the workers. Says whether a barrier now would clear anybody.
-    pub(crate) fn observe(&mut self, epoch: Epoch, reports: &[EpochReport]) -> bool {
+    pub fn observe(&mut self, epoch: Epoch, reports: &[EpochReport]) -> bool {
         self.rooms = reports.iter().map(|report| report.room_bytes).collect();
         // The reports know nothing of the barrier that is already on its way.
         self.turns.values().filter(|(turn, _)| *turn > epoch).for_each(|(_, bytes)| fill(&mut self.rooms, bytes));
@@ -34,7 +35,7 @@ impl Traffic {
     }
 
     /// What goes with the barrier of `epoch`.
-    pub(crate) fn clear(&mut self, epoch: Epoch) -> Clearance {
+    pub fn clear(&mut self, epoch: Epoch) -> Clearance {
         let mut senders = Vec::new();
         for (sender, bytes) in std::mem::take(&mut self.waiting) {
             if has_room(&self.rooms, &bytes) {

@@ -52,6 +52,20 @@ fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
     story.expect("11! +w w:own w:stage0; 12 w:stage1; 13 w:ready; committed 11; ok; 14! w:publish; 15 u:shares7 v:shares7 -; committed 14; 16");
 }
 
+#[test]
+fn a_view_waits_for_an_index_that_is_being_built_but_only_at_full_speed() {
+    let state = |story: &Story, name| story.catalog.find(name).unwrap().1.view().unwrap().state.clone();
+    let mut story = with_table();
+    story.finish_stages("a", 0).want("u", 1, false).want("v", 1, true).want("w", 2, true).wait(1000);
+    let started = ViewState::Backfilling { stage: 0 };
+    assert_eq!([state(&story, "v"), state(&story, "w")], [ViewState::Queued, started.clone()]);
+    for name in ["u", "w"] {
+        assert_eq!(state(&story, "v"), ViewState::Queued);
+        story.command(Command::SetRateLimit(name.into(), Some(0)));
+    }
+    assert_eq!(state(&story, "v"), started);
+}
+
 /// Each filter leaves a fifth of the rows.
 #[test]
 fn filtered_views_keep_copies_until_those_are_worth_an_index() {

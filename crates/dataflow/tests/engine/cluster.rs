@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::prelude::*;
-use seamline_control::indexes;
+use seamline_control::{Traffic, indexes};
 use seamline_core::catalog::{Column, Definition, Kind, Placement, Relation, View, ViewState};
 use seamline_core::cluster::{PartitionScan, Read};
 use seamline_core::expr::Selection;
@@ -44,6 +44,8 @@ pub struct Cluster {
     pub scans: Vec<PartitionScan>,
     pub network: Arc<Network>,
     pub allowance: Allowance,
+    /// Without it, backfills may send what they like.
+    pub traffic: Option<Traffic>,
     objects: Arc<ThrottledStore<InMemory>>,
     /// It applies from the next restart.
     pub tuning: Tuning,
@@ -84,6 +86,7 @@ impl Cluster {
             scans: Vec::new(),
             network: Arc::default(),
             allowance: Allowance::default(),
+            traffic: None,
             objects,
             tuning,
             partition_count,
@@ -112,7 +115,11 @@ impl Cluster {
         let (senders, receivers): (Vec<Vec<_>>, Vec<Vec<_>>) =
             (0..workers).map(|_| (0..workers).map(|_| mpsc::unbounded_channel()).unzip()).unzip();
         for (me, from) in receivers.into_iter().enumerate() {
-            let link = Link { to: senders.iter().map(|to| to[me].clone()).collect(), from: Mutex::new(from) };
+            let link = Link {
+                network: self.network.clone(),
+                to: senders.iter().map(|to| to[me].clone()).collect(),
+                from: Mutex::new(from),
+            };
             let assignment = Assignment {
                 generation: self.generation,
                 me,
@@ -281,6 +288,9 @@ impl Cluster {
         self.start_queued_views();
         self.epoch = self.epoch.next();
         let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
+        if let Some(traffic) = &mut self.traffic {
+            self.allowance.clearance = traffic.clear(self.epoch);
+        }
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
         let barrier = Barrier { epoch: self.epoch, at, commit, intake: true, congested: false, definitions, allowance };
@@ -289,6 +299,8 @@ impl Cluster {
         let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));
         let mut sealed = try_join_all(running).await.unwrap();
         self.look_at_scans();
+        let reports = Vec::from_iter(sealed.iter().map(|sealed| sealed.report.clone()));
+        self.traffic.as_mut().map(|traffic| traffic.observe(self.epoch, &reports));
         if commit {
             let uploads = try_join_all(sealed.iter_mut().map(|sealed| sealed.upload.take().unwrap()));
             self.uploading = Some((self.epoch, self.catalog.clone(), self.tables.clone(), Box::pin(uploads)));
@@ -346,6 +358,7 @@ fn over_the_wire<T: Serialize + DeserializeOwned>(message: T) -> T {
 }
 
 struct Link {
+    network: Arc<Network>,
     to: Vec<mpsc::UnboundedSender<Frame>>,
     from: Mutex<Vec<mpsc::UnboundedReceiver<Frame>>>,
 }
@@ -354,7 +367,10 @@ struct Link {
 impl Peers for Link {
     async fn exchange(&self, frames: Vec<Frame>) -> Result<Vec<Frame>> {
         self.to.iter().zip(frames).for_each(|(to, frame)| to.send(over_the_wire(frame)).unwrap());
-        Ok(join_all(self.from.lock().await.iter_mut().map(|from| from.recv())).await.into_iter().flatten().collect())
+        let frames = join_all(self.from.lock().await.iter_mut().map(|from| from.recv())).await;
+        let bytes = postcard::to_stdvec(&frames).unwrap().len() as u64;
+        self.network.most_received.fetch_max(bytes, Ordering::Relaxed);
+        Ok(frames.into_iter().flatten().collect())
     }
 }
 
@@ -363,6 +379,8 @@ pub struct Network {
     hosts: Vec<Host>,
     /// The calls that have been served.
     pub calls: AtomicU64,
+    /// The most bytes that any worker has been sent in one round.
+    pub most_received: AtomicU64,
 }
 
 #[async_trait]

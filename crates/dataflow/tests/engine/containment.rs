@@ -1,7 +1,9 @@
 //! Views that ask for too much. Each is cut down to size or given up, and every commit checks the others.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
+use seamline_control::Traffic;
 use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement, ViewState};
 use seamline_core::plan::{JoinKind, Plan};
@@ -179,5 +181,32 @@ fn no_scan_starts_while_the_leader_forbids_it() {
         assert_eq!(cluster.rows_scanned[&view], 0);
         cluster.allowance.may_scan = true;
         cluster.finish_backfills().await;
+    });
+}
+
+/// Returns the most that was sent to one of 16 workers in a round, as they built eight views of one key.
+async fn burst(seed: u64, traffic: Option<Traffic>) -> u64 {
+    let mut cluster = Cluster::start(seed, 16, 64).await;
+    (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows, cluster.tuning.batch_rows) = (2_000, 100, 100);
+    cluster.restart(16).await;
+    let relation = cluster.create_table(2, &[0]);
+    cluster.put(relation, (0..4_000).map(|key| (vec![Some(key), Some(7)], false)).collect());
+    cluster.commit().await;
+    cluster.traffic = traffic;
+    cluster.network.most_received.store(0, Ordering::Relaxed);
+    for _ in 0..8 {
+        let input = Box::new(Plan::Scan { relation, columns: vec![0, 1] });
+        let least = Plan::Aggregate { input, keys: vec![1], aggregates: vec![Aggregate::Min(0)] };
+        cluster.create_view(least, None, Placement::Owner);
+    }
+    cluster.finish_backfills().await;
+    cluster.network.most_received.load(Ordering::Relaxed)
+}
+
+#[test]
+fn the_owner_of_a_hot_key_is_sent_no_more_than_it_has_room_for() {
+    for_seeds(2, |seed| async move {
+        let (cleared, unlimited) = (burst(seed, Some(Traffic::default())).await, burst(seed, None).await);
+        assert!(cleared < 15_000 && unlimited > 30_000, "{cleared} bytes, and {unlimited} without a limit");
     });
 }

@@ -1,8 +1,10 @@
 //! What reading a relation in place, or through a shared index, must not cost.
 
+use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
-use seamline_core::plan::{JoinKind, Plan};
+use seamline_core::expr::Expr;
+use seamline_core::plan::{Aggregate, JoinKind, Plan, Ranking, SortKey};
 use seamline_model::{Op, PROCESSOR_TIME};
 
 use crate::cluster::{Cluster, for_seeds};
@@ -33,5 +35,44 @@ fn an_update_of_a_column_that_a_join_does_not_use_forms_no_pairs() {
         write(&mut cluster, 1, 1);
         cluster.commit().await;
         assert_eq!((PROCESSOR_TIME.get() - began).as_millis(), 100);
+    });
+}
+
+/// The head of each key in column 1, by column 2, of the rows that pass a filter on that column or on others.
+fn filtered_head(rng: &mut StdRng, relation: RelationId) -> Plan {
+    let low = rng.random_range(0..20);
+    let test = Op::Between(low, low + rng.random_range(0..12)).of([[2, 3], [3, 2], [0, 2]].choose(rng).unwrap());
+    let rows = Box::new(Plan::Filter(Box::new(Plan::Scan { relation, columns: vec![0, 1, 2, 3] }), test));
+    let input = Box::new(Plan::Project(rows, vec![Expr::Column(1), Expr::Column(2)]));
+    if rng.random() {
+        let count = rng.random_range(1..=3);
+        let aggregates =
+            [Aggregate::Min(1), Aggregate::Max(1), Aggregate::CountRows].sample(rng, count).copied().collect();
+        return Plan::Aggregate { input, keys: vec![0], aggregates };
+    }
+    let order = vec![SortKey { column: 1, descending: rng.random(), nulls_first: rng.random() }];
+    let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(rng).unwrap();
+    Plan::TopN { input, keys: vec![0], order, ranking, limit: rng.random_range(1..4) }
+}
+
+#[test]
+fn filtered_minimums_and_top_ns_are_right_on_a_shared_index() {
+    for_seeds(30, |seed| async move {
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        let table = cluster.create_table(4, &[0]);
+        for turn in 0..40 {
+            let rng = &mut cluster.rng;
+            let mut value = |below| Some(rng.random_range(0..below)).filter(|_| rng.random_bool(0.95));
+            let mut row = || (vec![value(200).or(Some(0)), value(4), value(25), value(25)], value(5) == Some(0));
+            let rows = (0..if turn == 0 { 200 } else { 15 }).map(|_| row()).collect();
+            cluster.put(table, rows);
+            if turn < 24 && turn % 2 == 0 {
+                let plan = filtered_head(&mut cluster.rng, table);
+                cluster.create_view(plan, None, Placement::Owner);
+            }
+            cluster.commit().await;
+        }
+        cluster.finish_backfills().await;
+        assert!(cluster.catalog.views().any(|(_, view)| view.shared().next().is_some()));
     });
 }
