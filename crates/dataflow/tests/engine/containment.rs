@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use seamline_control::Traffic;
 use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement, ViewState};
-use seamline_core::plan::{JoinKind, Plan};
+use seamline_core::plan::{Aggregate, JoinKind, Plan};
 use seamline_dataflow::Tuning;
 use seamline_model::{Op, PROCESSOR_TIME};
 

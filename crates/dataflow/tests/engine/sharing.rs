@@ -47,7 +47,7 @@ fn filtered_head(rng: &mut StdRng, relation: RelationId) -> Plan {
     if rng.random() {
         let count = rng.random_range(1..=3);
         let aggregates =
-            [Aggregate::Min(1), Aggregate::Max(1), Aggregate::CountRows].sample(rng, count).copied().collect();
+            [Aggregate::Min(1), Aggregate::Max(1), Aggregate::CountRows].choose_multiple(rng, count).copied().collect();
         return Plan::Aggregate { input, keys: vec![0], aggregates };
     }
     let order = vec![SortKey { column: 1, descending: rng.random(), nulls_first: rng.random() }];
