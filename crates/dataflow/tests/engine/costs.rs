@@ -1,9 +1,12 @@
 //! How many rows a small change makes an operator emit. Each that it does takes a millisecond of made-up time.
 
+use std::sync::atomic::Ordering;
+
 use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
+use seamline_core::expr::{Pin, Selection};
 use seamline_core::plan::{Aggregate, JoinKind, Plan, SortKey};
-use seamline_model::{Op, PROCESSOR_TIME};
+use seamline_model::{Op, PROCESSOR_TIME, batch_of};
 
 use crate::cluster::{Cluster, for_seeds};
 
@@ -52,5 +55,23 @@ fn another_match_changes_no_mark() {
     for_seeds(5, |seed| async move {
         let join = |left, right| Plan::Join { left, right, kind: JoinKind::Mark, on: vec![(1, 1)], condition: None };
         assert_eq!(rows_emitted(seed, join).await, 0);
+    });
+}
+
+#[test]
+fn a_read_of_one_key_of_a_view_asks_only_one_worker() {
+    for_seeds(5, |seed| async move {
+        let mut cluster = Cluster::start(seed, 6, 64).await;
+        let table = cluster.create_table(2, &[0]);
+        cluster.put(table, (0..200).map(|key| (vec![Some(key), Some(key % 50)], false)).collect());
+        let counts = Plan::Aggregate { input: scan(table), keys: vec![1], aggregates: vec![Aggregate::CountRows] };
+        let view = cluster.create_view(counts, None, Placement::Owner);
+        cluster.finish_backfills().await;
+        for key in 0..50 {
+            let pins = vec![Pin { column: 0, values: batch_of(&[vec![Some(key)]], 1) }];
+            cluster.network.calls.store(0, Ordering::Relaxed);
+            let rows = cluster.read(view, Selection { pins, ..Selection::default() }).await.unwrap();
+            assert_eq!((rows, cluster.network.calls.load(Ordering::Relaxed)), (vec![vec![Some(key), Some(4)]], 1));
+        }
     });
 }

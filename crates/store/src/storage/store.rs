@@ -1,9 +1,11 @@
 //! The bucket behind the local cache.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 use seamline_core::{Extent, Result, SqlState};
 use tokio::sync::OnceCell;
@@ -23,7 +25,20 @@ pub struct Store {
     bucket: Bucket,
     pub(crate) cache: Arc<Cache>,
     manifests: Arc<Mutex<RecentManifests>>,
+    fetches: Arc<Mutex<BTreeMap<Extent, Fetch>>>,
     fetch_bytes: u64,
+}
+
+/// A block on its way from the bucket. Any of those who wait for it drives it, so none waits for a lower priority.
+type Fetch = WeakShared<BoxFuture<'static, Result<Block>>>;
+
+/// Takes a block off the list of fetches, once it is dropped.
+struct Fetching(Store, Extent);
+
+impl Drop for Fetching {
+    fn drop(&mut self) {
+        self.0.fetches.lock().remove(&self.1);
+    }
 }
 
 /// The newest first.
@@ -40,7 +55,13 @@ impl Store {
         let (folder, capacity_bytes) = cache.unzip();
         let cache = Cache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
             .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
-        Ok(Self { bucket, cache: Arc::new(cache), manifests: Arc::default(), fetch_bytes: u64::MAX })
+        Ok(Self {
+            bucket,
+            cache: Arc::new(cache),
+            manifests: Arc::default(),
+            fetches: Arc::default(),
+            fetch_bytes: u64::MAX,
+        })
     }
 
     /// Keeps the blocks that one lookup or scan has on their way from the bucket to about `bytes`.
@@ -101,14 +122,53 @@ impl Store {
         }
     }
 
+    /// All who want it at the same time share one fetch, as do hundreds of views after a partition has moved.
     async fn block(&self, extent: Extent) -> Result<Block> {
-        match self.cache.get(extent) {
-            Some(block) => Ok(block),
-            None => {
-                let bytes = self.bucket.get(extent).await?;
-                Block::open(bytes.clone())?.check_strings()?;
-                self.cache.put_block(extent, bytes)
-            }
+        if let Some(block) = self.cache.get(extent) {
+            return Ok(block);
         }
+        let fetch = {
+            let mut fetches = self.fetches.lock();
+            fetches.get(&extent).and_then(WeakShared::upgrade).unwrap_or_else(|| {
+                let fetch = Fetching(self.clone(), extent).run().boxed().shared();
+                fetches.extend(fetch.downgrade().map(|fetch| (extent, fetch)));
+                fetch
+            })
+        };
+        fetch.await
+    }
+}
+
+impl Fetching {
+    async fn run(self) -> Result<Block> {
+        let Self(store, extent) = &self;
+        let bytes = store.bucket.get(*extent).await?;
+        Block::open(bytes.clone())?.check_strings()?;
+        store.cache.put_block(*extent, bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use arrow::datatypes::DataType;
+    use seamline_core::{Changes, Generation, ObjectName};
+
+    use super::*;
+    use crate::{Layout, Sorted};
+
+    #[tokio::test(start_paused = true)]
+    async fn all_who_want_a_block_at_once_share_one_fetch() {
+        let store = Store::new(Bucket::new(Arc::new(object_store::memory::InMemory::new())).slowed(), None).unwrap();
+        let rows = Changes { columns: vec![Arc::new(Int64Array::from(vec![1]))], weights: vec![1].into() };
+        let bytes = Block::pack(&Sorted::new(&Layout::new(vec![DataType::Int64], &[0], &[]), &rows, 1)).bytes().clone();
+        let object = ObjectName { generation: Generation(1), writer: 0, sequence: 0 };
+        let extent = Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) };
+        store.bucket.put(object, bytes).await.unwrap();
+
+        // One request in a hundred straggles.
+        let began = tokio::time::Instant::now();
+        futures::future::try_join_all((0..200).map(|_| store.block(extent))).await.unwrap();
+        assert_eq!((began.elapsed().as_millis(), store.fetches.lock().len()), (100, 0));
     }
 }
