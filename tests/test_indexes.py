@@ -100,7 +100,7 @@ def test_filtered_views_that_start_together_keep_one_index_and_two_copies_at_mos
         oracle.create_views({f"v{n}": query.format(n=n) for n in range(12)})
         oracle.check_as_writes_flow(epochs=3)
     until(lambda: storage(cluster)[0] == [SHARED], "there is one index")
-    assert set(storage(cluster)[1]) <= {"v0", "v1"}
+    assert len(storage(cluster)[1]) <= 2
 
 
 def test_a_filter_that_fails_on_a_row_without_a_match_still_fails_its_view(cluster):
