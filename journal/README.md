@@ -1,27 +1,51 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+One file for each decision: the problem, the options with their numbers, and the wrong guesses. Entries use
+[the architecture's words](../ARCHITECTURE.md#words). A figure is true of the commit at which it was taken;
+[BENCHMARKS.md](../BENCHMARKS.md) has the latest.
 
-| | |
+| new views | |
 | --- | --- |
-| [job-and-target](job-and-target.md) | what is measured, and the size that shaped the design |
+| [job-and-target](job-and-target.md) | what is measured, and the size that shaped the design. Start here |
 | [backfill-rule](backfill-rule.md) | the one backfill, and the known bugs that it rules out |
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
-| [intakes](intakes.md) | what upkeep cost with 900 views, and why most barriers now carry no changes |
-| [governor](governor.md) | keeping the five seconds: the governor and admission |
-| [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
-| [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
-| [beyond memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
-| [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
+
+| keeping the other views fresh | |
+| --- | --- |
+| [governor](governor.md) | how backfills are slowed, and views refused |
+| [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
+| [intakes](intakes.md) | what upkeep cost with 900 views, and why most barriers carry no changes |
+
+| state and failures | |
+| --- | --- |
 | [state-store](state-store.md) | weighted columnar runs |
-| [commit-log](commit-log.md), [recovery](recovery.md), [rebalancing](rebalancing.md) | commits, generations and ownership |
-| [sql](sql.md), [clients](clients.md) | PostgreSQL's semantics, and what clients are told |
+| [commit-log](commit-log.md) | where commits are decided |
+| [recovery](recovery.md) | generations, and how long a failure takes |
+| [rebalancing](rebalancing.md) | workers that join and leave |
+
+| size | |
+| --- | --- |
+| [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
+| [beyond-memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
+| [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
+
+| what users meet | |
+| --- | --- |
+| [sql](sql.md) | PostgreSQL's semantics, with a binder and an evaluator of our own |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
+| [clients](clients.md) | what clients are told |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
-| [security](security.md), [fuzzing-decoders](fuzzing-decoders.md) | who gets in, and what hostile input does |
-| [console](console.md) | the console, and what a view costs |
 | [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |
+| [security](security.md) | who gets in |
+| [console](console.md) | the console, and what a view costs |
+
+| testing | |
+| --- | --- |
 | [benchmark](benchmark.md) | how answers are checked and staleness is measured |
-| [testing-the-seam](testing-the-seam.md), [simulation](simulation.md), [chaos](chaos.md), [real-machines](real-machines.md) | how it is tested |
+| [testing-the-seam](testing-the-seam.md) | tests of the place where a scan meets the live changes |
+| [simulation](simulation.md) | whole clusters under faults, from a seed |
+| [chaos](chaos.md) | the promises, checked from outside while real nodes fail |
+| [real-machines](real-machines.md) | the same across machines |
+| [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
 | [bugs](bugs.md) | every bug that those found |
