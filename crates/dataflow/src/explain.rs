@@ -23,7 +23,7 @@ use seamline_store::ArrangementId;
 
 use crate::graph::{Flow, Graph, Graphs};
 use crate::operator::{Lens, Operator, Reading};
-use crate::output::{Measure, Sink, Step};
+use crate::output::{Measure, Sink, Transform};
 use crate::read::access::Access;
 
 /// The name of each column.
@@ -122,31 +122,31 @@ impl Teller<'_> {
         }
     }
 
-    fn sink(&mut self, Sink { steps, target }: &Sink, mut names: Names) -> String {
+    fn sink(&mut self, Sink { transforms, target }: &Sink, mut names: Names) -> String {
         let mut line = String::new();
-        for step in steps {
-            match step {
-                Step::Filter(test) => line += &format!("filter on ({}) -> ", arguments(&names, test.expr())),
-                Step::Project(values) => {
+        for transform in transforms {
+            match transform {
+                Transform::Filter(test) => line += &format!("filter on ({}) -> ", arguments(&names, test.expr())),
+                Transform::Project(values) => {
                     let value = |expr: &Expr| match expr {
                         Expr::Column(column) => name(&names, *column),
                         call => format!("f({})", arguments(&names, call)),
                     };
                     names = values.iter().map(|it| value(it.expr())).collect();
                 }
-                Step::Measure(kept, measures) => {
+                Transform::Measure(kept, measures) => {
                     let sums = measures.iter().map(|&measure| match measure {
                         Measure::Count(column) => format!("count({})", name(&names, column)),
                         Measure::Sum(column) => format!("sum({})", name(&names, column)),
                     });
                     names = pick(&names, kept.iter().copied()).into_iter().chain(sums).collect();
                 }
-                Step::Unnest(kept, lists) => {
+                Transform::Unnest(kept, lists) => {
                     let elements = lists.iter().map(|list| format!("unnest({})", arguments(&names, list.expr())));
                     names = pick(&names, kept.iter().copied()).into_iter().chain(elements).collect();
                 }
-                Step::Spread | Step::Copy => names.push("shard".into()),
-                Step::NotNull(_) => {}
+                Transform::Spread | Transform::Broadcast => names.push("shard".into()),
+                Transform::NotNull(_) => {}
             }
         }
         let is_index =

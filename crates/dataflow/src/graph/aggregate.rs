@@ -10,7 +10,7 @@ use super::lower::{Lowering, Stream};
 use super::rows_of;
 use super::want::Input;
 use crate::operator::{Lens, Operator, Reading, Reduce};
-use crate::output::{Measure, Step};
+use crate::output::{Measure, Transform};
 
 /// A way to arrange rows by group. Every group is in each, as NULLs are kept.
 #[derive(Clone, Copy, PartialEq)]
@@ -124,7 +124,7 @@ impl Lowering<'_> {
     fn totals(&mut self, input: &Stream, kept: &[usize], key: &[usize], measures: Vec<Measure>) -> ArrangementId {
         let layout = Layout::new(kept.iter().map(|&column| input.types[column].clone()).collect(), key, &[]);
         let layout = layout.with_sums(measures.iter().map(|measure| measure.data_type(&input.types)));
-        self.arrange(&input.clone().then(Step::Measure(kept.to_vec(), measures)), layout)
+        self.arrange(&input.clone().then(Transform::Measure(kept.to_vec(), measures)), layout)
     }
 
     fn reduce(&mut self, inputs: Vec<Input>, mut readings: Vec<(usize, Reading)>) -> Stream {
@@ -183,7 +183,7 @@ impl Lowering<'_> {
             early.iter().chain(operands).map(|expr| expr.moved(|c| c - summed_columns.start)).collect();
         let mut rows = self.lower(summed).project(&projection);
         if *kind == JoinKind::Inner {
-            rows = rows.then(Step::NotNull(join_key.clone()));
+            rows = rows.then(Transform::NotNull(join_key.clone()));
         }
         let moved_measures = measures.iter().zip(early.len()..).map(|(measure, column)| measure.over(column)).collect();
         let totals = self.totals(&rows, &Vec::from_iter(0..early.len()), &join_key, moved_measures);

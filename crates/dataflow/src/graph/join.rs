@@ -9,7 +9,7 @@ use super::lower::{Lowering, Stream};
 use super::rows_of;
 use super::want::Input;
 use crate::operator::{Join, Lens, Operator};
-use crate::output::Step;
+use crate::output::Transform;
 use crate::scalar::Scalar;
 
 /// What a join does with the rows of one side.
@@ -64,7 +64,7 @@ impl Lowering<'_> {
         if let Some(input) = self.keyed(rows, key, part != Part::Counted) {
             return input;
         }
-        let rows = if part == Part::Kept { rows.clone() } else { rows.clone().then(Step::NotNull(key.to_vec())) };
+        let rows = if part == Part::Kept { rows.clone() } else { rows.clone().then(Transform::NotNull(key.to_vec())) };
         (self.arrange(&rows, Layout::new(rows.types.clone(), key, &[])), Lens::clear(rows.types.len()))
     }
 

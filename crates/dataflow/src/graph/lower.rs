@@ -13,7 +13,7 @@ use seamline_store::{ArrangementId, Layout};
 
 use super::{Flow, Graph, errors_of, rows_of};
 use crate::operator::{Compare, Lens, Operator, TopN, Window};
-use crate::output::{Sink, Step, Target};
+use crate::output::{Sink, Target, Transform};
 use crate::scalar::Scalar;
 
 pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>) -> Graph {
@@ -52,15 +52,15 @@ fn finish(mut flows: Vec<Flow>) -> Vec<Arc<Flow>> {
 #[derive(Clone)]
 pub(super) struct Stream {
     /// The flows that they come from, with what is done to each one's output. A union has several.
-    branches: Vec<(usize, Vec<Step>)>,
+    branches: Vec<(usize, Vec<Transform>)>,
     pub types: Vec<DataType>,
     /// The columns by which users are likely to look a row up, if any are known.
     pub key: Option<Vec<usize>>,
 }
 
 impl Stream {
-    pub fn then(mut self, step: Step) -> Self {
-        self.branches.iter_mut().for_each(|(_, steps)| steps.push(step.clone()));
+    pub fn then(mut self, transform: Transform) -> Self {
+        self.branches.iter_mut().for_each(|(_, transforms)| transforms.push(transform.clone()));
         self
     }
 
@@ -69,7 +69,7 @@ impl Stream {
         let position = |&column: &usize| exprs.iter().position(|expr| *expr == Expr::Column(column));
         self.key = self.key.and_then(|key| key.iter().map(position).collect());
         self.types = scalars.iter().map(|scalar| scalar.data_type(&self.types)).collect();
-        self.then(Step::Project(scalars))
+        self.then(Transform::Project(scalars))
     }
 
     fn unnest(self, kept: &[usize], lists: &[Expr]) -> Self {
@@ -80,7 +80,7 @@ impl Stream {
         };
         let Self { types, key, .. } = self.clone().select(kept);
         let types = types.into_iter().chain(lists.iter().map(element)).collect();
-        Self { types, key, ..self.then(Step::Unnest(kept.to_vec(), lists)) }
+        Self { types, key, ..self.then(Transform::Unnest(kept.to_vec(), lists)) }
     }
 
     /// How an index keeps these rows, which have its columns.
@@ -127,7 +127,7 @@ impl Lowering<'_> {
             Plan::Unit => self.scan(RelationId::UNIT, &[]),
             Plan::Now => self.scan(RelationId::CLOCK, &[0]),
             Plan::Scan { relation, columns } => self.scan(*relation, columns).select(columns),
-            Plan::Filter(input, predicate) => self.lower(input).then(Step::Filter(predicate.into())),
+            Plan::Filter(input, predicate) => self.lower(input).then(Transform::Filter(predicate.into())),
             Plan::Project(input, exprs) => self.lower(input).project(exprs),
             Plan::Unnest { input, kept, lists } => self.lower(input).unnest(kept, lists),
             Plan::Union(inputs) => {
@@ -160,11 +160,12 @@ impl Lowering<'_> {
             }
             Plan::Compare { input, column, bound } => {
                 let (input, bound) = (self.lower(input), self.lower(bound));
-                let sides =
-                    [(input.clone(), Step::Spread, *column), (bound, Step::Copy, 0)].map(|(rows, step, value)| {
+                let sides = [(input.clone(), Transform::Spread, *column), (bound, Transform::Broadcast, 0)].map(
+                    |(rows, transform, value)| {
                         let (types, key) = ([&rows.types[..], &[DataType::Int32]].concat(), rows.types.len());
-                        self.arrange(&rows.then(step), Layout::new(types, &[key], &[SortKey::ascending(value)]))
-                    });
+                        self.arrange(&rows.then(transform), Layout::new(types, &[key], &[SortKey::ascending(value)]))
+                    },
+                );
                 let types = [input.types, vec![DataType::Int64]].concat();
                 self.flow(Operator::Compare(Compare), sides.into(), types, input.key)
             }
@@ -186,15 +187,15 @@ impl Lowering<'_> {
 
     /// The relation of which `rows` are just some rows and columns, if they are, and if no filter among them can fail.
     pub fn lens(&mut self, rows: &Stream) -> Option<(RelationId, Lens)> {
-        let [(flow, steps)] = &rows.branches[..] else { return None };
+        let [(flow, transforms)] = &rows.branches[..] else { return None };
         let Flow { operator: Operator::Pass(_), upstream: Some(relation), .. } = self.flows[*flow] else { return None };
         let mut lens = Lens::clear(self.layout(rows_of(relation)).types().len());
-        for step in steps {
-            match step {
-                Step::Filter(test) if !test.expr().can_fail() => {
+        for transform in transforms {
+            match transform {
+                Transform::Filter(test) if !test.expr().can_fail() => {
                     lens.filters.push(Scalar::from(&test.expr().moved(|column| lens.columns[column])));
                 }
-                Step::Project(values) => {
+                Transform::Project(values) => {
                     let column = |value: &Scalar| match value.expr() {
                         Expr::Column(column) => Some(lens.columns[*column]),
                         _ => None,
@@ -226,8 +227,8 @@ impl Lowering<'_> {
     }
 
     fn feed(&mut self, stream: &Stream, id: ArrangementId) {
-        for (flow, steps) in &stream.branches {
-            let sink = Sink { steps: steps.clone(), target: self.target(id) };
+        for (flow, transforms) in &stream.branches {
+            let sink = Sink { transforms: transforms.clone(), target: self.target(id) };
             self.flows[*flow].sinks.push(sink);
         }
     }

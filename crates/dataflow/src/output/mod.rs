@@ -1,6 +1,6 @@
 //! The stateless half of a flow: from an operator's output to sorted batches for arrangements.
 //!
-//! Every step treats a row the same way whatever its weight and whatever is beside it, so a retraction undoes just
+//! Every transform treats a row the same way whatever its weight and whatever is beside it, so a retraction undoes just
 //! what its row did. That goes for failing too: an error is a weighted row of the view's errors.
 
 pub mod spread;
@@ -22,13 +22,13 @@ use crate::scalar::{Scalar, truth};
 
 /// Hashing isn't worth setting up for fewer rows than a full sort's over this.
 const FEWEST_TO_COMBINE: usize = 256;
-/// How much a [`Step::Unnest`] hands on at once.
+/// How much a [`Transform::Unnest`] hands on at once.
 const UNNESTED_BYTES: usize = 1 << 20;
 
 /// One use of a flow's output.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sink {
-    pub steps: Vec<Step>,
+    pub transforms: Vec<Transform>,
     pub target: Target,
 }
 
@@ -38,8 +38,9 @@ pub(crate) struct Target {
     pub layout: Arc<Layout>,
 }
 
+/// What is done to each row, by itself.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Step {
+pub(crate) enum Transform {
     Filter(Scalar),
     /// Keeps the rows with a value in each of these columns.
     NotNull(Vec<usize>),
@@ -51,7 +52,7 @@ pub(crate) enum Step {
     /// Adds a key that the row's values pick: see [`spread`].
     Spread,
     /// Gives the row once with each of those keys.
-    Copy,
+    Broadcast,
 }
 
 /// What a row adds to a sum, times its weight.
@@ -113,19 +114,19 @@ impl<'a> Output<'a> {
             return;
         }
         for (index, sink) in self.sinks.iter().enumerate() {
-            self.run(index, &sink.steps, changes.clone());
+            self.run(index, &sink.transforms, changes.clone());
         }
     }
 
-    fn run(&mut self, sink: usize, steps: &[Step], mut changes: Changes) {
-        for (place, step) in steps.iter().enumerate() {
-            let Step::Unnest(kept, lists) = step else {
-                changes = self.apply(step, changes);
+    fn run(&mut self, sink: usize, transforms: &[Transform], mut changes: Changes) {
+        for (place, transform) in transforms.iter().enumerate() {
+            let Transform::Unnest(kept, lists) = transform else {
+                changes = self.apply(transform, changes);
                 continue;
             };
             let lists = Vec::from_iter(lists.iter().map(|list| self.evaluate(list, &changes)));
             for part in changes.project(kept).unnest(&lists, UNNESTED_BYTES) {
-                self.run(sink, &steps[place + 1..], part);
+                self.run(sink, &transforms[place + 1..], part);
                 if self.buffers[sink].bytes > 16 * UNNESTED_BYTES {
                     self.sort(sink);
                 }
@@ -174,20 +175,20 @@ impl<'a> Output<'a> {
         self.pieces
     }
 
-    fn apply(&mut self, step: &Step, changes: Changes) -> Changes {
-        let columns = match step {
-            Step::Filter(predicate) => return changes.filter(&truth(&self.evaluate(predicate, &changes))),
-            Step::NotNull(columns) => {
+    fn apply(&mut self, transform: &Transform, changes: Changes) -> Changes {
+        let columns = match transform {
+            Transform::Filter(predicate) => return changes.filter(&truth(&self.evaluate(predicate, &changes))),
+            Transform::NotNull(columns) => {
                 return match not_null(&changes, columns) {
                     Some(has_values) => changes.filter(&has_values),
                     None => changes,
                 };
             }
-            Step::Unnest(..) => unreachable!("it gives its rows in parts"),
-            Step::Spread => return spread::one_key(changes),
-            Step::Copy => return spread::every_key(&changes),
-            Step::Project(scalars) => scalars.iter().map(|scalar| self.evaluate(scalar, &changes)).collect(),
-            Step::Measure(kept, measures) => {
+            Transform::Unnest(..) => unreachable!("it gives its rows in parts"),
+            Transform::Spread => return spread::one_key(changes),
+            Transform::Broadcast => return spread::every_key(&changes),
+            Transform::Project(scalars) => scalars.iter().map(|scalar| self.evaluate(scalar, &changes)).collect(),
+            Transform::Measure(kept, measures) => {
                 let kept = kept.iter().map(|&column| changes.columns[column].clone());
                 kept.chain(measures.iter().map(|measure| measure.of(&changes))).collect()
             }

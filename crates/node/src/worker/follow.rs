@@ -27,7 +27,7 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Carries questions to the leader.
-pub(super) struct Line {
+pub(super) struct LeaderLink {
     sender: Sender,
     tickets: AtomicU64,
     askers: Mutex<BTreeMap<Ticket, oneshot::Sender<FromLeader>>>,
@@ -35,7 +35,7 @@ pub(super) struct Line {
     pub(super) heard_of: Mutex<Epoch>,
 }
 
-impl Line {
+impl LeaderLink {
     /// An error means that the question wasn't sent; no answer, that it may have been.
     pub(super) async fn ask(&self, question: impl FnOnce(Ticket) -> ToLeader) -> Result<Option<FromLeader>> {
         let (ticket, (asker, answer)) = (self.tickets.fetch_add(1, Ordering::Relaxed), oneshot::channel());
@@ -105,7 +105,7 @@ impl Shared {
         let purpose = Purpose::Follow(leader.clone(), self.me.clone());
         let Link { sender, mut receiver } = self.environment.dial(&leader.address, purpose).await?;
         let (tickets, askers, heard_of) = Default::default();
-        let line = Arc::new(Line { sender, tickets, askers, heard_of });
+        let line = Arc::new(LeaderLink { sender, tickets, askers, heard_of });
         self.leader.send_replace(Some(line.clone()));
 
         let mut upkeep = interval(UPKEEP_EVERY);
@@ -128,7 +128,7 @@ impl Shared {
         }
     }
 
-    fn heard(&self, line: &Line, message: FromLeader) {
+    fn heard(&self, line: &LeaderLink, message: FromLeader) {
         let seat_in = |generation| self.seat().ok().filter(|seat| seat.terms.generation == generation);
         match message {
             FromLeader::Start(terms) => self.take_seat(Some(Seat::start(self, terms, line.sender.clone()))),

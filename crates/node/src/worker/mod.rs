@@ -37,7 +37,7 @@ use crate::Environment;
 use crate::network::{Link, Purpose, unavailable};
 use calls::Calls;
 use costs::LatestCosts;
-use follow::Line;
+use follow::LeaderLink;
 use seat::Seat;
 use snapshots::Snapshots;
 
@@ -58,7 +58,7 @@ struct Shared {
     environment: Environment,
     /// Where peers' requests are decoded and answered.
     serving: Handle,
-    leader: watch::Sender<Option<Arc<Line>>>,
+    leader: watch::Sender<Option<Arc<LeaderLink>>>,
     seat: watch::Sender<Option<Arc<Seat>>>,
     /// Told of each commit that the leader announces.
     announced: Notify,
@@ -151,7 +151,7 @@ impl Shared {
         Some(self.seat()?).filter(|seat| seat.terms.generation == generation).ok_or_else(recovering)
     }
 
-    fn leader(&self) -> Result<Arc<Line>> {
+    fn leader(&self) -> Result<Arc<LeaderLink>> {
         self.leader.borrow().clone().ok_or_else(|| unavailable("no coordinator can be reached"))
     }
 
