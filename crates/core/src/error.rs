@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 /// A result whose error can be shown to a client.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// A PostgreSQL error code.
+/// A PostgreSQL error code. One that only a single file or crate has a use for is defined there.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SqlState([u8; 5]);
 
 impl SqlState {
+    /// The other end has sent what its protocol doesn't allow.
+    pub const PROTOCOL_VIOLATION: Self = Self::new("08P01");
     /// SQL that Seamline can't run or maintain.
     pub const NOT_SUPPORTED: Self = Self::new("0A000");
     /// One statement would change the same row twice.
@@ -24,10 +26,16 @@ impl SqlState {
     pub const NOT_NULL_VIOLATION: Self = Self::new("23502");
     /// An update would give two rows the same key.
     pub const UNIQUE_VIOLATION: Self = Self::new("23505");
+    /// A statement that can't run inside a transaction, or this late in one.
+    pub const ACTIVE_TRANSACTION: Self = Self::new("25001");
+    /// A statement that needs a transaction.
+    pub const NO_ACTIVE_TRANSACTION: Self = Self::new("25P01");
     /// A wrong or missing password.
     pub const UNAUTHENTICATED: Self = Self::new("28P01");
     /// Views still depend on the relation being dropped.
     pub const HAS_DEPENDENTS: Self = Self::new("2BP01");
+    /// No cursor or portal has that name.
+    pub const UNDEFINED_CURSOR: Self = Self::new("34000");
     /// A newer stream of the same producer has taken over.
     pub const FENCED: Self = Self::new("40001");
     /// Another write has changed what a transaction was told. Nothing of it happened.
@@ -36,10 +44,20 @@ impl SqlState {
     pub const OUTCOME_UNKNOWN: Self = Self::new("40003");
     /// The user's role doesn't allow it.
     pub const FORBIDDEN: Self = Self::new("42501");
+    /// SQL that can't be parsed.
+    pub const SYNTAX_ERROR: Self = Self::new("42601");
+    /// A column is named twice.
+    pub const DUPLICATE_COLUMN: Self = Self::new("42701");
+    /// No column has that name.
+    pub const UNDEFINED_COLUMN: Self = Self::new("42703");
+    /// No user, type, setting or the like has that name.
+    pub const UNDEFINED_OBJECT: Self = Self::new("42704");
     /// A table where a view was meant, or the reverse.
     pub const WRONG_KIND: Self = Self::new("42809");
     /// No relation has that name.
     pub const UNDEFINED_RELATION: Self = Self::new("42P01");
+    /// A cursor or portal already has that name.
+    pub const DUPLICATE_CURSOR: Self = Self::new("42P03");
     /// A relation already has that name.
     pub const DUPLICATE_RELATION: Self = Self::new("42P07");
     /// A new view would make existing ones fall behind.

@@ -5,8 +5,6 @@ use seamline_core::{Error, Result, SqlState};
 /// A place in the log.
 pub type Lsn = u64;
 
-const PROTOCOL_VIOLATION: SqlState = SqlState::new("08P01");
-
 /// One message of a replication stream.
 pub enum Event<'a> {
     /// Everything before this has been sent.
@@ -78,7 +76,7 @@ pub fn error(message: &[u8]) -> Error {
     let field = |tag| message.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
     let code = field(b'C').and_then(|code| str::from_utf8(code).ok()).filter(|it| it.len() == 5 && it.is_ascii());
     let text = String::from_utf8_lossy(field(b'M').unwrap_or_default());
-    code.map_or(PROTOCOL_VIOLATION, SqlState::new).error(format!("PostgreSQL says: {text}"))
+    code.map_or(SqlState::PROTOCOL_VIOLATION, SqlState::new).error(format!("PostgreSQL says: {text}"))
 }
 
 /// Reads a place as PostgreSQL prints it.
@@ -89,7 +87,7 @@ pub fn lsn(text: &str) -> Result<Lsn> {
 }
 
 pub fn violation() -> Error {
-    PROTOCOL_VIOLATION.error("the server sent something that PostgreSQL's protocol doesn't allow here")
+    SqlState::PROTOCOL_VIOLATION.error("the server sent something that PostgreSQL's protocol doesn't allow here")
 }
 
 struct Cursor<'a>(&'a [u8]);

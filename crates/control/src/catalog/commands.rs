@@ -9,12 +9,9 @@ use seamline_core::source::{Slot, SourceState, rejects_of};
 use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
-const UNDEFINED_OBJECT: SqlState = SqlState::new("42704");
 const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
 
 const OBJECT_IN_USE: SqlState = SqlState::new("55006");
-const DUPLICATE_COLUMN: SqlState = SqlState::new("42701");
-const UNDEFINED_COLUMN: SqlState = SqlState::new("42703");
 
 type Decision = (Vec<Definition>, Outcome);
 
@@ -161,10 +158,10 @@ fn rename(catalog: &Catalog, id: RelationId, column: Option<String>, to: String)
     check_settled(relation)?;
     let Some(column) = column else { return check_free(catalog, &to).map(|()| Definition::Rename(id, to)) };
     let (name, position) = (&relation.name, |name| relation.columns.iter().position(|own| own.name == name));
-    let index =
-        position(&*column).ok_or_else(|| UNDEFINED_COLUMN.error(format!("column \"{column}\" does not exist")))?;
+    let index = position(&*column)
+        .ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{column}\" does not exist")))?;
     if position(&*to).is_some() {
-        return Err(DUPLICATE_COLUMN.error(format!("column \"{to}\" of relation \"{name}\" already exists")));
+        return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{to}\" of relation \"{name}\" already exists")));
     } else if relation.source.is_some() {
         return Err(SqlState::WRONG_KIND.error(format!("the columns of \"{name}\" are named by its source")));
     }
@@ -266,7 +263,9 @@ fn change_user(catalog: &Catalog, name: String, change: UserChange) -> Result<De
         (UserChange::Drop { if_exists: true }, None) => {
             return Ok((Vec::new(), Outcome { notices: vec![format!("{missing}, skipping")], ..Outcome::default() }));
         }
-        (UserChange::Alter(..) | UserChange::Drop { .. }, None) => return Err(UNDEFINED_OBJECT.error(missing)),
+        (UserChange::Alter(..) | UserChange::Drop { .. }, None) => {
+            return Err(SqlState::UNDEFINED_OBJECT.error(missing));
+        }
     };
     let others = catalog.users().iter().filter(|(other, _)| **other != name).map(|(_, user)| user);
     if !others.chain(&user).any(|user| user.role == Role::Admin) {

@@ -16,8 +16,6 @@ use crate::guard::compute;
 use crate::login::Login;
 use crate::session::{Block, Interrupt, Response, Rows, Session, Settings, counted};
 
-const OPEN_TRANSACTION: SqlState = SqlState::new("25001");
-
 const JSON: &str = "application/json";
 /// Of all results together, since they are held until the last has come.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
@@ -98,7 +96,7 @@ impl Answer {
         }
         match session.block() {
             Block::Outside => Ok(()),
-            _ => Err(OPEN_TRANSACTION.error("the transaction has no COMMIT, and ends with this request")),
+            _ => Err(SqlState::ACTIVE_TRANSACTION.error("the transaction has no COMMIT, and ends with this request")),
         }
     }
 

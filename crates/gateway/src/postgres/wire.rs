@@ -17,8 +17,6 @@ use crate::port::{Socket, Tls};
 use crate::session::Notice;
 use crate::value;
 
-pub const PROTOCOL_VIOLATION: SqlState = SqlState::new("08P01");
-
 /// A syntax tree takes about a hundred times the space of its text.
 const MAX_SQL_BYTES: usize = 32 << 20;
 /// Of any other message, such as the parameters of a statement.
@@ -52,7 +50,7 @@ impl From<BadData> for Failure {
 }
 
 pub fn violation(reason: impl std::fmt::Display) -> Failure {
-    Failure::Fatal(PROTOCOL_VIOLATION.error(reason))
+    Failure::Fatal(SqlState::PROTOCOL_VIOLATION.error(reason))
 }
 
 pub struct Wire {

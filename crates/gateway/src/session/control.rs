@@ -9,9 +9,6 @@ use seamline_sql::{Control, Field, Type};
 
 use super::{Block, Interrupt, Response, Rows, Session};
 
-const ACTIVE_TRANSACTION: SqlState = SqlState::new("25001");
-const NO_ACTIVE_TRANSACTION: SqlState = SqlState::new("25P01");
-
 impl Session {
     pub(super) async fn control(
         &mut self,
@@ -32,7 +29,7 @@ impl Session {
             }
             Control::Close(ref cursor) => self.cursors.close(cursor.as_deref())?,
             Control::Save(_) | Control::Release(_) | Control::RollbackTo(_) if self.block() == Block::Outside => {
-                return Err(NO_ACTIVE_TRANSACTION.error("savepoints can only be used in transaction blocks"));
+                return Err(SqlState::NO_ACTIVE_TRANSACTION.error("savepoints can only be used in transaction blocks"));
             }
             Control::Save(ref name) => {
                 let settings = self.settings.clone();
@@ -41,7 +38,7 @@ impl Session {
             Control::Release(ref name) => self.transaction().release(name)?,
             Control::RollbackTo(ref name) => self.settings = self.transaction().roll_back_to(name)?,
             Control::Begin(_) if self.block() == Block::Open => {
-                self.warn(ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
+                self.warn(SqlState::ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
             }
             Control::Begin(mode) => {
                 self.transaction().block = Block::Open;
@@ -67,7 +64,7 @@ impl Session {
 
     async fn end_block(&mut self, commit: bool, interrupt: &Interrupt) -> Result<Response> {
         if self.block() == Block::Outside {
-            self.warn(NO_ACTIVE_TRANSACTION.error("there is no transaction in progress"));
+            self.warn(SqlState::NO_ACTIVE_TRANSACTION.error("there is no transaction in progress"));
         }
         if commit && self.block() != Block::Failed {
             self.transaction().block = Block::Outside;

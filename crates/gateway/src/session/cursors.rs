@@ -16,10 +16,6 @@ use super::interrupt::until;
 use super::rows::Rows;
 use super::settings::duration;
 
-const NO_ACTIVE_TRANSACTION: SqlState = SqlState::new("25P01");
-const UNDEFINED_CURSOR: SqlState = SqlState::new("34000");
-const DUPLICATE_CURSOR: SqlState = SqlState::new("42P03");
-
 /// Each holds a page for each worker, and a commit.
 const MOST_CURSORS: usize = 256;
 
@@ -39,16 +35,17 @@ struct Cursor {
 }
 
 fn undefined(name: &str) -> Error {
-    UNDEFINED_CURSOR.error(format!("cursor \"{name}\" does not exist"))
+    SqlState::UNDEFINED_CURSOR.error(format!("cursor \"{name}\" does not exist"))
 }
 
 impl Cursors {
     /// Refuses a cursor that can't be declared, or that would not outlast its own statement.
     pub(super) fn admit(&self, name: &str, would_last: bool) -> Result<()> {
         if !would_last {
-            Err(NO_ACTIVE_TRANSACTION.error("DECLARE CURSOR can only be used in transaction blocks, or WITH HOLD"))
+            Err(SqlState::NO_ACTIVE_TRANSACTION
+                .error("DECLARE CURSOR can only be used in transaction blocks, or WITH HOLD"))
         } else if self.0.contains_key(name) {
-            Err(DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists")))
+            Err(SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists")))
         } else if self.0.len() == MOST_CURSORS {
             Err(SqlState::LIMIT_EXCEEDED.error(format!("a session can have at most {MOST_CURSORS} cursors")))
         } else {

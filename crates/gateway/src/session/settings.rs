@@ -9,7 +9,6 @@ use std::time::Duration;
 use seamline_core::catalog::Placement;
 use seamline_core::{Result, SqlState};
 
-const UNDEFINED_OBJECT: SqlState = SqlState::new("42704");
 const CANT_CHANGE: SqlState = SqlState::new("55P02");
 
 /// The values that a setting takes.
@@ -202,7 +201,7 @@ fn known(name: &str) -> Option<(&'static str, Domain)> {
 }
 
 fn unrecognized(name: &str) -> seamline_core::Error {
-    UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\""))
+    SqlState::UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\""))
 }
 
 fn canonical(name: &str, value: &str) -> Result<String> {

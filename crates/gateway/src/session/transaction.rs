@@ -21,7 +21,6 @@ use super::held::Held;
 use super::settings::Settings;
 
 const INVALID_SAVEPOINT: SqlState = SqlState::new("3B001");
-const ACTIVE_TRANSACTION: SqlState = SqlState::new("25001");
 const READ_ONLY_TRANSACTION: SqlState = SqlState::new("25006");
 
 /// The longest that a client may keep a commit's objects from being collected.
@@ -82,7 +81,7 @@ impl Transaction {
     pub fn set_mode(&mut self, TransactionMode { read_only, repeatable }: TransactionMode) -> Result<()> {
         let mode = (read_only.unwrap_or(self.read_only), repeatable.unwrap_or(self.repeatable));
         if self.pin.is_some() && mode != (self.read_only, self.repeatable) {
-            return Err(ACTIVE_TRANSACTION.error("a transaction's mode must be set before any query"));
+            return Err(SqlState::ACTIVE_TRANSACTION.error("a transaction's mode must be set before any query"));
         }
         (self.read_only, self.repeatable) = mode;
         Ok(())

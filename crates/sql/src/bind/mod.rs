@@ -20,7 +20,7 @@ use seamline_core::{Catalog, Epoch, Error, Result, SqlState};
 use self::expr::coerce::Value;
 use self::expr::subquery::Subquery;
 use self::statement::copy;
-use crate::error::{INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
+use crate::error::{INVALID_COLUMN_REFERENCE, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
 use crate::parse::{Syntax, fold, is_reserved};
 use crate::read::{Field, Query};
 use crate::rel::{Aggregate, Rel, Window};
@@ -310,7 +310,7 @@ impl<'a> Binder<'a> {
         let is_name = |part: &&Ident| !part.value.is_empty() && part.quote_style.is_none_or(|quote| quote == '"');
         match parts[..] {
             _ if !parts.iter().all(is_name) || parts.first().is_some_and(|first| is_reserved(first)) => {
-                Err(self.at(at, SYNTAX_ERROR.error(format!("syntax error at or near \"{name}\""))))
+                Err(self.at(at, SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{name}\""))))
             }
             [name] => Ok((None, fold(name), at)),
             [schema, name] => Ok((Some(fold(schema)).filter(|schema| schema != "public"), fold(name), at)),

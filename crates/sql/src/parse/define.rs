@@ -9,7 +9,7 @@ use seamline_core::source::Secret;
 use seamline_core::{Result, SqlState};
 
 use super::{NewIndex, NewView, Reader, Syntax, fold, offset};
-use crate::error::{SYNTAX_ERROR, unsupported};
+use crate::error::unsupported;
 
 impl Reader<'_> {
     pub(super) fn create_table(&mut self) -> Result<Syntax> {
@@ -36,7 +36,9 @@ impl Reader<'_> {
             }
             self.parser.expect_token(&Token::RParen).ok()
         };
-        read().ok_or_else(|| SYNTAX_ERROR.error("syntax error in the options: write WITH (name = 'value', ...)"))?;
+        read().ok_or_else(|| {
+            SqlState::SYNTAX_ERROR.error("syntax error in the options: write WITH (name = 'value', ...)")
+        })?;
         match options.iter().any(|(name, _)| name == "connector") {
             true => Ok(options),
             false => Err(unsupported("CREATE TABLE ... WITH, other than for a connector,")),

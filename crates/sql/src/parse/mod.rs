@@ -21,7 +21,7 @@ use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
 pub use self::quote::quote;
-use crate::error::{SYNTAX_ERROR, locate, too_complex, unsupported};
+use crate::error::{locate, too_complex, unsupported};
 use crate::value::parse_boolean;
 
 const MAX_RECURSION: usize = 200;
@@ -115,7 +115,7 @@ pub fn reparse<T>(text: &str, part: impl FnOnce(&mut Parser) -> Result<T, Parser
 
 /// The byte at a place in a text, which is its end if there is no such place.
 pub fn offset(text: &str, at: Location) -> usize {
-    let position = locate(SYNTAX_ERROR.error(""), text, at).position;
+    let position = locate(SqlState::SYNTAX_ERROR.error(""), text, at).position;
     position.and_then(|position| text.char_indices().nth(position as usize - 1)).map_or(text.len(), |(at, _)| at)
 }
 
@@ -357,11 +357,11 @@ impl<'a> Reader<'a> {
 
     fn syntax_error(&self, found: &str, at: Location) -> Error {
         if at.line > 0 {
-            return locate(SYNTAX_ERROR.error(format!("syntax error at or near \"{found}\"")), self.text, at);
+            return locate(SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{found}\"")), self.text, at);
         }
         Error {
             position: Some(self.text.chars().count() as u32 + 1),
-            ..SYNTAX_ERROR.error("syntax error at end of input")
+            ..SqlState::SYNTAX_ERROR.error("syntax error at end of input")
         }
     }
 

@@ -3,17 +3,17 @@
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
-use seamline_core::Result;
+use seamline_core::{Result, SqlState};
 
 use super::MAX_RECURSION;
-use crate::error::{SYNTAX_ERROR, locate, too_complex, unsupported};
+use crate::error::{locate, too_complex, unsupported};
 
 /// The most tokens on any path into a statement. The parser builds `1 + 1 + ...` in a loop, but dropping it recurses.
 const MAX_NESTED_TOKENS: usize = 12_000;
 
 pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(|error| {
-        locate(SYNTAX_ERROR.error(format!("syntax error: {}", error.message)), text, error.location)
+        locate(SqlState::SYNTAX_ERROR.error(format!("syntax error: {}", error.message)), text, error.location)
     })?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     check_nesting(&tokens)?;
@@ -23,7 +23,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             // The parser would take the second of these, or the word, for an alias.
             (Token::SingleQuotedString(_), Token::SingleQuotedString(_)) => {
                 return Err(locate(
-                    SYNTAX_ERROR.error("syntax error: two strings in a row"),
+                    SqlState::SYNTAX_ERROR.error("syntax error: two strings in a row"),
                     text,
                     after[0].span.start,
                 ));

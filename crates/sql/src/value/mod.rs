@@ -27,7 +27,7 @@ pub use self::interval::Interval;
 pub use self::key::key;
 pub use self::numeric::{Numeric, Rounding, power_of_ten};
 pub use self::text::parse_boolean;
-use crate::error::{UNDEFINED_OBJECT, unsupported};
+use crate::error::unsupported;
 
 /// The most digits that a [`Type::Decimal`] holds.
 pub const MAX_PRECISION: u8 = 38;
@@ -284,7 +284,7 @@ impl Type {
             (name, _) if MISSING_TYPES.split(' ').any(|ty| name.split(' ').next() == Some(ty)) => {
                 return Err(unsupported(format!("type {written}")));
             }
-            _ => return Err(UNDEFINED_OBJECT.error(format!("type \"{written}\" does not exist"))),
+            _ => return Err(SqlState::UNDEFINED_OBJECT.error(format!("type \"{written}\" does not exist"))),
         })
     }
 

@@ -17,14 +17,11 @@ use seamline_sql::{Control, Description, Field, Parsed, Type};
 
 use super::Connection;
 use crate::postgres::results;
-use crate::postgres::wire::{Failure, PROTOCOL_VIOLATION, violation};
+use crate::postgres::wire::{Failure, violation};
 use crate::session::{Parameter, Rows, counted};
 use crate::value::{self, Format};
 
 const UNDEFINED_STATEMENT: SqlState = SqlState::new("26000");
-const UNDEFINED_PORTAL: SqlState = SqlState::new("34000");
-const SYNTAX_ERROR: SqlState = SqlState::new("42601");
-const DUPLICATE_PORTAL: SqlState = SqlState::new("42P03");
 const DUPLICATE_STATEMENT: SqlState = SqlState::new("42P05");
 
 /// The two ways for a client to leave a parameter's type to us.
@@ -91,7 +88,9 @@ impl Connection<'_> {
         }
         let mut statements = self.parse(message.query).await?;
         if statements.len() > 1 {
-            return Err(SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement").into());
+            return Err(SqlState::SYNTAX_ERROR
+                .error("cannot insert multiple commands into a prepared statement")
+                .into());
         }
         let parsed = statements.pop();
         let given = message.type_oids.iter().map(|&oid| Type::from_oid(oid)).collect();
@@ -110,13 +109,12 @@ impl Connection<'_> {
         let statement = self.prepared.statement(&message.statement_name.unwrap_or_default())?.clone();
         let name = message.portal_name.unwrap_or_default();
         if !name.is_empty() && self.prepared.portals.contains_key(&name) {
-            return Err(DUPLICATE_PORTAL.error(format!("portal \"{name}\" already exists")));
+            return Err(SqlState::DUPLICATE_CURSOR.error(format!("portal \"{name}\" already exists")));
         }
         let (given, wanted) = (message.parameters.len(), statement.parameters.len());
         if given != wanted {
-            return Err(
-                PROTOCOL_VIOLATION.error(format!("{given} parameters were bound, but the statement has {wanted}"))
-            );
+            return Err(SqlState::PROTOCOL_VIOLATION
+                .error(format!("{given} parameters were bound, but the statement has {wanted}")));
         }
         let mut parameters = Vec::with_capacity(wanted);
         for (i, format) in formats(&message.parameter_format_codes, wanted)?.into_iter().enumerate() {
@@ -212,13 +210,13 @@ fn formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
     let format = |&code: &i16| match code {
         0 => Ok(Format::Text),
         1 => Ok(Format::Binary),
-        _ => Err(PROTOCOL_VIOLATION.error(format!("unsupported format code: {code}"))),
+        _ => Err(SqlState::PROTOCOL_VIOLATION.error(format!("unsupported format code: {code}"))),
     };
     match codes {
         [] => Ok(vec![Format::Text; count]),
         [only] => Ok(vec![format(only)?; count]),
         _ if codes.len() == count => codes.iter().map(format).collect(),
-        _ => Err(PROTOCOL_VIOLATION.error(format!("{} format codes for {count} values", codes.len()))),
+        _ => Err(SqlState::PROTOCOL_VIOLATION.error(format!("{} format codes for {count} values", codes.len()))),
     }
 }
 
@@ -227,5 +225,5 @@ fn no_statement(name: &str) -> Error {
 }
 
 fn no_portal(name: &str) -> Error {
-    UNDEFINED_PORTAL.error(format!("portal \"{name}\" does not exist"))
+    SqlState::UNDEFINED_CURSOR.error(format!("portal \"{name}\" does not exist"))
 }

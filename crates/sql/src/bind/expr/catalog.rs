@@ -7,7 +7,7 @@ use super::signature::Signature;
 use super::sql_type;
 use crate::bind::Binder;
 use crate::bind::Table;
-use crate::error::{UNDEFINED_OBJECT, UNDEFINED_SCHEMA, unmaintainable};
+use crate::error::{UNDEFINED_SCHEMA, unmaintainable};
 use crate::introspect::pg_catalog::names::{self, Entries};
 use crate::parse::quote;
 use crate::parse::{fold, reparse};
@@ -70,7 +70,7 @@ fn undefined(kind: Object, name: &str) -> Error {
     let (state, noun) = match kind {
         Object::Relation => (SqlState::UNDEFINED_RELATION, "relation"),
         Object::Schema => (UNDEFINED_SCHEMA, "schema"),
-        _ => (UNDEFINED_OBJECT, "object"),
+        _ => (SqlState::UNDEFINED_OBJECT, "object"),
     };
     state.error(format!("{noun} \"{name}\" does not exist"))
 }

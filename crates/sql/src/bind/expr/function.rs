@@ -4,7 +4,7 @@ use arrow::array::TimestampMicrosecondArray;
 use datafusion::sql::sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
-use seamline_core::Result;
+use seamline_core::{Result, SqlState};
 
 use super::aggregate::is_aggregate;
 use super::call::{Call, arguments};
@@ -14,7 +14,7 @@ use super::operator::compute;
 use super::signature::undefined;
 use super::window::is_window_function;
 use crate::bind::Binder;
-use crate::error::{UNDEFINED_OBJECT, refuse, unmaintainable, unsupported};
+use crate::error::{refuse, unmaintainable, unsupported};
 use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
 use crate::value::{Type, time};
 
@@ -204,7 +204,8 @@ impl Binder<'_> {
                         Scalar::null(Type::Text)
                     }
                     None => {
-                        return Err(UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\"")));
+                        return Err(SqlState::UNDEFINED_OBJECT
+                            .error(format!("unrecognized configuration parameter \"{name}\"")));
                     }
                 }
             }

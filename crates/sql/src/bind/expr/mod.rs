@@ -24,7 +24,7 @@ use self::coerce::Value;
 use self::operator::as_comparison;
 use self::signature::undefined;
 use super::{Binder, Parameter, bounded_value};
-use crate::error::{AMBIGUOUS_COLUMN, SYNTAX_ERROR, UNDEFINED_COLUMN, UNDEFINED_PARAMETER, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, UNDEFINED_PARAMETER, unsupported};
 use crate::parse::{fold, is_reserved};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::{Numeric, Type};
@@ -50,7 +50,7 @@ fn number(text: &str) -> Result<Scalar> {
         return Ok(Scalar::literal(if i32::try_from(value).is_ok() { Type::Int } else { Type::BigInt }, value));
     }
     let value = Numeric::parse(text)
-        .ok_or_else(|| SYNTAX_ERROR.error(format!("trailing junk after numeric literal \"{text}\"")))??;
+        .ok_or_else(|| SqlState::SYNTAX_ERROR.error(format!("trailing junk after numeric literal \"{text}\"")))??;
     let printed = value.to_string();
     let digits = printed.bytes().filter(u8::is_ascii_digit).count();
     let ty =
@@ -255,16 +255,18 @@ impl Binder<'_> {
         }
         let is_table = !own.is_empty();
         let error = match (table, column.quote_style) {
-            (Some(table), _) if has_table => UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist")),
+            (Some(table), _) if has_table => {
+                SqlState::UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist"))
+            }
             (Some(table), _) => {
                 SqlState::UNDEFINED_RELATION.error(format!("missing FROM-clause entry for table \"{table}\""))
             }
             (None, None) if matches!(name.as_str(), "current_schema" | "current_role") => {
                 return self.plain_function(&name, Vec::new());
             }
-            _ if is_reserved(column) => SYNTAX_ERROR.error(format!("syntax error at or near \"{column}\"")),
+            _ if is_reserved(column) => SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{column}\"")),
             (None, _) if is_table => unsupported("a whole row as a value"),
-            (None, _) => UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
+            (None, _) => SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
         };
         Err(self.at(at, error))
     }
@@ -318,7 +320,7 @@ impl Binder<'_> {
             return self.compare(comparison, left, right);
         };
         if left.len() != right.len() {
-            return Err(SYNTAX_ERROR.error("unequal number of entries in row expressions"));
+            return Err(SqlState::SYNTAX_ERROR.error("unequal number of entries in row expressions"));
         }
         let pairs = self.exprs(left)?.into_iter().zip(self.exprs(right)?);
         let pairs: Vec<_> =

@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 
 use datafusion::sql::sqlparser::ast::{Expr, Query};
-use seamline_core::Result;
+use seamline_core::{Result, SqlState};
 
 use super::aggregate::{Folds, Operands, expand};
 use super::unnest;
 use crate::bind::Table;
 use crate::bind::{Binder, bounded};
-use crate::error::{SYNTAX_ERROR, refuse, unsupported};
+use crate::error::{refuse, unsupported};
 use crate::rel::{Aggregate, JoinKind, Rel, Sort, Source};
 use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
@@ -200,7 +200,9 @@ impl Binder<'_> {
     /// `ARRAY(...)`.
     pub(in crate::bind) fn array_subquery(&mut self, query: &Query) -> Result<Scalar> {
         let mut table = self.query(query)?;
-        let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
+        let [var] = table.vars()[..] else {
+            return Err(SqlState::SYNTAX_ERROR.error("subquery must return only one column"));
+        };
         let (ty, order) = (var.ty.array()?, table.rel.expose_order(&mut self.ids));
         let element = Scalar::call(Function::Arrays(Arrays::Quote), vec![var.into()], Type::Text);
         let operands = Operands { values: vec![element], order, list: Some(ty) };
@@ -211,7 +213,9 @@ impl Binder<'_> {
 
     pub(in crate::bind) fn scalar_subquery(&mut self, query: &Query) -> Result<Scalar> {
         let table = self.subquery(query)?;
-        let [var] = table.vars()[..] else { return Err(SYNTAX_ERROR.error("subquery must return only one column")) };
+        let [var] = table.vars()[..] else {
+            return Err(SqlState::SYNTAX_ERROR.error("subquery must return only one column"));
+        };
         if let (Rel::Aggregate { input, keys, aggregates }, mut value) = unprojected(&table.rel, var.into())
             && keys.is_empty()
             && aggregates.iter().any(|(var, _)| value.columns().contains(&var.id))
@@ -233,7 +237,7 @@ impl Binder<'_> {
         let left = if let Expr::Tuple(row) = unnest(left) { self.exprs(row)? } else { vec![self.expr(left)?] };
         let table = self.subquery(query)?;
         if left.len() != table.columns.len() {
-            return Err(SYNTAX_ERROR.error(format!(
+            return Err(SqlState::SYNTAX_ERROR.error(format!(
                 "subquery has too {} columns",
                 if left.len() < table.columns.len() { "many" } else { "few" }
             )));

@@ -11,7 +11,7 @@ use super::call::Call;
 use super::coerce::{Value, wider};
 use super::signature::undefined;
 use crate::bind::{Binder, Clause};
-use crate::error::{INVALID_FRAME_SIZE, INVALID_NTILE, UNDEFINED_OBJECT, WINDOWING_ERROR, refuse, unsupported};
+use crate::error::{INVALID_FRAME_SIZE, INVALID_NTILE, WINDOWING_ERROR, refuse, unsupported};
 use crate::parse::fold;
 use crate::rel::{Aggregate, Sort, Window};
 use crate::scalar::{Comparison, Frame, Function, Node, Scalar, Unit, WindowFunction};
@@ -115,7 +115,7 @@ impl Binder<'_> {
         self.deeper(|binder| match definition {
             Some(NamedWindowExpr::WindowSpec(spec)) => binder.window(&spec),
             Some(NamedWindowExpr::NamedWindow(other)) => binder.named_window(&other),
-            None => Err(UNDEFINED_OBJECT.error(format!("window \"{}\" does not exist", fold(name)))),
+            None => Err(SqlState::UNDEFINED_OBJECT.error(format!("window \"{}\" does not exist", fold(name)))),
         })
     }
 

@@ -10,7 +10,7 @@ use super::{Output, Table};
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name, bounded};
-use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, SYNTAX_ERROR, UNDEFINED_COLUMN, refuse, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, refuse, unsupported};
 use crate::introspect::pg_catalog::{self, CatalogTable};
 use crate::introspect::system::SystemView;
 use crate::parse::fold;
@@ -60,7 +60,9 @@ impl Binder<'_> {
                 _ => return Err(unsupported("this kind of join")),
             };
             if matches!(constraint, JoinConstraint::None) != matches!(join_operator, CrossJoin(_)) {
-                return Err(SYNTAX_ERROR.error("syntax error: a join takes ON or USING, unless it is a CROSS JOIN"));
+                return Err(
+                    SqlState::SYNTAX_ERROR.error("syntax error: a join takes ON or USING, unless it is a CROSS JOIN")
+                );
             }
             left = self.join(left, kind, right, constraint, matches!(join_operator, Right(_) | RightOuter(_)))?;
         }
@@ -263,7 +265,7 @@ fn merge(names: &mut [Name], column: &str, side: &str) -> Result<Value> {
             name.merged = true;
             Ok(name.value.clone().into())
         }
-        (None, _) => Err(UNDEFINED_COLUMN
+        (None, _) => Err(SqlState::UNDEFINED_COLUMN
             .error(format!("column \"{column}\" specified in USING clause does not exist in {side} table"))),
         _ => {
             Err(AMBIGUOUS_COLUMN

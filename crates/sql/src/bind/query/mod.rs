@@ -10,14 +10,12 @@ use arrow::datatypes::Int64Type;
 use datafusion::sql::sqlparser::ast::{
     self, Expr, LimitClause, OrderByExpr, OrderByKind, OrderBySort, SetExpr, SetOperator, SetQuantifier,
 };
-use seamline_core::Result;
 use seamline_core::plan::Ranking;
+use seamline_core::{Result, SqlState};
 
 use super::expr::coerce::{Value, common_type};
 use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, Output, Table, bounded};
-use crate::error::{
-    DUPLICATE_ALIAS, INVALID_LIMIT, INVALID_OFFSET, SYNTAX_ERROR, TOO_MANY_COLUMNS, refuse, unsupported,
-};
+use crate::error::{DUPLICATE_ALIAS, INVALID_LIMIT, INVALID_OFFSET, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::parse::fold;
 use crate::rel::{Aggregate, Rel, Sort, Window, keep};
 use crate::scalar::{Comparison, Fold, Scalar, Var};
@@ -105,7 +103,7 @@ impl Binder<'_> {
             Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
                 (limit.as_ref(), offset.as_ref())
             }
-            Some(_) => return Err(SYNTAX_ERROR.error("LIMIT #,# syntax is not supported")),
+            Some(_) => return Err(SqlState::SYNTAX_ERROR.error("LIMIT #,# syntax is not supported")),
         };
         let limit = limit.or(query.fetch.as_ref().map(|fetch| fetch.quantity.as_ref().unwrap_or(&one)));
         let mut count = |expr: Option<&Expr>, clause, state: seamline_core::SqlState| {
@@ -175,7 +173,7 @@ impl Binder<'_> {
     ) -> Result<Table> {
         let width = values.rows[0].len();
         if width == 0 || values.rows.iter().any(|row| row.len() != width) {
-            return Err(SYNTAX_ERROR.error("VALUES lists must all be the same length"));
+            return Err(SqlState::SYNTAX_ERROR.error("VALUES lists must all be the same length"));
         }
         self.scoped(Clause::Row("VALUES"), |binder| {
             let (mut columns, mut rows) = (Vec::new(), vec![Vec::new(); values.rows.len()]);
@@ -203,7 +201,7 @@ impl Binder<'_> {
     fn set_operation(&mut self, left: Table, operator: &SetOperator, all: bool, right: Table) -> Result<Table> {
         let name = operator.to_string();
         if left.columns.len() != right.columns.len() {
-            return Err(SYNTAX_ERROR.error(format!("each {name} query must have the same number of columns")));
+            return Err(SqlState::SYNTAX_ERROR.error(format!("each {name} query must have the same number of columns")));
         }
         refuse([(left.columns.is_empty(), "a set operation without columns")])?;
         let mut columns = Vec::new();

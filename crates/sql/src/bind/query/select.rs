@@ -14,7 +14,7 @@ use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
 use crate::bind::expr::{sql_type, trim_function, unnest};
 use crate::bind::{Binder, Clause, bounded};
-use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, refuse, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::parse::fold;
 use crate::rel::{JoinKind, Rel, Sort, Window, keep};
 use crate::scalar::Scalar;
@@ -137,7 +137,7 @@ impl Binder<'_> {
             SelectItem::Wildcard(_) => {
                 let names = &self.scope().names;
                 if names.is_empty() {
-                    return Err(SYNTAX_ERROR.error("SELECT * with no tables specified is not valid"));
+                    return Err(SqlState::SYNTAX_ERROR.error("SELECT * with no tables specified is not valid"));
                 }
                 outputs.extend(
                     names
@@ -185,7 +185,10 @@ impl Binder<'_> {
             Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_) | ast::Value::Boolean(_)) => {
                 let position = literal.value.to_string().parse::<usize>();
                 let position = position.map_err(|_| {
-                    self.at(literal.span.start, SYNTAX_ERROR.error(format!("non-integer constant in {clause}")))
+                    self.at(
+                        literal.span.start,
+                        SqlState::SYNTAX_ERROR.error(format!("non-integer constant in {clause}")),
+                    )
                 })?;
                 let missing = || {
                     self.at(

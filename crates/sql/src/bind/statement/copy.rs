@@ -2,7 +2,7 @@
 
 use seamline_core::{Result, SqlState};
 
-use crate::error::{SYNTAX_ERROR, refuse};
+use crate::error::refuse;
 use crate::statement::write::{CopyFormat, CopyStyle};
 use crate::value::parse_boolean;
 
@@ -12,11 +12,11 @@ pub fn style(options: &[(String, Option<String>)]) -> Result<CopyStyle> {
         let is_utf8 = value.as_ref().is_some_and(|value| value.replace('-', "").eq_ignore_ascii_case("utf8"));
         match name.as_str() {
             _ if options[..place].iter().any(|other| other.0 == *name) => {
-                return Err(SYNTAX_ERROR.error("conflicting or redundant options"));
+                return Err(SqlState::SYNTAX_ERROR.error("conflicting or redundant options"));
             }
             "format" | "delimiter" | "null" | "header" | "quote" | "escape" | "freeze" => {}
             "encoding" => refuse([(!is_utf8, "an encoding other than UTF8")])?,
-            _ => return Err(SYNTAX_ERROR.error(format!("option \"{name}\" not recognized"))),
+            _ => return Err(SqlState::SYNTAX_ERROR.error(format!("option \"{name}\" not recognized"))),
         }
     }
     let option =
@@ -41,8 +41,9 @@ pub fn style(options: &[(String, Option<String>)]) -> Result<CopyStyle> {
         ),
         (option("header") == Some("match"), "HEADER MATCH"),
     ])?;
-    let header =
-        option("header").map_or(Ok(false), parse_boolean).map_err(|error| SYNTAX_ERROR.error(error.message))?;
+    let header = option("header")
+        .map_or(Ok(false), parse_boolean)
+        .map_err(|error| SqlState::SYNTAX_ERROR.error(error.message))?;
     let (delimiter, quote) = (byte("delimiter", if is_csv { b',' } else { b'\t' })?, byte("quote", b'"')?);
     if if is_csv { delimiter == quote } else { b"\\.".contains(&delimiter) || delimiter.is_ascii_alphanumeric() } {
         return Err(invalid(format!("COPY delimiter cannot be \"{}\"", char::from(delimiter))));

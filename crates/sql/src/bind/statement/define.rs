@@ -13,9 +13,7 @@ use seamline_core::{RelationId, Result, SqlState};
 use crate::bind::Table;
 use crate::bind::expr::sql_type;
 use crate::bind::{Binder, MAX_COLUMNS};
-use crate::error::{
-    DUPLICATE_COLUMN, INVALID_TABLE_DEFINITION, SYNTAX_ERROR, TOO_MANY_COLUMNS, UNDEFINED_COLUMN, refuse, unsupported,
-};
+use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::introspect::definition;
 use crate::parse::{NewIndex, NewView, fold, offset, reparse};
 use crate::read::Query;
@@ -28,7 +26,7 @@ fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> 
     let mut columns: Vec<Column> = Vec::new();
     for (name, ty) in fields {
         if columns.iter().any(|other| other.name == name) {
-            return Err(DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")));
+            return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")));
         } else if columns.len() == MAX_COLUMNS {
             return Err(TOO_MANY_COLUMNS.error(format!("tables can have at most {MAX_COLUMNS} columns")));
         }
@@ -50,10 +48,12 @@ fn check_plain(key: &PrimaryKeyConstraint) -> Result<()> {
 
 fn key_column(key: &ast::IndexColumn, columns: &[Column]) -> Result<usize> {
     let Expr::Identifier(name) = &key.column.expr else {
-        return Err(SYNTAX_ERROR.error("a primary key is a list of columns"));
+        return Err(SqlState::SYNTAX_ERROR.error("a primary key is a list of columns"));
     };
     let index = columns.iter().position(|column| column.name == fold(name));
-    index.ok_or_else(|| UNDEFINED_COLUMN.error(format!("column \"{}\" named in key does not exist", fold(name))))
+    index.ok_or_else(|| {
+        SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" named in key does not exist", fold(name)))
+    })
 }
 
 impl Binder<'_> {
@@ -102,7 +102,7 @@ impl Binder<'_> {
         let key = keys.pop().unwrap_or_default();
         for (place, &index) in key.iter().enumerate() {
             if key[..place].contains(&index) {
-                return Err(DUPLICATE_COLUMN
+                return Err(SqlState::DUPLICATE_COLUMN
                     .error(format!("column \"{}\" appears twice in primary key constraint", columns[index].name)));
             }
             refuse([
@@ -117,8 +117,9 @@ impl Binder<'_> {
     pub(in crate::bind) fn create_view(&mut self, view: &NewView) -> Result<Statement> {
         (self.in_view, self.references) = (view.noun == Noun::MaterializedView, Some(Vec::new()));
         let (name, table) = (self.own_name(&view.name)?, self.query(&view.query)?);
-        let table =
-            table.renamed(&view.columns).map_err(|_| SYNTAX_ERROR.error("too many column names were specified"))?;
+        let table = table
+            .renamed(&view.columns)
+            .map_err(|_| SqlState::SYNTAX_ERROR.error("too many column names were specified"))?;
         let (query, mut references) = (self.finish(table), self.references.take().unwrap_or_default());
         references.iter_mut().for_each(|it| it.at = it.at.start - view.at.start..it.at.end - view.at.start);
         // Some expressions are bound twice.
@@ -166,7 +167,7 @@ impl Binder<'_> {
         }
         let column = |name: &String| {
             let place = on.columns.iter().position(|column| column.name == *name);
-            place.ok_or_else(|| UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
+            place.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
         };
         let columns = |names: &Vec<String>| names.iter().map(column).collect::<Result<Vec<_>>>();
         let rest = new.include.as_ref().map_or_else(|| Ok((0..on.columns.len()).collect()), columns)?;

@@ -6,17 +6,15 @@ use datafusion::sql::sqlparser::ast::{
     self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
     SetExpr, TableFactor, TableObject, TableWithJoins,
 };
-use seamline_core::Result;
 use seamline_core::catalog::Column;
 use seamline_core::expr::{self, Selection};
 use seamline_core::write::{Action, ConflictUpdate, Edit};
+use seamline_core::{Result, SqlState};
 
 use crate::bind::Table;
 use crate::bind::expr::coerce::Value;
 use crate::bind::{Binder, Clause, Name};
-use crate::error::{
-    DUPLICATE_COLUMN, INVALID_COLUMN_REFERENCE, SYNTAX_ERROR, UNDEFINED_COLUMN, UNDEFINED_OBJECT, refuse, unsupported,
-};
+use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::parse::{fold, reparse};
 use crate::rel::Rel;
 use crate::scalar::{Function, Scalar, Var};
@@ -26,7 +24,7 @@ use crate::value::Type;
 fn only_ident(name: &ObjectName) -> Result<&Ident> {
     match name.0.as_slice() {
         [part] if let Some(ident) = part.as_ident() => Ok(ident),
-        _ => Err(UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"))),
+        _ => Err(SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"))),
     }
 }
 
@@ -46,7 +44,7 @@ impl Binder<'_> {
             if listed.contains(&index) {
                 return Err(self.at(
                     column.span.start,
-                    DUPLICATE_COLUMN.error(format!("column \"{}\" specified more than once", fold(column))),
+                    SqlState::DUPLICATE_COLUMN.error(format!("column \"{}\" specified more than once", fold(column))),
                 ));
             }
             listed.push(index);
@@ -62,7 +60,7 @@ impl Binder<'_> {
         let missing = || {
             self.at(
                 column.span.start,
-                UNDEFINED_COLUMN.error(format!("column \"{name}\" of relation \"{table}\" does not exist")),
+                SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" of relation \"{table}\" does not exist")),
             )
         };
         target.relation.columns.iter().position(|own| own.name == name).ok_or_else(missing)
@@ -133,7 +131,7 @@ impl Binder<'_> {
         let mut target = self.target(name, insert.columns.iter().map(only_ident).collect::<Result<Vec<_>>>()?)?;
         let table = self.inserted(&target, insert.source.as_deref())?;
         if table.columns.len() < target.columns.len() && !insert.columns.is_empty() {
-            return Err(SYNTAX_ERROR.error("INSERT has more target columns than expressions"));
+            return Err(SqlState::SYNTAX_ERROR.error("INSERT has more target columns than expressions"));
         }
         target.columns.truncate(table.columns.len());
         self.add_defaults(&mut target)?;
@@ -153,7 +151,7 @@ impl Binder<'_> {
     fn inserted(&mut self, target: &Target, source: Option<&ast::Query>) -> Result<Table> {
         let column = |place: usize| {
             let column = target.columns.get(place).map(|&index| &target.relation.columns[index]);
-            column.ok_or_else(|| SYNTAX_ERROR.error("INSERT has more expressions than target columns"))
+            column.ok_or_else(|| SqlState::SYNTAX_ERROR.error("INSERT has more expressions than target columns"))
         };
         let (rel, values): (_, Vec<Value>) = match source {
             None => (Rel::unit(), vec![self.default(column(0)?)?.into()]),
@@ -194,13 +192,12 @@ impl Binder<'_> {
             Some(ConflictTarget::OnConstraint(name))
                 if key.is_empty() || self.own_name(name)? != format!("{}_pkey", target.relation.name) =>
             {
-                return Err(UNDEFINED_OBJECT
+                return Err(SqlState::UNDEFINED_OBJECT
                     .error(format!("constraint \"{name}\" for table \"{}\" does not exist", target.relation.name)));
             }
             None if matches!(clause.action, OnConflictAction::DoUpdate(_)) => {
-                return Err(
-                    SYNTAX_ERROR.error("ON CONFLICT DO UPDATE requires inference specification or constraint name")
-                );
+                return Err(SqlState::SYNTAX_ERROR
+                    .error("ON CONFLICT DO UPDATE requires inference specification or constraint name"));
             }
             _ => {}
         }
@@ -291,7 +288,7 @@ impl Binder<'_> {
                 );
             }
             if new[index].replace(value).is_some() {
-                return Err(SYNTAX_ERROR.error(format!("multiple assignments to same column \"{name}\"")));
+                return Err(SqlState::SYNTAX_ERROR.error(format!("multiple assignments to same column \"{name}\"")));
             }
         }
         Ok(new.into_iter().zip(row).map(|(new, &old)| new.unwrap_or(old.into()).encode(row)).collect())
