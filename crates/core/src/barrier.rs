@@ -83,7 +83,7 @@ pub struct EpochReport {
     pub threads: usize,
     /// The room that is left in the store, if it has an end.
     pub store_free_bytes: Option<u64>,
-    /// Whether writes had to wait for room in this epoch.
+    /// Whether its inbox was full again before this epoch ended, so that writes had to wait.
     pub pushed_back: bool,
     /// How much more of backfills' output it could flush in time.
     pub room_bytes: u64,

@@ -1,16 +1,19 @@
 //! The writes that wait for a worker's next epoch, and then for the barrier that commits them.
 //!
-//! All that is admitted goes into one epoch: the next intake, or the very next if a statement waits or room runs short.
-//! So bounding the inbox bounds the epoch, and pushes back on clients.
+//! All that is admitted goes into one epoch: the next intake, or the very next if a statement waits or the inbox is full.
+//! So bounding the inbox bounds the epoch, and pushes back on clients. It calls for no intake before it is full, as
+//! smaller epochs cost more for each change, and would fill the time that a high load leaves for backfills.
 //!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
 
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 
+use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
 use seamline_control::message::Progress;
 use seamline_core::inlet::Batch;
@@ -42,8 +45,6 @@ pub(super) struct Inbox {
     leader: Reporter,
     room: Arc<Semaphore>,
     capacity: usize,
-    /// Whether a write has had to wait since the last epoch.
-    pushed_back: AtomicBool,
     /// See [`Barrier::congested`].
     congested: watch::Sender<bool>,
     /// None once it is closed.
@@ -78,7 +79,6 @@ impl Inbox {
             leader,
             room: Arc::new(Semaphore::new(capacity)),
             capacity,
-            pushed_back: AtomicBool::new(false),
             congested: watch::Sender::new(false),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
         }
@@ -99,8 +99,12 @@ impl Inbox {
         // Not the size of the columns' buffers, which may all be one and the same.
         let bytes: usize = columns.map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
         let bytes = (bytes + BYTES_PER_WRITE).min(self.capacity) as u32;
-        self.pushed_back.fetch_or(self.room.available_permits() < bytes as usize, Ordering::Relaxed);
-        self.room.clone().acquire_many_owned(bytes).await.map_err(|_| recovering())
+        let mut room = pin!(self.room.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
+        if let Poll::Ready(room) = poll!(&mut room) {
+            return room;
+        }
+        self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
+        room.await
     }
 
     /// How many barriers that commit have come.
@@ -144,34 +148,35 @@ impl Inbox {
         also: impl FnOnce(&mut Admitted, Epoch),
     ) -> Pending {
         let (writer, receipt) = oneshot::channel();
-        if let Some(State { taken, next, .. }) = state {
+        if let Some(state) = state {
+            let State { taken, next, .. } = state;
             next.writers.push((writer, writes.len()));
             next.writes.extend(writes);
             next.rooms.push(room);
             also(next, taken.next());
-            // A bulk load should be limited by the work that it causes, not by the timer.
-            if self.room.available_permits() <= self.capacity / 2 && !replace(&mut next.is_hurried, true) {
-                self.leader.report(Progress::Hurry(*taken));
-            }
+            self.hurry_if_full(state);
         }
         Pending(receipt)
+    }
+
+    /// A bulk load should be limited by the work that it causes, not by the timer. A write that waits for room has been
+    /// given what there was.
+    fn hurry_if_full(&self, State { taken, next, .. }: &mut State) {
+        if self.room.available_permits() == 0 && !next.writes.is_empty() && !replace(&mut next.is_hurried, true) {
+            self.leader.report(Progress::Hurry(*taken));
+        }
     }
 
     /// The writes of the barrier's epoch. Those admitted from now on are a later one's.
     pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
-        let is_due = barrier.intake || state.next.is_awaited || state.next.is_hurried || self.is_short_of_room();
+        let is_due = barrier.intake || state.next.is_awaited || state.next.is_hurried;
         let Admitted { mut writes, writers, offsets, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };
         (state.taken, state.running) = (barrier.epoch, writers);
         state.commits += u64::from(barrier.commit);
         writes.extend(offsets.iter().map(|((table, name), &offset)| Write::Put(offsets::put(*table, name, offset))));
         writes
-    }
-
-    /// A write that waits for room may be a statement's.
-    fn is_short_of_room(&self) -> bool {
-        self.pushed_back.load(Ordering::Relaxed)
     }
 
     /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that
@@ -187,7 +192,7 @@ impl Inbox {
         if barrier.commit {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
         }
-        report.pushed_back = self.pushed_back.swap(false, Ordering::Relaxed);
+        report.pushed_back = state.next.is_hurried;
         self.congested.send_replace(barrier.congested || report.is_congested());
         Ok(())
     }

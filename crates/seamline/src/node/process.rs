@@ -16,7 +16,6 @@ const STACK_BYTES: usize = 32 << 20;
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
 const PURGE_DELAY_MS: libc::c_long = 1000;
 const WATCH_EVERY: Duration = Duration::from_millis(20);
-const LOWEST_PRIORITY: libc::c_int = 19;
 
 /// A set of threads with one job.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,8 +43,9 @@ impl Pool {
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
         if self == Self::Background {
             builder.on_thread_start(|| {
+                // A core that runs a merely nice thread counts as busy, and the kernel then crowds the epochs onto others.
                 // SAFETY: a plain system call, which on Linux affects the calling thread alone.
-                unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, LOWEST_PRIORITY) };
+                unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }) };
             });
         }
         Ok(Box::leak(Box::new(builder.build()?)))
