@@ -62,7 +62,7 @@ pub enum Progress {
     Ran(Epoch, EpochReport),
     /// It has made the epoch being committed durable. This follows that epoch's `Ran`.
     Uploaded(Upload),
-    /// It has work for the barrier after this epoch's, which shouldn't wait for the timer.
+    /// Its inbox is full, so the barrier after this epoch's shouldn't wait for the timer.
     Hurry(Epoch),
     /// The same, but the work is only a backfill's.
     Nudge(Epoch),

@@ -12,8 +12,8 @@ use seamline_core::{BuildProgress, EpochReport};
 
 /// The share of the time that epochs may take, with the view in them. What is left is the reserve.
 const MOST_BUSY: f64 = 0.9;
-/// Epochs that come back to back may still have room, as larger ones cost less for each change. So they are taken to
-/// have this much of it, if for this long nothing has been held back.
+/// Epochs that statements call for come back to back at any load, and would merely grow with one more view. So they are
+/// taken to have this much room, if for this long nothing has been held back.
 const HIDDEN_ROOM: f64 = 0.25;
 const CALM: Duration = Duration::from_secs(10);
 /// With this much room, there is no need to look twice.
@@ -37,10 +37,14 @@ const MAX_WAIT: Duration = Duration::from_secs(60);
 const TRIAL: Duration = Duration::from_secs(3);
 const MANY_ROWS: u64 = 100_000;
 const MANY_CHANGES_A_SECOND: f64 = 1000.0;
+/// A view that trails for this long never will keep up, whatever it waits for.
+const MAX_TRAILING: Duration = Duration::from_secs(300);
 /// Producers that are pushed back for this long send as fast as they are let. They would never leave any room.
 const BULK_LOAD: Duration = Duration::from_secs(30);
-/// One epoch counts for no more than this, and averages reach about this far back.
+/// One epoch counts for no more than this, and a view's upkeep is averaged over about as long.
 const MOMENT: Duration = Duration::from_secs(1);
+/// The load is averaged over a commit or two, as flushes make some epochs slower than others.
+const CYCLE: Duration = Duration::from_secs(3);
 
 /// One epoch, as the leader saw it.
 #[derive(Clone, Copy)]
@@ -51,17 +55,19 @@ pub(crate) struct Lap {
     pub(crate) elapsed: Duration,
     /// The part of that in which they were running it.
     pub(crate) took: Duration,
+    /// Whether streams could not have waited for a later one.
+    pub(crate) was_needed: bool,
     /// Its changes to tables.
     pub(crate) changes: u64,
-    /// Whether the governor was holding backfills back.
-    pub(crate) was_governed: bool,
+    /// Whether neither backfills nor writes were held back.
+    pub(crate) was_calm: bool,
 }
 
 impl Lap {
     /// Moves a moving average of something for each second, of which this lap had `amount`.
-    pub(crate) fn average(&self, average: &mut f64, amount: f64) {
-        let weight = self.elapsed.min(MOMENT).div_duration_f64(MOMENT);
-        *average = *average * (1.0 - weight) + amount / self.elapsed.max(MOMENT).as_secs_f64();
+    fn average(&self, over: Duration, average: &mut f64, amount: f64) {
+        let weight = self.elapsed.min(over).div_duration_f64(over);
+        *average = *average * (1.0 - weight) + amount / self.elapsed.max(over).as_secs_f64();
     }
 
     /// Moves a count of the time for which something has mostly been so.
@@ -75,8 +81,9 @@ impl Lap {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
     changes_per_second: f64,
-    /// The share of the time that it spent in epochs.
+    /// The share of the time that it spent in epochs, and in those that streams needed.
     busy: f64,
+    needed: f64,
     /// Those of the smallest worker.
     threads: usize,
     /// For how long it has mostly been pushing back.
@@ -85,16 +92,23 @@ pub(crate) struct Load {
 
 impl Load {
     pub(crate) fn observe(&mut self, lap: Lap, reports: &[EpochReport]) {
-        lap.average(&mut self.changes_per_second, lap.changes as f64);
-        lap.average(&mut self.busy, if lap.took >= LONG_EPOCH { lap.took.as_secs_f64() } else { 0.0 });
+        let took = if lap.took >= LONG_EPOCH { lap.took.as_secs_f64() } else { 0.0 };
+        lap.average(MOMENT, &mut self.changes_per_second, lap.changes as f64);
+        lap.average(CYCLE, &mut self.busy, took);
+        lap.average(CYCLE, &mut self.needed, if lap.was_needed { took } else { 0.0 });
         self.threads = reports.iter().map(|report| report.threads).min().unwrap_or(1);
         lap.count(&mut self.pushing_back, reports.iter().any(|report| report.pushed_back));
         self.pushing_back = self.pushing_back.min(BULK_LOAD + 5 * MOMENT);
     }
 
-    /// What `busy` would be, with this many more threads' worth of work on a worker.
-    fn with(&self, threads: f64) -> f64 {
-        self.busy + threads / self.threads.clamp(1, THREADS_FOR_A_VIEW) as f64
+    /// What it would be, with this many more threads' worth of work on a worker.
+    fn with(self, threads: f64) -> Self {
+        let added = threads / self.threads.clamp(1, THREADS_FOR_A_VIEW) as f64;
+        Self { busy: self.busy + added, needed: self.needed + added, ..self }
+    }
+
+    fn has_reserve(&self, is_calm: bool) -> bool {
+        self.needed <= MOST_BUSY && self.busy <= if is_calm { 1.0 + HIDDEN_ROOM } else { MOST_BUSY }
     }
 }
 
@@ -112,6 +126,8 @@ pub(crate) struct Admission {
     /// For how long it has mostly been costly and heavy, and for how long held up for lack of room.
     strain: Duration,
     waited: Duration,
+    /// For how long it has mostly trailed.
+    trailed: Duration,
     /// For how long in all it has been built, and kept out by a strain that comes and goes.
     doubted: Duration,
     /// For how long it has kept up, with nothing held back.
@@ -130,7 +146,9 @@ impl Admission {
     /// Takes every worker's report of the view for one epoch. Returns why it is refused, if it is.
     pub(crate) fn observe(&mut self, lap: Lap, load: Load, parts: &[&BuildProgress], is_built: bool) -> Option<String> {
         let upkeeps = || parts.iter().map(|part| part.upkeep);
-        lap.average(&mut self.threads, upkeeps().max().unwrap_or_default().as_secs_f64());
+        // Time is reported when a piece of work ends, and one long piece says little about the rest.
+        let most = lap.elapsed.max(MOMENT / 4) * load.threads as u32;
+        lap.average(MOMENT, &mut self.threads, upkeeps().max().unwrap_or_default().min(most).as_secs_f64());
         (self.upkeep, self.changes) = (self.upkeep + upkeeps().sum(), self.changes + lap.changes);
         let strains = self.is_costly() && self.threads >= HEAVY;
         lap.count(&mut self.strain, strains);
@@ -144,8 +162,9 @@ impl Admission {
         }
 
         let is_trailing = parts.iter().any(|part| part.is_trailing);
-        self.calm = if is_trailing || lap.was_governed { Duration::ZERO } else { self.calm + lap.elapsed.min(MOMENT) };
-        let lacks_room = load.with(self.threads) > if self.calm >= CALM { 1.0 + HIDDEN_ROOM } else { MOST_BUSY };
+        self.calm = if is_trailing || !lap.was_calm { Duration::ZERO } else { self.calm + lap.elapsed.min(MOMENT) };
+        lap.count(&mut self.trailed, is_trailing);
+        let lacks_room = !load.with(self.threads).has_reserve(self.calm >= CALM);
         let is_kept_out = is_built && self.threads >= NEGLIGIBLE && load.pushing_back < BULK_LOAD;
         if lacks_room && (is_trailing || is_kept_out) {
             self.crowded_until = lap.now + 3 * MOMENT / 2;
@@ -153,12 +172,17 @@ impl Admission {
         self.is_crowded = lap.now < self.crowded_until;
         lap.count(&mut self.waited, self.is_crowded);
         let (threads, busy) = (self.threads, load.busy.min(1.0) * 100.0);
-        let added = (load.with(threads) - load.busy) * 100.0;
+        let added = (load.with(threads).busy - load.busy) * 100.0;
         if self.strain >= MAX_STRAIN || self.doubted >= 3 * MAX_STRAIN {
             Some(format!(
                 "keeping it up to date takes {threads:.1} threads on one worker, which leaves the cluster no reserve. \
                  Add workers, or make the view cheaper: filter earlier, or join on a more selective key"
             ))
+        } else if self.trailed >= MAX_TRAILING {
+            Some(
+                "for five minutes it has not kept up with the live changes. Add workers or memory, or make the view cheaper"
+                    .into(),
+            )
         } else {
             (self.waited >= MAX_WAIT).then(|| {
                 format!(
@@ -178,10 +202,10 @@ impl Admission {
     /// that the next view has to fit beside.
     pub(crate) fn admits(&mut self, now: Duration, load: &mut Load) -> bool {
         let is_watched = now >= *self.built_at.get_or_insert(now) + MOMENT * if self.is_costly() { 2 } else { 1 };
-        let is_plain = !self.is_costly() && (self.threads < SLIGHT || load.with(self.threads) < AT_EASE);
+        let is_plain = !self.is_costly() && (self.threads < SLIGHT || load.with(self.threads).busy < AT_EASE);
         let admits = now >= self.trial_ends && self.strain.is_zero() && !self.is_crowded && (is_plain || is_watched);
         if admits {
-            load.busy = load.with(self.threads);
+            *load = load.with(self.threads);
         }
         admits
     }

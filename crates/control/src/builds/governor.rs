@@ -13,8 +13,10 @@ use crate::builds::admission::Lap;
 
 /// With 2.5 s between commits, this leaves as much again for overshoot.
 const LATENCY: Duration = Duration::from_millis(1250);
-/// A commit's barrier may wait for one epoch, and then runs its own.
-const EPOCH: Duration = Duration::from_millis(750);
+/// With one intake for each commit, a change waits for at least one epoch, and then runs in its own.
+const EPOCH: Duration = Duration::from_millis(1750);
+/// Under a high load, writes wait for room during each flush. They pile up only if they go on waiting.
+const PUSH_BACK: Duration = Duration::from_secs(2);
 /// Three runs in each of six tiers is the most that compaction leaves when it keeps up.
 const RUNS: f64 = 48.0;
 const MEMORY: f64 = 0.9;
@@ -40,6 +42,8 @@ pub(crate) struct Governor {
     worst_latency: Duration,
     /// How long the commit in flight had taken at the last epoch.
     waiting: Duration,
+    /// For how long writes have had to wait in every epoch.
+    pushing_back: Duration,
     /// How long it has been since views could start.
     queue_closed_for: Duration,
 }
@@ -55,6 +59,7 @@ impl Governor {
             is_news: false,
             worst_latency: zero,
             waiting: zero,
+            pushing_back: zero,
             queue_closed_for: zero,
         }
     }
@@ -79,14 +84,18 @@ impl Governor {
     }
 
     /// By how much commits should come sooner than every `between`, to make up for their being slow. A backfill makes
-    /// one slow before any symptom shows, so a second is kept in hand while there are any.
+    /// one slow before any symptom shows, so up to a second is kept in hand while there are any. But each commit
+    /// costs a flush, which is better saved when the load has left them a small share.
     pub(crate) fn lead(&self, between: Duration) -> Duration {
         let in_hand =
             between.saturating_sub(Duration::from_millis(1500)).min(Duration::from_secs(self.is_building.into()));
-        self.worst_latency.saturating_sub(LATENCY / 2).mul_f64(1.5).max(in_hand)
+        self.worst_latency.saturating_sub(LATENCY / 2).mul_f64(1.5).max(in_hand.mul_f64(self.share.sqrt()))
     }
 
-    pub(crate) fn committed(&mut self, latency: Duration) {
+    /// `epoch` is the part of the latency that the commit's own epoch took. It varies less than uploads do, and committing
+    /// sooner would make more of it; so it counts for less.
+    pub(crate) fn committed(&mut self, latency: Duration, epoch: Duration) {
+        let latency = latency.saturating_sub(epoch.mul_f64(0.4));
         (self.latency, self.is_news, self.waiting) = (latency, true, Duration::ZERO);
         self.worst_latency = latency.min(NO_SLACK).max(self.worst_latency.mul_f64(0.9));
     }
@@ -102,6 +111,8 @@ impl Governor {
         self.queue_closed_for = if self.has_slack() { Duration::ZERO } else { self.queue_closed_for + lap.elapsed };
         let news = if std::mem::take(&mut self.is_news) { self.latency } else { Duration::ZERO };
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
+        let is_pushing_back = reports.iter().any(|report| report.pushed_back);
+        self.pushing_back = if is_pushing_back { self.pushing_back + lap.elapsed } else { Duration::ZERO };
         if !self.is_building {
             // Whatever is wrong is not the doing of the next backfill, which gets its chance.
             (self.share, self.cut) = ((FEW_WORKERS / reports.len() as f64).clamp(FIRST_SHARE, 1.0), None);
@@ -111,7 +122,7 @@ impl Governor {
         let symptoms = [
             ("staleness", news.max(waiting).div_duration_f64(LATENCY)),
             ("staleness", lap.took.div_duration_f64(EPOCH)),
-            ("live load", worst(|report| if report.pushed_back { 1.25 } else { 0.0 })),
+            ("live load", self.pushing_back.div_duration_f64(PUSH_BACK).min(2.0)),
             ("memory", worst(|report| report.memory_used / MEMORY)),
             ("compaction", worst(|report| report.most_runs as f64 / RUNS)),
         ];

@@ -41,6 +41,7 @@ struct Uncommitted {
     catalog_changed: bool,
     row_count: u64,
     slowest_epoch: Duration,
+    last_epoch: Duration,
     object_count: u64,
     manifest_bytes: u64,
     answers: Vec<(Asker, Result<Outcome>)>,
@@ -245,12 +246,8 @@ impl Run {
         self.pace.nudge(after);
     }
 
-    /// A worker's inbox is filling. The others empty theirs with it, or each would bring on an epoch's costs by itself.
     pub(crate) fn hurry(&mut self, after: Epoch) {
-        if after >= self.pace.sent() {
-            self.pace.call_for_intake();
-        }
-        self.pace.hurry(after);
+        self.pace.make_room(after);
     }
 
     pub(crate) fn await_commit(&mut self, epoch: Epoch) {
@@ -280,14 +277,20 @@ impl Run {
         }
         let reports = Vec::from_iter(self.reports.remove(&epoch).expect("just added to").into_values());
         self.congested = reports.iter().any(EpochReport::is_congested);
-        let (elapsed, took) = self.pace.finish(epoch, now);
-        let was_governed = self.governor.share() < 1.0;
-        let lap =
-            Lap { now, elapsed, took, was_governed, changes: reports.iter().map(|report| report.row_count).sum() };
+        let (elapsed, took, was_needed) = self.pace.finish(epoch, now);
+        let was_calm = self.governor.share() == 1.0 && reports.iter().all(|report| !report.pushed_back);
+        let lap = Lap {
+            now,
+            elapsed,
+            took,
+            was_needed,
+            was_calm,
+            changes: reports.iter().map(|report| report.row_count).sum(),
+        };
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += lap.changes;
-        contents.slowest_epoch = contents.slowest_epoch.max(took);
+        (contents.slowest_epoch, contents.last_epoch) = (contents.slowest_epoch.max(took), took);
 
         if self.pace.held {
             self.governor.forget_latency();
@@ -356,8 +359,9 @@ impl Run {
             self.uncommitted.answers.extend(put_off);
         }
         out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
+        self.pace.committed();
         if self.protection {
-            self.governor.committed(now.elapsed - barrier_at.elapsed);
+            self.governor.committed(now.elapsed - barrier_at.elapsed, contents.last_epoch);
         }
         let Uncommitted { row_count, slowest_epoch, object_count, manifest_bytes, .. } = contents;
         let (barrier_at, committed_at) = (barrier_at.wall, now.wall);
@@ -373,7 +377,7 @@ impl Run {
             return None;
         }
         let Beat { epoch, commit, intake } =
-            self.pace.next(now.elapsed, self.committing.is_some(), self.governor.lead(self.pace.between_commits()))?;
+            self.pace.next(now.elapsed, self.governor.lead(self.pace.between_commits()))?;
         if commit {
             self.committing = Some(Committing {
                 epoch,

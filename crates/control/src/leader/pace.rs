@@ -4,7 +4,7 @@
 //! nothing that a client does changes when commits happen.
 //!
 //! Only commits can be read, so nothing is gained by running the views at every barrier, and each run costs something
-//! for every view. So the costlier an *intake* is, the fewer there are, down to two for each regular commit. The epochs
+//! for every view. So the costlier an *intake* is, the fewer there are, down to one for each regular commit. The epochs
 //! between them are next to free, and so are the commits that a new view calls for.
 
 use std::collections::VecDeque;
@@ -29,19 +29,28 @@ pub(crate) struct Beat {
     pub(crate) intake: bool,
 }
 
+/// A barrier that has been sent.
+struct Sent {
+    at: Duration,
+    is_intake: bool,
+    /// Whether streams could not have waited longer for it: it was their turn, or an inbox was full.
+    is_needed: bool,
+}
+
 pub(crate) struct Pace {
     settings: Settings,
     /// The last barrier sent.
     sent: Epoch,
     /// The last epoch that all workers have run.
     finished: Epoch,
-    /// When it did, and when each barrier after that was sent and whether it was an intake.
+    /// When it did, and the barriers after that.
     finished_at: Duration,
-    in_flight: VecDeque<(Duration, bool)>,
+    in_flight: VecDeque<Sent>,
     /// When the last intake was sent, and how long the last one that has finished took.
     intake_at: Duration,
     intake_took: Duration,
     is_intake_called_for: bool,
+    is_inbox_full: bool,
     next_timed: Duration,
     /// Whether the next barrier should go as soon as the workers are idle.
     hurried: bool,
@@ -51,6 +60,10 @@ pub(crate) struct Pace {
     /// The last barrier sent that commits, when its last intake was, and the timed barriers since.
     last_commit: (Epoch, Duration),
     timed_since_commit: u32,
+    /// Whether that commit has yet to be published.
+    is_committing: bool,
+    /// The time from one regular commit to the next, at present.
+    between: Duration,
     /// The latest epoch whose commit somebody waits for.
     awaited: Epoch,
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
@@ -71,12 +84,15 @@ impl Pace {
             intake_at: now,
             intake_took: Duration::ZERO,
             is_intake_called_for: false,
+            is_inbox_full: false,
             next_timed: now + settings.barrier_interval,
             hurried: false,
             nudged: false,
             bare_took: Duration::ZERO,
             last_commit: (start, now),
             timed_since_commit: 0,
+            is_committing: false,
+            between: settings.barrier_interval * settings.commit_every,
             awaited: start,
             forced: true,
             held: false,
@@ -94,15 +110,24 @@ impl Pace {
         self.settings.barrier_interval * self.settings.commit_every
     }
 
-    /// Returns the time since the last epoch was finished, and how much of it this one took.
-    pub(crate) fn finish(&mut self, epoch: Epoch, now: Duration) -> (Duration, Duration) {
+    /// Returns the time since the last epoch was finished, how much of it this one took, and whether streams needed it.
+    pub(crate) fn finish(&mut self, epoch: Epoch, now: Duration) -> (Duration, Duration, bool) {
         assert_eq!(epoch, self.finished.next(), "epochs finish in order");
         self.finished = epoch;
         let before = std::mem::replace(&mut self.finished_at, now);
-        let (sent_at, was_intake) = self.in_flight.pop_front().expect("its barrier");
-        let took = now - before.max(sent_at);
-        *if was_intake { &mut self.intake_took } else { &mut self.bare_took } = took;
-        (now - before, took)
+        let sent = self.in_flight.pop_front().expect("its barrier");
+        let took = now - before.max(sent.at);
+        *if sent.is_intake { &mut self.intake_took } else { &mut self.bare_took } = took;
+        (now - before, took, sent.is_needed)
+    }
+
+    /// A worker's inbox is full. The others empty theirs with it, or each would bring on an epoch's costs by itself.
+    pub(crate) fn make_room(&mut self, after: Epoch) {
+        match after.0.checked_sub(self.finished.0).and_then(|place| self.in_flight.get_mut(place as usize)) {
+            Some(next) => next.is_needed = true,
+            None => self.is_inbox_full |= after >= self.sent,
+        }
+        self.hurry(after);
     }
 
     /// Does nothing if the barrier that follows `after` has already gone.
@@ -128,22 +153,39 @@ impl Pace {
         self.forced = true;
     }
 
+    pub(crate) fn committed(&mut self) {
+        self.is_committing = false;
+    }
+
+    /// Until when barriers wait for the commit in flight. Where two intakes take longer than the time between commits,
+    /// each should commit; and one that began a moment too soon for that would double the time.
+    fn pause(&self) -> Duration {
+        let is_next = self.is_committing && self.sent == self.last_commit.0;
+        let is_long = self.intake_took > LONG_INTAKE.max(self.between / 2);
+        if is_next && is_long && self.settings.early_commit {
+            self.finished_at + self.intake_took / 2
+        } else {
+            Duration::ZERO
+        }
+    }
+
     /// When the timer or a nudge will call for a barrier, unless that has to wait for the workers anyway.
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let rested = (self.nudged && self.in_flight.is_empty()).then(|| self.finished_at + self.bare_took * REST);
         // Behind a long epoch, a barrier would have to say a whole epoch too soon whether it can commit.
         let most = if self.intake_took > LONG_INTAKE { 1 } else { MAX_IN_FLIGHT };
-        (self.in_flight.len() < most).then(|| rested.map_or(self.next_timed, |at| at.min(self.next_timed)))
+        let at = rested.map_or(self.next_timed, |at| at.min(self.next_timed));
+        (self.in_flight.len() < most).then(|| at.max(self.pause()))
     }
 
     /// The barrier to send now, if any. It can't commit while another commit is in flight. The regular commit comes
     /// sooner by `lead`, if early commits are allowed.
-    pub(crate) fn next(&mut self, now: Duration, committing: bool, lead: Duration) -> Option<Beat> {
+    pub(crate) fn next(&mut self, now: Duration, lead: Duration) -> Option<Beat> {
         let Settings { barrier_interval, commit_every, early_commit, .. } = self.settings;
         let (is_time, timed) = (now >= self.deadline()?, now >= self.next_timed);
-        let may_commit = !committing && self.open_transactions == 0 && (self.forced || !self.held);
+        let may_commit = !self.is_committing && self.open_transactions == 0 && (self.forced || !self.held);
         let urgent = may_commit && (self.forced || early_commit && self.awaited > self.last_commit.0);
-        if !(is_time || urgent || self.hurried && self.finished == self.sent) {
+        if !(is_time || urgent || self.hurried && self.finished == self.sent && now >= self.pause()) {
             return None;
         }
         if timed {
@@ -154,22 +196,59 @@ impl Pace {
         }
         (self.sent, self.hurried, self.nudged) = (self.sent.next(), false, false);
 
-        let between = self.between_commits().saturating_sub(if early_commit { lead } else { Duration::ZERO });
-        let due = self.timed_since_commit >= commit_every || now >= self.last_commit.1 + between;
+        self.between = self.between_commits().saturating_sub(if early_commit { lead } else { Duration::ZERO });
+        let regular = self.last_commit.1 + self.between;
+        // No barrier can follow an intake until it has ended.
+        let next_chance = now + if early_commit && self.is_inbox_full { self.intake_took } else { Duration::ZERO };
+        let due = self.timed_since_commit >= commit_every || next_chance >= regular;
         let commit = urgent || may_commit && due;
-        let spacing = (self.intake_took * INTAKE_SPACING).min(self.between_commits().mul_f64(0.48));
-        let (spaced, regular) = (self.intake_at + spacing, self.last_commit.1 + between);
+        let spacing = (self.intake_took * INTAKE_SPACING).min(self.between_commits());
+        let spaced = self.intake_at + spacing;
         // One just before the regular commit's own would be wasted.
         let next_intake = if regular <= spaced + spacing / 2 { spaced.max(regular) } else { spaced };
-        let intake =
-            std::mem::take(&mut self.is_intake_called_for) || commit && (due || self.forced) || now >= next_intake;
+        let is_needed = std::mem::take(&mut self.is_inbox_full) || commit && due || now >= next_intake;
+        let intake = std::mem::take(&mut self.is_intake_called_for) || is_needed || commit && self.forced;
         if intake {
             self.intake_at = now;
         }
         if commit {
             (self.last_commit, self.timed_since_commit, self.forced) = ((self.sent, self.intake_at), 0, false);
+            self.is_committing = true;
         }
-        self.in_flight.push_back((now, intake));
+        self.in_flight.push_back(Sent { at: now, is_intake: intake, is_needed });
         Some(Beat { epoch: self.sent, commit, intake })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the barrier at `milliseconds` commits, if there is one.
+    fn commits_at(pace: &mut Pace, milliseconds: u64) -> Option<bool> {
+        pace.next(Duration::from_millis(milliseconds), Duration::ZERO).map(|beat| beat.commit)
+    }
+
+    /// An intake that commits has taken two seconds, and an inbox is full again.
+    fn after_a_long_intake() -> Pace {
+        let mut pace = Pace::new(Settings::default(), Epoch(0), Duration::ZERO);
+        assert_eq!(commits_at(&mut pace, 0), Some(true));
+        pace.finish(Epoch(1), Duration::from_secs(2));
+        pace.make_room(Epoch(1));
+        pace
+    }
+
+    #[test]
+    fn the_next_intake_waits_for_the_commit_so_that_it_can_commit_too() {
+        let mut pace = after_a_long_intake();
+        assert_eq!(commits_at(&mut pace, 2000), None);
+        pace.committed();
+        assert_eq!(commits_at(&mut pace, 2100), Some(true));
+    }
+
+    #[test]
+    fn but_not_for_long() {
+        let mut pace = after_a_long_intake();
+        assert_eq!([2900, 3000].map(|at| commits_at(&mut pace, at)), [None, Some(false)]);
     }
 }

@@ -76,6 +76,13 @@ fn epochs_that_are_back_to_back_have_room_for_a_view_once_all_has_been_calm_for_
 }
 
 #[test]
+fn but_not_if_streams_need_every_one_of_them() {
+    let mut story = backfilling(true);
+    story.symptoms(|_, report| upkeep(report, 200_000, 130)).slow_epochs(10, 1000);
+    story.finish_stages("a", 2).finish_stages("b", 2).slow_epochs(30, 1000).expect_views("v stage1 10/16 live load");
+}
+
+#[test]
 fn an_ordinary_view_waits_for_a_high_load_to_pass() {
     let mut story = crowded(100, near_capacity);
     story.expect_views("v stage1 10/16 live load");
@@ -108,14 +115,18 @@ fn a_view_that_trails_is_refused_only_if_there_is_no_room() {
 }
 
 #[test]
+fn or_if_it_never_stops_trailing() {
+    let mut story = backfilling(true);
+    story.symptoms(|_, report| report.builds.iter_mut().for_each(|build| build.is_trailing = true));
+    assert_eq!(committed_state(story.wait(310_000)), "failed");
+}
+
+#[test]
 fn neither_a_slow_machine_nor_one_heavy_epoch_gets_a_view_refused() {
     let mut story = backfilling(true);
     story.symptoms(|_, report| upkeep(report, 100, 20)).slow_epochs(20, 2000);
     story.symptoms(|barrier, report| upkeep(report, 100, if barrier.epoch.0 % 8 == 0 { 1400 } else { 20 }));
     story.slow_epochs(20, 1500).finish_stages("a", 2).finish_stages("b", 2).resume().wait(3000);
-    // Now that epochs are quick, the heavy ones come to most of a thread, so the view is watched until they pass.
-    assert_eq!(committed_state(&story), "stage1");
-    story.symptoms(|_, report| upkeep(report, 100, 20)).wait(3000);
     assert_eq!(committed_state(&story), "ready");
 }
 

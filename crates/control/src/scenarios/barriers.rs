@@ -55,8 +55,8 @@ fn a_hold_is_answered_once_the_last_commit_is_in() {
 fn costly_intakes_are_spaced_out_but_a_flush_has_one() {
     let mut story = Story::running(true);
     story.wait(250).stall(RAN).wait(350).resume().expect("2; 3");
-    story.create("t", None).wait(400).expect("4! +t; committed 4; ok; 5; 6");
-    assert_eq!(story.intakes, [1, 2, 3, 6]);
+    story.create("t", None).wait(900).expect("4! +t; committed 4; ok; 5; 6; 7; 8!; committed 8");
+    assert_eq!(story.intakes, [1, 2, 3, 8]);
 
     let mut story = Story::running(true);
     story.wait(250).stall(RAN).wait(350).resume().command(Command::Flush).expect("2; 3; 4!; committed 4; ok");

@@ -49,6 +49,13 @@ fn each_symptom_is_named_and_none_stops_a_backfill_for_good() {
 }
 
 #[test]
+fn writes_that_wait_now_and_then_cost_a_backfill_nothing() {
+    let mut story = backfilling(true);
+    story.symptoms(|barrier, report| report.pushed_back = !barrier.epoch.0.is_multiple_of(4)).wait(10_000);
+    assert_eq!(story.share, 1.0);
+}
+
+#[test]
 fn a_backfill_does_not_pay_for_a_bulk_load_before_it() {
     let mut story = Story::running(true);
     story.create("t", None).symptoms(|_, report| report.pushed_back = true).wait(5000);

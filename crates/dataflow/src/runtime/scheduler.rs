@@ -198,7 +198,7 @@ impl Scheduler {
     pub fn wants_barrier(&self, views: &Views, state: &State) -> bool {
         let ends_stage = |view: &View| {
             view.build.as_ref().is_some_and(|build| !build.was_done && build.is_scanned())
-                && view.has_seen(state, self.lags.sealed())
+                && view.has_seen(state, if view.is_built() { self.lags.sealed() } else { self.lags.stale() })
         };
         views.values().any(ends_stage) || output_bytes(views) >= self.flush_bytes || self.gate.has_news()
     }

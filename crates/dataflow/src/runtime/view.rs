@@ -78,6 +78,15 @@ impl View {
         }
     }
 
+    fn stages(&self) -> u32 {
+        self.graph.flows.iter().map(|flow| flow.stage + 1).max().unwrap_or(1)
+    }
+
+    /// Whether all that it lacks is the latest changes. Only then need it catch up closely.
+    pub fn is_built(&self) -> bool {
+        self.build.as_ref().is_some_and(|build| build.is_scanned() && build.stage + 1 == self.stages())
+    }
+
     /// Whether its attached flows have seen all changes through `epoch`.
     pub fn has_seen(&self, state: &State, epoch: Epoch) -> bool {
         self.backfills().all(|(flow, backfill)| backfill.epoch().is_none_or(|it| it >= flow.needed_epoch(state, epoch)))
@@ -119,7 +128,7 @@ impl View {
     /// The report of the epoch that has just run.
     pub fn report(&mut self, view: RelationId, state: &State, lags: &Lags) -> Option<BuildProgress> {
         let is_scanned = self.build.as_ref()?.is_scanned();
-        let is_trailing = !self.has_seen(state, if is_scanned { lags.settled() } else { lags.stale() });
+        let is_trailing = !self.has_seen(state, if self.is_built() { lags.settled() } else { lags.stale() });
         self.build.as_mut()?.was_done = is_scanned && !is_trailing;
         let build = self.build.as_ref()?;
         let arrangements = (0..self.graph.layouts.len() as u32).map(|index| ArrangementId { relation: view, index });
@@ -128,7 +137,7 @@ impl View {
         Some(BuildProgress {
             view,
             stage: build.stage,
-            stages: self.graph.flows.iter().map(|flow| flow.stage + 1).max().unwrap_or(1),
+            stages: self.stages(),
             stage_done: build.was_done,
             is_trailing,
             rows_scanned: self.upstream_backfills().map(Backfill::rows_scanned).sum(),

@@ -12,8 +12,17 @@ use seamline_core::Epoch;
 use crate::trace::run::Run;
 use crate::{Layout, Trace};
 
-/// One epoch's changes. A flush swaps its runs for a stored one.
+/// One epoch's changes. A flush swaps its runs for stored ones.
 pub(super) type Slot = Arc<Mutex<Trace>>;
+
+/// What a slot is stored as. Each large block stays as it is: merging it would double what a live change costs a flush.
+pub(super) fn parts(slot: &Slot, block_bytes: usize) -> Vec<Trace> {
+    let Trace { layout, runs } = slot.lock().clone();
+    let (large, small) =
+        runs.into_iter().partition::<Vec<_>, _>(|run| run.size.unpacked_bytes >= block_bytes as u64 / 4);
+    let parts = large.into_iter().map(|run| vec![run]).chain([small]);
+    parts.map(|runs| Trace { layout: layout.clone(), runs }).collect()
+}
 
 #[derive(Clone)]
 pub(super) struct Backlog {

@@ -12,7 +12,7 @@ use seamline_core::{RelationId, Result, Upload};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::backlog::{Backlog, Slot};
+use super::backlog::{self, Backlog, Slot};
 use super::writer::Errand;
 use super::{Arrangement, Shared};
 use crate::trace::manifest::Scribe;
@@ -62,10 +62,12 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
         let Flush { runs, backlogs, checkpoint } = flush;
         let (began, all_bytes) = (Instant::now(), runs.iter().map(|(_, runs)| super::bytes(runs)).sum::<u64>());
         let traces = runs.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone()));
-        let traces = traces.chain(backlogs.iter().map(|slot| slot.lock().clone())).collect();
+        let parts = Vec::from_iter(backlogs.iter().map(|slot| backlog::parts(slot, shared.objects.sizes.block_bytes)));
+        let traces = traces.chain(parts.iter().flatten().cloned()).collect();
         let mut written = shared.objects.write(traces, Errand::Flush).await?;
-        for (slot, stored) in backlogs.into_iter().zip(written.split_off(runs.len())) {
-            slot.lock().runs = stored.into_iter().collect();
+        let mut stored = written.split_off(runs.len()).into_iter();
+        for (slot, parts) in backlogs.into_iter().zip(parts) {
+            slot.lock().runs = stored.by_ref().take(parts.len()).flatten().collect();
         }
         for ((arrangement, flushed), stored) in runs.into_iter().zip(written) {
             let mut runs = arrangement.runs.lock();

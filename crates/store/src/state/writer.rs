@@ -22,6 +22,8 @@ use crate::trace::run::{Entry, Hold, Place, Run};
 use crate::{Block, Cut, Key, Layout, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
+/// A lone block is stored as it is, unless it is this many times too large.
+const MOST_OVERSIZE: usize = 8;
 
 /// Why runs are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -91,8 +93,9 @@ impl Objects {
         let threads = Handle::current().metrics().num_workers();
         for (index, trace) in traces.iter().enumerate() {
             let (block_rows, mut range) = (trace.rows_in(self.sizes.block_bytes), Key::everything());
-            if let Some(block) = trace.as_block().filter(|block| block.rows() <= block_rows) {
+            if let Some(block) = trace.as_block().filter(|block| block.rows() <= MOST_OVERSIZE * block_rows) {
                 Merged::of(&trace.layout, block.clone()).into_iter().for_each(|it| writer.append(it, &mut runs[index]));
+                writer.close_object_if_full().await?;
                 writer.wait_for_uploads(UPLOADS_AT_ONCE).await?;
                 continue;
             }
@@ -154,6 +157,10 @@ impl Writer<'_> {
         if let Some(merged) = joined(merged.await)? {
             self.append(merged, &mut runs[index]);
         }
+        self.close_object_if_full().await
+    }
+
+    async fn close_object_if_full(&mut self) -> Result<()> {
         let is_full = self.open.as_ref().is_some_and(|(_, bytes)| bytes.len() >= self.objects.sizes.object_bytes);
         if is_full { self.close_object().await } else { Ok(()) }
     }
