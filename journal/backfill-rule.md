@@ -57,7 +57,7 @@ the head of each.
 
 | bug | here |
 | --- | --- |
-| a row sent by both the scan and the live buffer; a stale iterator; changes ahead of the position lost | there is no live buffer; a read-ahead keeps all changes since its trace (`a_read_ahead_that_outlasts_many_barriers...`) |
+| a row sent by both the scan and the live buffer; a stale iterator; changes ahead of the position lost | there is no live buffer; a read-ahead keeps all changes since its trace (`a_step_that_outlasts_many_barriers...`) |
 | the filter and the scan order keys differently | one order, property-tested for each type, direction and NULL (`store/src/order/tests.rs`) |
 | the position projected twice, or hashed by the wrong columns | a position is opaque bytes that begin with the partition, and a row carries its partition |
 | half an update passes; halves arrive reordered; two rows of one identity | there are no update pairs and no identities, only weights |

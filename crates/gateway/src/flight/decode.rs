@@ -16,20 +16,20 @@ use seamline_core::{Error, Result};
 use seamline_sql::Target;
 use serde::Deserialize;
 
-use super::layout::Layout;
+use super::mapping::Mapping;
 use super::{MAX_BATCH_BYTES, invalid, too_large};
 
 /// Reads one stream's messages, in order.
 pub struct Decoder {
     target: Target,
     /// Known once the schema has come.
-    layout: Option<Layout>,
+    mapping: Option<Mapping>,
     dictionaries: HashMap<i64, ArrayRef>,
 }
 
 impl Decoder {
     pub fn new(target: Target) -> Self {
-        Self { target, layout: None, dictionaries: HashMap::new() }
+        Self { target, mapping: None, dictionaries: HashMap::new() }
     }
 
     /// The message's batch and its offset, if it has one.
@@ -49,15 +49,15 @@ impl Decoder {
         let header = root_as_message(&message.data_header).map_err(|e| invalid(format!("invalid Arrow data: {e}")))?;
         if header.header_as_schema().is_some() {
             let schema = Schema::try_from(&message).map_err(malformed)?;
-            self.layout = Some(Layout::new(self.target.clone(), Arc::new(schema))?);
+            self.mapping = Some(Mapping::new(self.target.clone(), Arc::new(schema))?);
             self.dictionaries.clear();
             return Ok(None);
         }
-        let layout = self.layout.as_ref().ok_or_else(|| invalid("a batch came before its schema"))?;
+        let mapping = self.mapping.as_ref().ok_or_else(|| invalid("a batch came before its schema"))?;
         let (body, version) = (Buffer::from(message.data_body.clone()), header.version());
         if let Some(dictionary) = header.header_as_dictionary_batch() {
             dictionary.data().map_or(Ok(()), check_size)?;
-            read_dictionary(&body, dictionary, &layout.schema, &mut self.dictionaries, &version).map_err(malformed)?;
+            read_dictionary(&body, dictionary, &mapping.schema, &mut self.dictionaries, &version).map_err(malformed)?;
             let bytes: Result<usize, _> = self.dictionaries.values().map(|d| d.to_data().get_slice_memory_size()).sum();
             return if bytes.map_err(malformed)? > MAX_BATCH_BYTES { Err(too_large()) } else { Ok(None) };
         }
@@ -65,10 +65,10 @@ impl Decoder {
         let offset = offset_of(&message.app_metadata)?;
         check_size(batch)
             .and_then(|()| {
-                read_record_batch(&body, batch, layout.schema.clone(), &self.dictionaries, None, &version)
+                read_record_batch(&body, batch, mapping.schema.clone(), &self.dictionaries, None, &version)
                     .map_err(malformed)
             })
-            .and_then(|batch| layout.put(&batch))
+            .and_then(|batch| mapping.put(&batch))
             .map(|put| Some((offset, put)))
             .map_err(|error| invalid(format!("offset {offset}: {}", error.message)))
     }

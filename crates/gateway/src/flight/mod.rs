@@ -6,7 +6,7 @@
 //! every batch before it that did commit.
 
 mod decode;
-mod layout;
+mod mapping;
 mod messages;
 
 use std::convert::Infallible;

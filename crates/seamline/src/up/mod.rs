@@ -4,7 +4,7 @@
 //! Since nodes are crash-only, it stops them by killing them, which loses nothing that was acknowledged.
 
 pub mod listing;
-mod ward;
+mod supervised;
 
 use std::io::Write;
 use std::path::{Path, PathBuf, absolute};
@@ -14,10 +14,10 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use listing::{Entry, Listing};
 use seamline_client::Target;
+use supervised::Supervised;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
-use ward::Ward;
 
 use crate::access::Access;
 use crate::flags::{Argv, Cadence, Resources, count};
@@ -68,7 +68,7 @@ pub fn run(options: Options) -> Result<()> {
     let dir = absolute(&options.dir)?;
     lock::hold(&dir)?;
     Listing::remove(&dir);
-    let mut wards: Vec<_> = options.entries(&dir)?.into_iter().map(Ward::new).collect();
+    let mut nodes: Vec<_> = options.entries(&dir)?.into_iter().map(Supervised::new).collect();
 
     // On this one thread, because a node is killed when the thread that started it ends.
     let outcome = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -77,11 +77,11 @@ pub fn run(options: Options) -> Result<()> {
             biased;
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
-            outcome = async { start(&mut wards, &dir).await?; watch(&mut wards, &dir, !options.no_restart).await } => outcome,
+            outcome = async { start(&mut nodes, &dir).await?; watch(&mut nodes, &dir, !options.no_restart).await } => outcome,
         }
     });
     Listing::remove(&dir);
-    wards.iter_mut().for_each(Ward::kill);
+    nodes.iter_mut().for_each(Supervised::kill);
     outcome
 }
 
@@ -128,8 +128,8 @@ fn location(text: &str) -> Result<String> {
 }
 
 /// Returns once every worker serves SQL. A node that gives up before then won't do better a second time.
-async fn start(wards: &mut [Ward], dir: &Path) -> Result<()> {
-    let urls: Vec<_> = wards.iter().filter_map(|ward| ward.entry.sql.clone()).collect();
+async fn start(nodes: &mut [Supervised], dir: &Path) -> Result<()> {
+    let urls: Vec<_> = nodes.iter().filter_map(|node| node.entry.sql.clone()).collect();
     let workers = urls.iter().map(|url| Target::parse(url)).collect::<Result<Vec<_>>>()?;
     let serving = join_all(workers.iter().map(async |worker| {
         while timeout(SLOW_START, serves(worker)).await != Ok(true) {
@@ -138,9 +138,9 @@ async fn start(wards: &mut [Ward], dir: &Path) -> Result<()> {
     }));
     let failing = async {
         for round in 0.. {
-            for ward in wards.iter_mut() {
-                if let Some(status) = ward.tend(true)?.filter(|status| status.code().is_some()) {
-                    bail!("{} couldn't start ({status}):\n{}", ward.entry.name, ward.last_words());
+            for node in nodes.iter_mut() {
+                if let Some(status) = node.tend(true)?.filter(|status| status.code().is_some()) {
+                    bail!("{} couldn't start ({status}):\n{}", node.entry.name, node.last_words());
                 }
             }
             if WATCH_EVERY * round == SLOW_START {
@@ -154,13 +154,13 @@ async fn start(wards: &mut [Ward], dir: &Path) -> Result<()> {
         outcome = failing => outcome?,
         _ = serving => {}
     }
-    let (workers, coordinators) = (urls.len(), wards.len() - urls.len());
+    let (workers, coordinators) = (urls.len(), nodes.len() - urls.len());
     say(format!(
         "Seamline is up, in {} (workers: {workers}, coordinators: {coordinators}). Ctrl-C stops it.",
         dir.display()
     ));
     let quote = if urls[0].contains('&') { "'" } else { "" };
-    say(format!("\n    psql {quote}{}{quote}\n    console: {}\n", urls[0], wards[0].entry.http));
+    say(format!("\n    psql {quote}{}{quote}\n    console: {}\n", urls[0], nodes[0].entry.http));
     Ok(())
 }
 
@@ -171,21 +171,21 @@ async fn serves(worker: &Target) -> bool {
 }
 
 /// Keeps the nodes running and `cluster.json` current, for ever.
-async fn watch(wards: &mut [Ward], dir: &Path, restart: bool) -> Result<()> {
+async fn watch(nodes: &mut [Supervised], dir: &Path, restart: bool) -> Result<()> {
     let mut written = None;
     loop {
-        for ward in wards.iter_mut() {
-            match ward.tend(restart) {
+        for node in nodes.iter_mut() {
+            match node.tend(restart) {
                 Ok(None) => {}
-                Ok(Some(status)) if status.success() => say(format!("{} has left the cluster", ward.entry.name)),
+                Ok(Some(status)) if status.success() => say(format!("{} has left the cluster", node.entry.name)),
                 Ok(Some(status)) => {
-                    say(format!("{} died ({status}){}", ward.entry.name, if restart { "; restarting it" } else { "" }));
+                    say(format!("{} died ({status}){}", node.entry.name, if restart { "; restarting it" } else { "" }));
                 }
                 // The others can go on without it.
                 Err(error) => say(format!("{error:#}")),
             }
         }
-        let listing = Listing { nodes: wards.iter().map(|ward| ward.entry.clone()).collect() };
+        let listing = Listing { nodes: nodes.iter().map(|node| node.entry.clone()).collect() };
         if written.as_ref() != Some(&listing) {
             match listing.write(dir) {
                 Ok(()) => written = Some(listing),

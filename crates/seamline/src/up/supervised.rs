@@ -15,7 +15,7 @@ use crate::lock;
 /// A node that ended by itself may well do so again, so it isn't restarted at once as a killed one is.
 const BACK_OFF: Duration = Duration::from_secs(1);
 
-pub struct Ward {
+pub struct Supervised {
     pub entry: Entry,
     log: PathBuf,
     /// Where the latest process's part of the log begins.
@@ -24,7 +24,7 @@ pub struct Ward {
     start_at: Option<Instant>,
 }
 
-impl Ward {
+impl Supervised {
     /// The node starts when it is first tended.
     pub fn new(entry: Entry) -> Self {
         // Beside its folder, which may be wiped.
@@ -83,7 +83,7 @@ impl Ward {
     }
 }
 
-impl Drop for Ward {
+impl Drop for Supervised {
     fn drop(&mut self) {
         self.kill();
         self.child.iter_mut().for_each(|child| drop(child.wait()));

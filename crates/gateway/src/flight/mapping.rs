@@ -13,7 +13,7 @@ use super::{MAX_BATCH_BYTES, invalid, too_large};
 const DELETE: &str = "_delete";
 
 /// A stream's schema, checked against its table.
-pub struct Layout {
+pub struct Mapping {
     target: Target,
     pub schema: SchemaRef,
     /// For each of the table's columns, where the stream has it, and its type.
@@ -21,7 +21,7 @@ pub struct Layout {
     delete: Option<usize>,
 }
 
-impl Layout {
+impl Mapping {
     pub fn new(target: Target, schema: SchemaRef) -> Result<Self> {
         let table = &target.relation;
         let (mut sources, mut delete) = (vec![None; table.columns.len()], None);
@@ -42,12 +42,12 @@ impl Layout {
             return Err(invalid(format!("column \"{column}\" of table \"{}\" is missing", table.name)));
         }
         let sources = sources.into_iter().flatten().zip(target.types()).collect();
-        let layout = Self { target, schema, sources, delete };
+        let mapping = Self { target, schema, sources, delete };
         // Wrong types show without any rows.
-        for (column, &(source, _)) in layout.sources.iter().enumerate() {
-            layout.accept(column, &new_empty_array(layout.schema.field(source).data_type()), None)?;
+        for (column, &(source, _)) in mapping.sources.iter().enumerate() {
+            mapping.accept(column, &new_empty_array(mapping.schema.field(source).data_type()), None)?;
         }
-        Ok(layout)
+        Ok(mapping)
     }
 
     /// The write that a batch of this schema asks for.
