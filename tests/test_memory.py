@@ -1,7 +1,9 @@
 """`--memory` and `--cache` are real bounds, as the operating system sees them."""
 
 import contextlib
+import os
 import re
+import subprocess
 import threading
 from pathlib import Path
 
@@ -9,6 +11,7 @@ import pyarrow as pa
 import pytest
 
 from harness import PATIENCE_S, Stream, in_background, patiently, refused, until
+from harness.postgres import program
 
 MEMORY_MIB = 256
 ROW = "id bigint PRIMARY KEY, key int, n bigint, text text"
@@ -107,6 +110,37 @@ def test_one_key_of_a_join_and_one_group_may_be_larger_than_memory_and_the_cache
         assert cluster.sql("SELECT * FROM lowest") == cluster.sql("SELECT 7, min(text) FROM t")
     assert cluster.value("SELECT count(*) FROM t") == rows - 1
     assert cached[0] <= 64 * 1.25
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT max(md5(md5(id::text))) FROM generate_series(1, 3000000) AS ids (id) GROUP BY id % 1000",
+        "SELECT id FROM generate_series(1, 3000000) AS ids (id) WHERE md5(md5(id::text)) < '0001'",
+        "COPY (SELECT 1e300::float8 / id, 1e-9::float8 / id FROM generate_series(1, 3000000) AS ids (id)) TO STDOUT",
+    ],
+    ids=["grouping", "filtering", "printing"],
+)
+def test_a_long_read_takes_only_the_time_that_epochs_leave(cluster, query):
+    def ticks():
+        """The worker's time on a processor, outside the kernel: at the usual priority, and at a lower one."""
+        both = [0, 0]
+        for thread in Path(f"/proc/{cluster.workers[0].pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                fields = (thread / "stat").read_text().rpartition(")")[2].split()
+                both[int(fields[16]) > os.nice(0) or int(fields[38]) == os.SCHED_IDLE] += int(fields[11])
+        return both
+
+    before = ticks()
+    subprocess.run([program("psql"), cluster.workers[0].sql, "-c", query], stdout=subprocess.DEVNULL, check=True)
+    usual, lower = (now - then for now, then in zip(ticks(), before))
+    assert lower > usual
+
+
+def test_a_read_that_outgrows_its_room_to_spill_fails_by_itself(cluster):
+    with refused("53200", "no more room"):
+        cluster.sql("SELECT count(*) FROM (SELECT DISTINCT md5(id::text) FROM generate_series(1, 5000000) ids (id)) it")
+    assert cluster.value("SELECT count(*) FROM (SELECT DISTINCT id FROM generate_series(1, 1000) ids (id)) it") == 1000
 
 
 def test_many_clients_may_stop_fetching(cluster):

@@ -22,7 +22,7 @@ mod value;
 pub use bind::Context;
 pub use parse::{Control, TransactionMode};
 pub use parsed::{Description, Parsed, parse};
-pub use read::{Field, Query, limit_reads};
+pub use read::{Effort, Field, Query, limit_reads, move_long_reads};
 pub use scalar::SqlCompiler;
 pub use statement::claim::{Claim, limit_writes};
 pub use statement::explain::Explain;

@@ -4,9 +4,9 @@ use arrow::array::RecordBatch;
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA};
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
-use seamline_sql::{CopyStyle, Field};
+use seamline_sql::{CopyStyle, Effort, Field};
 
-use super::wire::{Failure, Wire};
+use super::wire::{FULL_BYTES, Failure, Wire};
 use crate::copy::{Unloader, format_of};
 use crate::session::{Interrupt, Rows};
 use crate::value::{self, Format, put_with_length};
@@ -26,81 +26,106 @@ pub async fn send(
     limit: usize,
     interrupt: &Interrupt,
 ) -> Result<usize, Failure> {
-    let (fields, mut scratch) = (rows.fields.clone(), String::new());
-    stream(wire, rows, limit, interrupt, |out, batch, row| put_row(out, &fields, formats, batch, row, &mut scratch))
-        .await
+    let printer = DataRows { fields: rows.fields.clone(), formats: formats.into(), scratch: String::new() };
+    Ok(stream(wire, rows, limit, interrupt, printer).await?.0)
 }
 
 /// Sends all rows as the data of a `COPY`, a message for each. Returns how many it sent.
 pub async fn copy(wire: &mut Wire, rows: &mut Rows, style: CopyStyle, interrupt: &Interrupt) -> Result<usize, Failure> {
     let (columns, format) = (rows.fields.len(), format_of(&style));
-    let mut unloader = Unloader::new(style, rows.fields.clone());
+    let unloader = Unloader::new(style, rows.fields.clone());
     wire.send(CopyOutResponse::new(format as i8, columns as i16, vec![format as i16; columns]));
     // Drivers expect the binary format's header in one message with what follows it.
-    let mut header = BytesMut::new();
-    unloader.header(&mut header);
+    let mut pending = BytesMut::new();
+    unloader.header(&mut pending);
     if format == Format::Text {
-        put_data(&mut wire.output, &mut header, |_| {});
+        put_data(&mut wire.output, &mut pending);
     }
-    let record = |out: &mut _, batch: &_, row| put_data(out, &mut header, |out| unloader.record(batch, row, out));
-    let sent = stream(wire, rows, usize::MAX, interrupt, record).await?;
-    put_data(&mut wire.output, &mut header, |out| unloader.trailer(out));
+    let (sent, mut printer) = stream(wire, rows, usize::MAX, interrupt, CopyData { unloader, pending }).await?;
+    printer.unloader.trailer(&mut printer.pending);
+    put_data(&mut wire.output, &mut printer.pending);
     wire.send(CopyDone::new());
     Ok(sent)
 }
 
-/// A `CopyData` of what is `pending` and a body, unless that is nothing.
-fn put_data(out: &mut BytesMut, pending: &mut BytesMut, body: impl FnOnce(&mut BytesMut)) {
-    body(pending);
+/// Printing is most of what a plain read costs, so it too gives way once it has proved long.
+async fn stream<P: Printer>(
+    wire: &mut Wire,
+    rows: &mut Rows,
+    limit: usize,
+    interrupt: &Interrupt,
+    mut printer: P,
+) -> Result<(usize, P), Failure> {
+    let (mut sent, mut effort) = (0, Effort::default());
+    while sent < limit
+        && let Some(batch) = interrupt.guard(rows.next(limit - sent)).await?
+    {
+        let mut row = 0;
+        while row < batch.num_rows() {
+            let (batch, mut messages) = (batch.clone(), BytesMut::new());
+            let print = async move {
+                while row < batch.num_rows() && messages.len() < FULL_BYTES {
+                    printer.print(&batch, row, &mut messages);
+                    row += 1;
+                }
+                Ok((printer, row, messages))
+            };
+            (printer, row, messages) = interrupt.guard(effort.clone().run(print)).await?;
+            wire.output.unsplit(messages);
+            if wire.is_full() {
+                wire.flush().await?;
+            }
+        }
+        sent += row;
+        if rows.is_live {
+            effort = Effort::default();
+            wire.flush().await?;
+        }
+    }
+    Ok((sent, printer))
+}
+
+/// Turns each row into a message.
+trait Printer: Send + 'static {
+    fn print(&mut self, batch: &RecordBatch, row: usize, out: &mut BytesMut);
+}
+
+/// They are written in place: pgwire's own would cost an allocation and a copy for each.
+struct DataRows {
+    fields: Vec<Field>,
+    formats: Vec<Format>,
+    scratch: String,
+}
+
+impl Printer for DataRows {
+    fn print(&mut self, batch: &RecordBatch, row: usize, out: &mut BytesMut) {
+        out.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
+        put_with_length(out, 4, |out| {
+            out.put_i16(self.fields.len() as i16);
+            for ((field, &format), column) in self.fields.iter().zip(&self.formats).zip(batch.columns()) {
+                value::write_sized(field.ty, format, column, row, &mut self.scratch, out);
+            }
+        });
+    }
+}
+
+struct CopyData {
+    unloader: Unloader,
+    pending: BytesMut,
+}
+
+impl Printer for CopyData {
+    fn print(&mut self, batch: &RecordBatch, row: usize, out: &mut BytesMut) {
+        self.unloader.record(batch, row, &mut self.pending);
+        put_data(out, &mut self.pending);
+    }
+}
+
+/// A `CopyData` of what is `pending`, unless that is nothing.
+fn put_data(out: &mut BytesMut, pending: &mut BytesMut) {
     if !pending.is_empty() {
         out.put_u8(MESSAGE_TYPE_BYTE_COPY_DATA);
         put_with_length(out, 4, |out| out.put_slice(pending));
         pending.clear();
     }
-}
-
-async fn stream(
-    wire: &mut Wire,
-    rows: &mut Rows,
-    limit: usize,
-    interrupt: &Interrupt,
-    mut put: impl FnMut(&mut BytesMut, &RecordBatch, usize),
-) -> Result<usize, Failure> {
-    let mut sent = 0;
-    while sent < limit
-        && let Some(batch) = interrupt.guard(rows.next(limit - sent)).await?
-    {
-        for row in 0..batch.num_rows() {
-            // Set aside meanwhile, so that a panic can't leave half a message to be sent.
-            let mut output = std::mem::take(&mut wire.output);
-            put(&mut output, &batch, row);
-            wire.output = output;
-            if wire.is_full() {
-                wire.flush().await?;
-            }
-        }
-        sent += batch.num_rows();
-        if rows.is_live {
-            wire.flush().await?;
-        }
-    }
-    Ok(sent)
-}
-
-/// A `DataRow`, written in place: pgwire's own would cost an allocation and a copy for each.
-fn put_row(
-    out: &mut BytesMut,
-    fields: &[Field],
-    formats: &[Format],
-    batch: &RecordBatch,
-    row: usize,
-    scratch: &mut String,
-) {
-    out.put_u8(MESSAGE_TYPE_BYTE_DATA_ROW);
-    put_with_length(out, 4, |out| {
-        out.put_i16(fields.len() as i16);
-        for ((field, &format), column) in fields.iter().zip(formats).zip(batch.columns()) {
-            value::write_sized(field.ty, format, column, row, scratch, out);
-        }
-    });
 }

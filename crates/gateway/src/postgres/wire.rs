@@ -23,7 +23,7 @@ const MAX_SQL_BYTES: usize = 32 << 20;
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 32 << 10;
 /// Output is sent once there is this much, asked for or not.
-const FULL_BYTES: usize = 256 << 10;
+pub const FULL_BYTES: usize = 256 << 10;
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a message could not be served.

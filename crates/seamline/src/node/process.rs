@@ -28,6 +28,8 @@ pub enum Pool {
     Sources,
     /// The joins, groups and sorts of one-off queries.
     Queries,
+    /// What is left of those that have proved long, at the priority of the background.
+    LongReads,
     /// The work that a barrier waits for.
     Foreground,
     /// The flushes that a commit waits for, and the merges that keep lookups quick.
@@ -41,7 +43,7 @@ impl Pool {
     pub fn start(self, threads: usize) -> Result<&'static Runtime> {
         let mut builder = Builder::new_multi_thread();
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
-        if self == Self::Background {
+        if matches!(self, Self::Background | Self::LongReads) {
             builder.on_thread_start(|| {
                 // A core that runs a merely nice thread counts as busy, and the kernel then crowds the epochs onto others.
                 // SAFETY: a plain system call, which on Linux affects the calling thread alone.
@@ -57,6 +59,7 @@ impl Pool {
             Self::Clients => "clients",
             Self::Sources => "sources",
             Self::Queries => "queries",
+            Self::LongReads => "long-reads",
             Self::Foreground => "foreground",
             Self::Storing => "storing",
             Self::Background => "background",
@@ -105,7 +108,7 @@ pub fn prepare() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if ![Pool::Clients, Pool::Sources, Pool::Queries]
+        if ![Pool::Clients, Pool::Sources, Pool::Queries, Pool::LongReads]
             .map(|it| Some(it.name()))
             .contains(&std::thread::current().name())
         {

@@ -37,6 +37,8 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     let threads = resources.threads(1);
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
+    let long_reads = Pool::LongReads.start(threads + SPARE_QUERY_THREADS)?;
+    seamline_sql::move_long_reads(long_reads.handle().clone(), process::processor_time);
     let sources = Pool::Sources.start(threads)?;
     let Footing { ports, doors: [sql, flight, http], admin_password, peer_address, bucket, environment } =
         identity.settle(ports::DEFAULT, peers.handle(), clients.handle())?;

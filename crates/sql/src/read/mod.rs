@@ -4,6 +4,7 @@
 //! it as opaque functions. So nothing that it believes about types or overflow can change an answer, and no query can
 //! make it open a file, but for those that it spills to.
 
+mod effort;
 mod functions;
 mod lower;
 mod scan;
@@ -30,6 +31,7 @@ use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::{Error, Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
+pub use self::effort::{Effort, move_long_reads};
 use self::scan::Sources;
 pub(crate) use self::scan::selection;
 use crate::error::OUT_OF_MEMORY;
@@ -100,6 +102,11 @@ impl Query {
 
     /// Starts it. Dropping the stream cancels it.
     pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
+        let effort = Effort::default();
+        Ok(effort.clone().draw(effort.run(self.open(cluster, snapshot)).await?))
+    }
+
+    async fn open(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
         let sources = Sources { cluster, snapshot, abandoned: CancellationToken::new() };
         if let Some(streams) = sources.open(&self.rel).await? {
             return Ok(stream::select_all(streams).boxed());
@@ -149,6 +156,11 @@ fn translate(error: DataFusionError) -> Error {
         DataFusionError::External(own) if let Some(own) = own.downcast_ref::<Error>() => own.clone(),
         DataFusionError::ResourcesExhausted(_) => {
             OUT_OF_MEMORY.error("the query needs more memory than reads may use; a materialized view has no such limit")
+        }
+        // The only files are those that it spills to.
+        DataFusionError::IoError(error) => {
+            let cause = if error.kind() == io::ErrorKind::Other { "no more room".into() } else { error.to_string() };
+            OUT_OF_MEMORY.error(format!("the query outgrew memory, and can't spill to the disk: {cause}"))
         }
         root @ DataFusionError::NotImplemented(_) => SqlState::NOT_SUPPORTED.error(root),
         _ => SqlState::INTERNAL.error(error),

@@ -1,0 +1,86 @@
+//! A read gives way to epochs once it has proved to be long.
+//!
+//! Nothing says beforehand what a query will cost, and at a low priority a short one would wait behind every backfill.
+//! So each starts where it is called, and its [`Effort`] counts the processor time of all its tasks. Once that is more
+//! than any short read takes, they move to threads that get only the time that is left over.
+
+use std::any::Any;
+use std::future::poll_fn;
+use std::panic::resume_unwind;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::Duration;
+
+use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, StreamExt};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+const SHORT: Duration = Duration::from_millis(200);
+
+/// Until [`move_long_reads`] is called, all reads stay where they are.
+static LONG_READS: OnceLock<LongReads> = OnceLock::new();
+
+tokio::task_local!(static CURRENT: Effort);
+
+struct LongReads {
+    pool: Handle,
+    processor_time: fn() -> Duration,
+}
+
+/// Has all long reads in this process go on in `pool`. `processor_time` is that of the calling thread.
+pub fn move_long_reads(pool: Handle, processor_time: fn() -> Duration) {
+    if LONG_READS.set(LongReads { pool, processor_time }).is_ok() {
+        set_join_set_tracer(&Inheritance).expect("the only tracer");
+    }
+}
+
+/// The processor time that one read has taken. Clones count together.
+#[derive(Clone, Default)]
+pub struct Effort {
+    nanoseconds: Arc<AtomicU64>,
+}
+
+impl Effort {
+    /// Does a part of the read. Dropping the future stops it, wherever it is by then.
+    pub async fn run<T: Send + 'static>(self, work: impl Future<Output = T> + Send + 'static) -> T {
+        let Some(LongReads { pool, processor_time }) = LONG_READS.get() else { return work.await };
+        let mut work = Box::pin(CURRENT.scope(self.clone(), work));
+        let while_short = poll_fn(|context| {
+            if Duration::from_nanos(self.nanoseconds.load(Relaxed)) > SHORT {
+                return Poll::Ready(None);
+            }
+            let (began, polled) = (processor_time(), work.poll_unpin(context));
+            self.nanoseconds.fetch_add((processor_time() - began).as_nanos() as u64, Relaxed);
+            polled.map(Some)
+        });
+        match while_short.await {
+            Some(outcome) => outcome,
+            None => AbortOnDropHandle::new(pool.spawn(work)).await.unwrap_or_else(|it| resume_unwind(it.into_panic())),
+        }
+    }
+
+    /// The same, for each item of a stream.
+    pub(super) fn draw<T: Send + 'static>(self, items: BoxStream<'static, T>) -> BoxStream<'static, T> {
+        let next = |mut items: BoxStream<'static, T>| async move { Some((items.next().await?, items)) };
+        stream::unfold(items, move |items| self.clone().run(next(items))).boxed()
+    }
+}
+
+/// Makes each task that DataFusion spawns a part of the read that spawns it.
+struct Inheritance;
+
+type Anything = Box<dyn Any + Send>;
+
+impl JoinSetTracer for Inheritance {
+    fn trace_future(&self, task: BoxFuture<'static, Anything>) -> BoxFuture<'static, Anything> {
+        CURRENT.try_with(Effort::clone).unwrap_or_default().run(task).boxed()
+    }
+
+    fn trace_block(&self, task: Box<dyn FnOnce() -> Anything + Send>) -> Box<dyn FnOnce() -> Anything + Send> {
+        task
+    }
+}
