@@ -8,6 +8,7 @@
 //! ```
 
 mod check;
+mod fences;
 mod paging;
 mod unpack;
 
@@ -22,6 +23,8 @@ use seamline_core::plan::SortKey;
 use seamline_core::{Partition, Result, SqlState};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub(crate) use self::fences::FENCE_EVERY;
+use self::fences::Fences;
 pub(crate) use self::paging::{Paged, may_fault};
 pub(crate) use self::unpack::{Pick, expect, unpack, unpack_sorted};
 use crate::order::{Column, Columns, Values};
@@ -42,6 +45,7 @@ struct Contents {
     footer: Footer,
     nulls: Vec<Option<NullBuffer>>,
     running_totals: OnceLock<Vec<i64>>,
+    fences: OnceLock<Fences>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -204,7 +208,14 @@ impl Block {
         let rows = footer.size.rows as usize;
         let nulls_at = |start: usize| NullBuffer::new(BooleanBuffer::new(bytes.slice(start..).into(), 0, rows));
         let nulls = footer.columns.iter().map(|column| column.validity.map(nulls_at)).collect();
-        Self(Arc::new(Contents { bytes, paged, footer, nulls, running_totals: OnceLock::new() }))
+        Self(Arc::new(Contents {
+            bytes,
+            paged,
+            footer,
+            nulls,
+            running_totals: OnceLock::new(),
+            fences: OnceLock::new(),
+        }))
     }
 
     fn values(&self, column: usize) -> Values<'_> {

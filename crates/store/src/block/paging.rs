@@ -10,16 +10,12 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use arrow::array::BooleanBufferBuilder;
 use memmap2::{Advice, Mmap};
-use parking_lot::Mutex;
 
 use super::{Block, Encoding};
 
 // SAFETY: it only reads a constant.
 static PAGE_BYTES: LazyLock<usize> = LazyLock::new(|| unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize);
-/// Which pages are in memory changes slowly, and to be wrong about one costs a fault.
-const BELIEVED_FOR: Duration = Duration::from_secs(4);
 /// The kernel cuts longer requests down to a device's own limit, which may be this low.
 const REQUEST_BYTES: usize = 128 << 10;
 /// A thread that has read this much from the disk goes on expecting to for a while.
@@ -30,28 +26,36 @@ const WHILE: Duration = Duration::from_secs(10);
 pub(crate) struct Paged {
     mapping: Arc<Mmap>,
     bytes: Range<usize>,
-    /// When the kernel was last asked which of their pages it has; and those, with all that were asked for since.
-    present: Mutex<Option<(Instant, BooleanBufferBuilder)>>,
 }
 
 impl Paged {
     pub fn new(mapping: Arc<Mmap>, bytes: Range<usize>) -> Self {
-        Self { mapping, bytes, present: Mutex::default() }
+        Self { mapping, bytes }
     }
 
     /// Asks for those pages of some parts of the bytes that are not in memory. The parts should come in order.
     pub fn expect(&self, parts: impl IntoIterator<Item = Range<usize>>) {
-        let (page_bytes, mut present, mut requests) = (*PAGE_BYTES, self.present.lock(), Vec::<Range<usize>>::new());
-        let pages = self.bytes.start / page_bytes..self.bytes.end.div_ceil(page_bytes);
-        present.take_if(|(at, _)| at.elapsed() > BELIEVED_FOR);
-        let (_, is_present) = present.get_or_insert_with(|| (Instant::now(), self.in_memory(pages.clone())));
-        for part in parts.into_iter().filter(|part| !part.is_empty()) {
+        for bytes in self.absent(parts) {
+            let _ = self.mapping.advise_range(Advice::WillNeed, bytes.start, bytes.len());
+        }
+    }
+
+    /// Where in the file those pages are. To ask for one that is there costs far more than to find out.
+    fn absent(&self, parts: impl IntoIterator<Item = Range<usize>>) -> Vec<Range<usize>> {
+        let (page_bytes, mut requests) = (*PAGE_BYTES, Vec::<Range<usize>>::new());
+        let pages = |part: Range<usize>| {
             let [start, end] = [part.start, part.end].map(|at| self.bytes.start.saturating_add(at).min(self.bytes.end));
-            for page in start / page_bytes..end.div_ceil(page_bytes) {
-                if is_present.get_bit(page - pages.start) {
-                    continue;
-                }
-                is_present.set_bit(page - pages.start, true);
+            start / page_bytes..end.div_ceil(page_bytes)
+        };
+        let wanted = Vec::from_iter(parts.into_iter().filter(|part| !part.is_empty()).map(pages));
+        let Some(span) = wanted.iter().cloned().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) else {
+            return requests;
+        };
+        let (mut flags, start) = (vec![0; span.len()], self.mapping[span.start * page_bytes..].as_ptr());
+        // SAFETY: it reads none of the pages, and writes one flag for each. If it fails, they stay 0.
+        unsafe { libc::mincore(start.cast_mut().cast(), span.len() * page_bytes, flags.as_mut_ptr()) };
+        for page in wanted.into_iter().flatten() {
+            if std::mem::replace(&mut flags[page - span.start], 1) & 1 == 0 {
                 let (start, end) = (page * page_bytes, self.mapping.len().min((page + 1) * page_bytes));
                 match requests.last_mut().filter(|last| last.end == start && last.len() < REQUEST_BYTES) {
                     Some(last) => last.end = end,
@@ -59,24 +63,14 @@ impl Paged {
                 }
             }
         }
-        drop(present);
-        requests.into_iter().for_each(|it| drop(self.mapping.advise_range(Advice::WillNeed, it.start, it.len())));
-    }
-
-    fn in_memory(&self, pages: Range<usize>) -> BooleanBufferBuilder {
-        let (mut flags, mut bits) = (vec![0; pages.len()], BooleanBufferBuilder::new(pages.len()));
-        let bytes = &self.mapping[pages.start * *PAGE_BYTES..self.bytes.end];
-        // SAFETY: it reads none of the bytes, and writes one flag for each of their pages. If it fails, they stay 0.
-        unsafe { libc::mincore(bytes.as_ptr().cast_mut().cast(), bytes.len(), flags.as_mut_ptr()) };
-        flags.into_iter().for_each(|flag| bits.append(flag & 1 == 1));
-        bits
+        requests
     }
 }
 
 /// Whether any of these blocks is in a file, and this thread has lately had to read from the disk.
 pub(crate) fn may_fault<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> bool {
     thread_local!(static LAST: Cell<(i64, Option<Instant>)> = const { Cell::new((0, None)) });
-    if blocks.into_iter().all(|block| block.0.paged.is_none()) {
+    if blocks.into_iter().all(|block| !block.is_mapped()) {
         return false;
     }
     // SAFETY: all zeros is a valid `rusage`, and the call only fills it in.
@@ -92,6 +86,11 @@ pub(crate) fn may_fault<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> bool
 }
 
 impl Block {
+    /// Whether its bytes are in a file.
+    pub(crate) fn is_mapped(&self) -> bool {
+        self.0.paged.is_some()
+    }
+
     /// Asks for some rows of a column; but of strings, only for where they lie.
     pub(crate) fn expect(&self, column: usize, rows: impl Iterator<Item = Range<usize>> + Clone) {
         let (Some(paged), column) = (&self.0.paged, &self.0.footer.columns[column]) else { return };
@@ -134,8 +133,8 @@ mod tests {
         file.write_all(&[1]).and_then(|()| file.set_len(9 * page as u64 + 10)).unwrap();
         // SAFETY: nobody else has the file.
         let paged = Paged::new(Arc::new(unsafe { Mmap::map(&file) }.unwrap()), page + 100..9 * page + 10);
-        paged.expect([0..1, page..page, 3 * page - 101..3 * page, 8 * page - 95..9 * page]);
-        let (_, is_present) = paged.present.lock().take().unwrap();
-        assert_eq!(Vec::from_iter((0..9).filter(|&it| is_present.get_bit(it))), [0, 2, 3, 8]);
+        let absent =
+            paged.absent([0..1, page..page, 3 * page - 101..3 * page, 3 * page..3 * page + 1, 8 * page - 95..9 * page]);
+        assert_eq!(absent, [page..2 * page, 3 * page..5 * page, 9 * page..9 * page + 10]);
     }
 }

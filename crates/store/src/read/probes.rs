@@ -63,6 +63,11 @@ impl<'a> Probes<'a> {
         ours.compare(row, &self.columns, key)
     }
 
+    /// That of a key's first column.
+    pub fn rank(&self, key: usize) -> i64 {
+        self.columns.0[0].rank(key)
+    }
+
     /// The rows of each key that has any, in order. So must the stretches be.
     pub fn search(&self, layout: &Layout, block: &Block, stretches: Vec<Stretch>) -> Vec<Candidates> {
         let ours = block.columns(layout.key());
