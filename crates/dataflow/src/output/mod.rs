@@ -314,6 +314,9 @@ fn weigh<T: ArrowPrimitiveType<Native: Into<i128>>>(column: &dyn Array, weights:
 }
 
 fn weigh_terms(column: &dyn Array, weights: &[i64]) -> ArrayRef {
+    if column.null_count() == 0 && weights.iter().all(|&weight| weight == 1) {
+        return column.slice(0, column.len());
+    }
     let (mut products, mut terms, mut encoded) = (BinaryBuilder::new(), Vec::new(), Vec::new());
     for (value, &weight) in column.as_binary::<i32>().iter().zip(weights) {
         let weigh = |(bucket, amount): terms::Term| (bucket, amount.wrapping_mul(weight.into()));

@@ -36,11 +36,10 @@ impl Arithmetic {
         match (ty, self) {
             (Type::Real, _) => rows.map2(|a: f32, b| self.floats(a, b)),
             (Type::Double, _) => rows.map2(|a: f64, b| self.floats(a, b)),
-            (Type::Numeric, _) => rows.map2(|a, b| self.numerics(a, b)),
             // The binder keeps to decimals only where the result's precision leaves no room for overflow.
-            (Type::Decimal { .. }, Self::Add) => rows.map2(|a: i128, b: i128| Ok(a + b)),
-            (Type::Decimal { .. }, Self::Subtract) => rows.map2(|a: i128, b: i128| Ok(a - b)),
-            (Type::Decimal { .. }, _) => rows.map2(|a: i128, b: i128| Ok(a * b)),
+            (Type::Decimal { .. }, Self::Add) => rows.zip(i128::wrapping_add),
+            (Type::Decimal { .. }, Self::Subtract) => rows.zip(i128::wrapping_sub),
+            (Type::Decimal { .. }, _) => rows.zip(i128::wrapping_mul),
             _ => {
                 let kernel = match self {
                     Self::Add => numeric::add,
@@ -70,13 +69,13 @@ impl Arithmetic {
         }
     }
 
-    fn numerics(self, a: Numeric, b: Numeric) -> Result<Numeric> {
+    pub(super) fn numerics(self, a: &Numeric, b: &Numeric) -> Result<Numeric> {
         match self {
-            Self::Add => Ok(a.add(&b)),
-            Self::Subtract => Ok(a.add(&b.negate())),
-            Self::Multiply => Ok(a.multiply(&b)),
-            Self::Divide => a.divide(&b),
-            Self::Remainder => a.remainder(&b),
+            Self::Add => Ok(a.add(b)),
+            Self::Subtract => Ok(a.add(&b.clone().negate())),
+            Self::Multiply => Ok(a.multiply(b)),
+            Self::Divide => a.divide(b),
+            Self::Remainder => a.remainder(b),
         }
     }
 }

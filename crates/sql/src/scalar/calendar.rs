@@ -86,6 +86,7 @@ impl Calendar {
 }
 
 /// The length of a unit, in months or else in microseconds.
+#[derive(Clone, Copy)]
 enum Unit {
     Months(i32),
     Micros(i64),
@@ -152,14 +153,27 @@ fn scaled(value: impl Into<i128>, scale: u32) -> Scaled {
     (value.into(), scale)
 }
 
-/// As decimals, if the binder knew the field and so its scale.
-fn extract_all<'a, A: Input<'a>>(rows: Rows<'a>, extract: impl Fn(A, &str) -> Result<Scaled>) -> Result<ArrayRef> {
-    match rows.1 {
-        Type::Numeric => {
-            rows.map2(|value, field| extract(value, field).map(|(value, scale)| Numeric::new(value, scale)))
-        }
-        _ => rows.map2(|value, field| Ok(extract(value, field)?.0)),
+/// What `extract` is asked for.
+struct Field {
+    name: String,
+    unit: Option<Unit>,
+}
+
+impl Field {
+    fn named(name: &str) -> Self {
+        let name = name.to_ascii_lowercase();
+        Self { unit: unit(&name), name }
     }
+}
+
+/// As decimals, if the binder knew the field and so its scale.
+fn extract_all<'a, A: Input<'a>>(rows: Rows<'a>, extract: impl Fn(A, &Field) -> Result<Scaled>) -> Result<ArrayRef> {
+    if rows.1 == Type::Numeric {
+        let number = |(value, scale)| Numeric::new(value, scale);
+        return rows.map2(|value, name| extract(value, &Field::named(name)).map(number));
+    }
+    let mut field = None;
+    rows.map2(|value, name| Ok(extract(value, field.get_or_insert_with(|| Field::named(name)))?.0))
 }
 
 /// A field of a time of day or of an interval's last part, named by its unit.
@@ -171,11 +185,11 @@ fn clock_field(unit: i64, micros: i64) -> Scaled {
     }
 }
 
-fn extract(ty: Type, at: i64, field: &str) -> Result<Scaled> {
-    let (date, field) = (date_of(at), field.to_ascii_lowercase());
+fn extract(ty: Type, at: i64, Field { name: field, unit }: &Field) -> Result<Scaled> {
+    let date = date_of(at);
     // There is no year 0, nor a century 0.
     let counted = |year: i32, years: i32| if year > 0 { (year + years - 1) / years } else { -((years - year) / years) };
-    let whole: i64 = match (unit(&field), field.as_str()) {
+    let whole: i64 = match (*unit, field.as_str()) {
         (Some(Unit::Micros(DAY)), _) => date.day().into(),
         (Some(Unit::Micros(WEEK)), _) => date.iso_week().week().into(),
         (Some(Unit::Micros(_)), _) if ty == Type::Date => {
@@ -195,14 +209,13 @@ fn extract(ty: Type, at: i64, field: &str) -> Result<Scaled> {
         (_, "julian" | "timezone" | "timezone_hour" | "timezone_minute") => {
             return Err(unsupported(format!("unit \"{field}\" for type {ty}")));
         }
-        _ => return Err(unknown_unit(&field, ty)),
+        _ => return Err(unknown_unit(field, ty)),
     };
     Ok(scaled(whole, 0))
 }
 
-fn extract_from_interval(interval: Interval, field: &str) -> Result<Scaled> {
-    let field = field.to_ascii_lowercase();
-    let whole = match (unit(&field), field.as_str()) {
+fn extract_from_interval(interval: Interval, Field { name: field, unit }: &Field) -> Result<Scaled> {
+    let whole = match (*unit, field.as_str()) {
         (Some(Unit::Micros(DAY)), _) => interval.days,
         (Some(Unit::Micros(WEEK)), _) | (_, "dow" | "isodow" | "doy" | "isoyear") => {
             return Err(unsupported(format!("unit \"{field}\" for type interval")));
@@ -215,7 +228,7 @@ fn extract_from_interval(interval: Interval, field: &str) -> Result<Scaled> {
         (_, "epoch") => {
             return Ok(scaled(interval.span() + i128::from(interval.months / 12) * i128::from(DAY * 21 / 4), 6));
         }
-        _ => return Err(unknown_unit(&field, Type::Interval)),
+        _ => return Err(unknown_unit(field, Type::Interval)),
     };
     Ok(scaled(whole, 0))
 }

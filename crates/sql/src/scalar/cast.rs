@@ -1,7 +1,10 @@
 //! Conversions between types. The binder decides which are allowed where.
 
+use std::sync::Arc;
+
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute;
+use arrow::datatypes::Decimal128Type;
 use num_traits::NumCast;
 use seamline_core::{Result, SqlState};
 
@@ -55,6 +58,9 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         (SmallInt, _) => from_scaled::<i16>(0, rows),
         (Int, _) => from_scaled::<i32>(0, rows),
         (BigInt | Oid(_), _) => from_scaled::<i64>(0, rows),
+        (Decimal { scale, .. }, Decimal { scale: to_scale, .. }) if scale == to_scale && is_safe(from, to) => {
+            Ok(Arc::new(array.as_primitive::<Decimal128Type>().clone().with_data_type(to.data_type())))
+        }
         (Decimal { scale, .. }, _) => from_scaled::<i128>(scale, rows),
         (Real, _) => from_float::<f32>(f32::DIGITS, rows),
         (Double, _) => from_float::<f64>(f64::DIGITS, rows),

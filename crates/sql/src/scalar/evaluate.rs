@@ -5,17 +5,18 @@
 
 use std::collections::HashSet;
 use std::hash::Hash;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_empty_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, UInt32Array, make_array, new_empty_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::{cmp, zip::zip};
 use arrow::compute::{and_kleene, concat, filter, is_null, not, or_kleene, take};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{ArrowNativeType, DataType};
 use recursive::recursive;
 use seamline_core::{Result, SqlState};
 
-use super::{Comparison, Function, Node, Scalar, cast};
+use super::{Comparison, Function, Math, Node, Scalar, cast};
 use crate::value::rows::{self, Input, Operand, Output, Rows};
 use crate::value::{Type, key};
 
@@ -37,7 +38,26 @@ fn trues(array: &dyn Array) -> BooleanBuffer {
 }
 
 fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<ArrayRef> {
-    Ok(zip(&BooleanArray::new(mask, None), &Operand(then), &Operand(otherwise))?)
+    /// Arrow copies each stretch of one side by itself, and most are a row or two.
+    fn by_row<T: ArrowNativeType>(mask: BooleanBuffer, sides: [&ArrayRef; 2]) -> Result<ArrayRef> {
+        let [(a, a_step), (b, b_step)] = sides.map(|side| (rows::natives::<T>(side), usize::from(side.len() != 1)));
+        let chosen = |(row, is_first)| select_unpredictable(is_first, a[row * a_step], b[row * b_step]);
+        let values = Vec::from_iter(mask.iter().enumerate().map(chosen));
+        let [a, b] = [(sides[0], mask.clone()), (sides[1], !&mask)].map(|(side, taken)| match side.len() {
+            1 if side.is_null(0) => BooleanBuffer::new_unset(mask.len()),
+            1 => taken,
+            _ => &taken & &valid(side),
+        });
+        let data = ArrayData::builder(sides[0].data_type().clone()).len(mask.len()).add_buffer(values.into());
+        Ok(make_array(data.nulls(Some((&a | &b).into())).build()?))
+    }
+
+    match then.data_type().primitive_width() {
+        Some(4) => by_row::<i32>(mask, [then, otherwise]),
+        Some(8) => by_row::<i64>(mask, [then, otherwise]),
+        Some(16) => by_row::<i128>(mask, [then, otherwise]),
+        _ => Ok(zip(&BooleanArray::new(mask, None), &Operand(then), &Operand(otherwise))?),
+    }
 }
 
 impl Scalar {
@@ -53,7 +73,7 @@ impl Scalar {
 
     /// A column or a constant.
     #[recursive]
-    fn run(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    pub(super) fn run(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
         let (function, arguments) = match &self.node {
             Node::Column(id) => return Ok(columns[*id as usize].clone()),
             Node::Literal(text) => return self.ty.parse([text.as_deref()]).map_err(|(_, error)| error),
@@ -100,6 +120,9 @@ impl Scalar {
                 // Six bits say that the others are random.
                 let uuid = || rand::random::<u128>() & !(0xf << 76 | 3 << 62) | 4 << 76 | 2 << 62;
                 Vec::collect(self.ty, (0..rows).map(|_| Ok(Some(uuid().to_be_bytes().to_vec()))))
+            }
+            Function::Arithmetic(_) | Function::Math(Math::Round(_)) if self.ty == Type::Numeric => {
+                Output::collect(self.ty, self.numerics(columns, rows)?.into_iter().map(Ok))
             }
             Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
             Function::Random => f64::collect(self.ty, (0..rows).map(|_| Ok(Some(rand::random())))),

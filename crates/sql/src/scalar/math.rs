@@ -101,7 +101,6 @@ impl Math {
             Self::Negate => rows.map(|a: Numeric| Ok(a.negate())),
             Self::Abs => rows.map(|a: Numeric| Ok(if a.sign() < 0.0 { a.negate() } else { a })),
             Self::Sign => rows.map(|a: Numeric| Numeric::from_float(a.sign().clamp(-1.0, 1.0), 1)),
-            Self::Round(rounding) => rows.map2(|a: Numeric, places| Ok(a.round(places, rounding))),
             Self::Scale => {
                 let a = reader::<Numeric>(&rows.0[0]);
                 rows.each(|row| Ok(a(row).and_then(|a| a.scale()).map(|scale| scale as i32)))

@@ -12,6 +12,7 @@ mod code;
 mod documents;
 mod evaluate;
 mod math;
+mod numerics;
 mod patterns;
 mod strings;
 mod sums;
@@ -378,7 +379,9 @@ impl Scalar {
             Node::Call(Calendar(self::Calendar::Truncate), arguments) => {
                 matches!(arguments[0].as_literal(), Some(Some("day" | "hour" | "minute" | "second")))
             }
-            Node::Call(Sums(sums), _) => matches!(sums, self::Sums::ToTerms | self::Sums::Limb { .. }),
+            Node::Call(Sums(sums), _) => {
+                matches!(sums, self::Sums::ToTerms | self::Sums::SquareToTerms | self::Sums::Limb { .. })
+            }
             // The type of its result was chosen to have room.
             Node::Call(Arithmetic(_), _) => matches!(self.ty, Type::Decimal { .. }),
             Node::Call(function, _) => {

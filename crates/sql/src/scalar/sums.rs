@@ -6,15 +6,16 @@
 //! A decimal that is only too wide for a sum of its own is cut into *limbs* instead, each an integer that isn't.
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::i256;
-use num_bigint::BigInt;
-use num_traits::{Float, Signed, ToPrimitive, Zero};
+use arrow::datatypes::{BinaryType, i256};
+use dashu_int::IBig;
+use dashu_int::ops::{BitTest, DivRem, UnsignedAbs};
+use num_traits::{Float, Signed, ToPrimitive};
 use seamline_core::Result;
 use seamline_core::terms::{self, Term};
 use serde::{Deserialize, Serialize};
 
 use super::arithmetic::check_float;
-use crate::value::rows::{Rows, reader};
+use crate::value::rows::{Input, Rows, reader, write_bytes};
 use crate::value::{Interval, Numeric, Rounding, Type, power_of_ten};
 
 /// With 53 bits of mantissa, this leaves a bucket room for 2^42 floats.
@@ -43,27 +44,36 @@ pub enum Sums {
     },
     /// The sums of all limbs, from the lowest, as a numeric of this scale.
     FromLimbs(u8),
+    /// The exact square of a double, as terms.
+    SquareToTerms,
+    /// Of a count of doubles, and the terms of their sum and of their squares': the count times the one, less the square
+    /// of the other. It is rounded only after that, so nothing cancels.
+    Spread,
 }
 
 impl Sums {
     pub(super) fn apply(self, from: Type, rows: Rows) -> Result<ArrayRef> {
         let flip = |bits: i64| bits ^ ((bits >> 63) as u64 >> 1) as i64;
         match (self, from, rows.1) {
-            (Self::ToTerms, Type::Double, _) => rows.map(|value| Ok(encode(&mut [float_term(value)]))),
-            (Self::ToTerms, Type::Numeric, _) => rows.map(|value| Ok(encode(&mut numeric_terms(value)))),
-            (Self::ToTerms, ..) => {
-                rows.map(|value: Interval| Ok(encode(&mut [0, 1, 2].map(|part| (part, value.parts()[part as usize])))))
-            }
+            (Self::ToTerms, Type::Double, _) => to_terms(rows, |value, terms| terms.push(float_term(value))),
+            (Self::ToTerms, Type::Numeric, _) => to_terms(rows, numeric_terms),
+            (Self::ToTerms, ..) => to_terms(rows, |value: Interval, terms| terms.extend((0..).zip(value.parts()))),
+            (Self::SquareToTerms, ..) => to_terms(rows, square_terms),
+            (Self::Spread, ..) => rows.map3(spread),
             (Self::FromTerms, _, Type::Double) => rows.map(float_sum),
             (Self::FromTerms, _, Type::Numeric) => rows.map(|sum| Ok(numeric_sum(sum))),
             (Self::FromTerms, ..) => rows.map(|sum| Interval::checked([0, 1, 2].map(|part| amount(sum, part)))),
-            (Self::Limb { index, is_top }, ..) => rows.map2(|a: i128, b: i128| {
-                let limb = (i256::from_i128(a).wrapping_mul(i256::from_i128(b)) >> (64 * index)).as_i128();
-                Ok(if is_top { limb } else { i128::from(limb as u64) })
+            (Self::Limb { index, is_top }, ..) => rows.zip(|a, b| {
+                let shift = 64 * index;
+                let limb = match (i64::try_from(a), i64::try_from(b)) {
+                    (Ok(a), Ok(b)) => (i128::from(a) * i128::from(b)) >> shift.min(127),
+                    _ => (i256::from_i128(a).wrapping_mul(i256::from_i128(b)) >> shift).as_i128(),
+                };
+                if is_top { limb } else { i128::from(limb as u64) }
             }),
             (Self::FromLimbs(scale), ..) => {
                 let limbs = Vec::from_iter(rows.0.iter().rev().map(reader::<i128>));
-                let total = |row| limbs.iter().try_fold(BigInt::zero(), |total, limb| Some((total << 64) + limb(row)?));
+                let total = |row| limbs.iter().try_fold(IBig::ZERO, |total, limb| Some((total << 64) + limb(row)?));
                 rows.each(|row| Ok(total(row).map(|total| Numeric::new(total, scale.into()))))
             }
             (Self::ToRank, ..) => rows.map(|value: f64| Ok(flip(value.to_bits() as i64))),
@@ -72,10 +82,14 @@ impl Sums {
     }
 }
 
-fn encode(terms: &mut [Term]) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(size_of_val(terms));
-    terms::encode(terms, &mut bytes);
-    bytes
+fn to_terms<'a, A: Input<'a>>(rows: Rows<'a>, split: impl Fn(A, &mut Vec<Term>)) -> Result<ArrayRef> {
+    let (values, mut terms) = ((0..rows.0[0].len()).map(reader(&rows.0[0])).map(Ok), Vec::new());
+    write_bytes::<BinaryType, _>(values, |value, out| {
+        terms.clear();
+        split(value, &mut terms);
+        terms::encode(&mut terms, out);
+        Ok(())
+    })
 }
 
 fn amount(sum: &[u8], bucket: i32) -> i128 {
@@ -89,25 +103,34 @@ fn float_term(value: f64) -> Term {
         f64::NEG_INFINITY => (MINUS_INFINITY, 1),
         _ => {
             let (mantissa, exponent, sign) = value.integer_decode();
-            let exponent = i32::from(exponent);
-            (
-                exponent.div_euclid(BUCKET_BITS),
-                (i128::from(mantissa) * i128::from(sign)) << exponent.rem_euclid(BUCKET_BITS),
-            )
+            binary_term(i128::from(mantissa) * i128::from(sign), exponent.into())
         }
     }
 }
 
-fn numeric_terms(value: Numeric) -> Vec<Term> {
-    let Numeric::Finite(value, scale) = value else { return vec![float_term(value.sign())] };
+fn binary_term(mantissa: i128, exponent: i32) -> Term {
+    (exponent.div_euclid(BUCKET_BITS), mantissa << exponent.rem_euclid(BUCKET_BITS))
+}
+
+/// The square of a mantissa is two mantissas long.
+fn square_terms(value: f64, terms: &mut Vec<Term>) {
+    const BITS: i32 = f64::MANTISSA_DIGITS as i32;
+    let (mantissa, exponent, _) = value.integer_decode();
+    let (square, exponent) = (i128::from(mantissa).pow(2), 2 * i32::from(exponent));
+    terms.extend([binary_term(square & ((1 << BITS) - 1), exponent), binary_term(square >> BITS, exponent + BITS)]);
+}
+
+fn numeric_terms(value: Numeric, terms: &mut Vec<Term>) {
+    let Numeric::Finite(value, scale) = value else { return terms.push(float_term(value.sign())) };
     let fraction_buckets = scale.div_ceil(BUCKET_DIGITS);
-    let (mut rest, base) = (value * power_of_ten(fraction_buckets * BUCKET_DIGITS - scale), 10u64.pow(BUCKET_DIGITS));
-    let mut terms = vec![(SCALES + scale as i32, 1)];
+    let (mut rest, base) =
+        (value * power_of_ten(fraction_buckets * BUCKET_DIGITS - scale), power_of_ten(BUCKET_DIGITS));
     while !rest.is_zero() {
-        terms.push((terms.len() as i32 - 1 - fraction_buckets as i32, (&rest % base).to_i128().unwrap_or_default()));
-        rest /= base;
+        let digits;
+        (rest, digits) = rest.div_rem(&base);
+        terms.push((terms.len() as i32 - fraction_buckets as i32, digits.to_i128().unwrap_or_default()));
     }
-    terms
+    terms.push((SCALES + scale as i32, 1));
 }
 
 /// The sum, if it is not finite.
@@ -123,18 +146,34 @@ fn special(sum: &[u8]) -> Option<f64> {
 
 /// The exact sum, rounded once.
 fn float_sum(sum: &[u8]) -> Result<f64> {
-    if let Some(special) = special(sum) {
-        return Ok(special);
+    special(sum).map_or_else(|| nearest_float(binary_sum(sum)), Ok)
+}
+
+fn spread(count: i64, sum: &[u8], squares: &[u8]) -> Result<f64> {
+    if special(sum).is_some() {
+        return Ok(f64::NAN);
     }
+    let ((sum, sum_exponent), (squares, exponent)) = (binary_sum(sum), binary_sum(squares));
+    let lowest = exponent.min(2 * sum_exponent);
+    let aligned = |value: IBig, exponent: i32| value << (exponent - lowest) as usize;
+    nearest_float((aligned(squares * count, exponent) - aligned(&sum * &sum, 2 * sum_exponent), lowest))
+}
+
+/// A finite sum of floats, as an integer and the power of two that it counts.
+fn binary_sum(sum: &[u8]) -> (IBig, i32) {
     let lowest = terms::decode(sum).next().map_or(0, |term| term.0);
-    let total: BigInt =
-        terms::decode(sum).map(|(bucket, amount)| BigInt::from(amount) << ((bucket - lowest) * BUCKET_BITS)).sum();
+    let aligned = |(bucket, amount): Term| IBig::from(amount) << ((bucket - lowest) * BUCKET_BITS) as usize;
+    (terms::decode(sum).map(aligned).sum(), lowest * BUCKET_BITS)
+}
+
+fn nearest_float((total, exponent): (IBig, i32)) -> Result<f64> {
+    let Some(zeros) = total.trailing_zeros() else { return Ok(0.0) };
     // The top 64 bits, the last of them set if any below is, round as all of them would.
-    let dropped = total.bits().saturating_sub(64);
-    let inexact = total.trailing_zeros().is_some_and(|zeros| zeros < dropped);
-    let top = (total.magnitude() >> dropped).to_u64().unwrap_or_default() | u64::from(inexact);
+    let magnitude = (&total).unsigned_abs();
+    let dropped = magnitude.bit_len().saturating_sub(64);
+    let top = (magnitude >> dropped).to_u64().unwrap_or_default() | u64::from(zeros < dropped);
     // In two steps, as the whole power of two may be out of range when the product is not.
-    let exponent = lowest * BUCKET_BITS + dropped as i32;
+    let exponent = exponent + dropped as i32;
     let magnitude = top as f64 * 2f64.powi(exponent / 2) * 2f64.powi(exponent - exponent / 2);
     check_float(if total.is_negative() { -magnitude } else { magnitude }, false, true)
 }
@@ -145,7 +184,7 @@ fn numeric_sum(sum: &[u8]) -> Numeric {
     }
     let lowest = terms::decode(sum).next().map_or(0, |term| term.0.min(0));
     let digits = terms::decode(sum).filter(|term| term.0 < NAN);
-    let total: BigInt =
+    let total: IBig =
         digits.map(|(bucket, amount)| amount * power_of_ten((bucket - lowest) as u32 * BUCKET_DIGITS)).sum();
     let scale = terms::decode(sum).last().map_or(0, |term| (term.0 - SCALES).max(0));
     Numeric::new(total, lowest.unsigned_abs() * BUCKET_DIGITS).round(scale, Rounding::Nearest)

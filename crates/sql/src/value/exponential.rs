@@ -5,8 +5,9 @@
 
 use std::f64::consts::{LN_10, LOG10_E};
 
-use num_bigint::BigInt;
-use num_traits::{One, Signed, Zero};
+use dashu_int::IBig;
+use dashu_int::ops::BitTest;
+use num_traits::Signed;
 use seamline_core::Result;
 
 use super::numeric::inexact_scale;
@@ -20,9 +21,9 @@ const MAX_MAGNITUDE: i64 = 1000;
 const MAX_EXPONENT: f64 = 6000.0;
 
 /// `ln(a / b)` in units of `1 / one`, by the series of the inverse hyperbolic tangent. The ratio is within 1/2 and 2.
-fn ln_ratio(a: &BigInt, b: &BigInt, one: &BigInt) -> BigInt {
+fn ln_ratio(a: &IBig, b: &IBig, one: &IBig) -> IBig {
     let mut power = one * (a - b) / (a + b);
-    let (square, mut sum, mut divisor) = (&power * &power / one, BigInt::ZERO, 1u32);
+    let (square, mut sum, mut divisor) = (&power * &power / one, IBig::ZERO, 1u32);
     while !power.is_zero() {
         sum += &power / divisor;
         (power, divisor) = (power * &square / one, divisor + 2);
@@ -31,18 +32,18 @@ fn ln_ratio(a: &BigInt, b: &BigInt, one: &BigInt) -> BigInt {
 }
 
 /// The logarithm of a positive number, with this many digits after the point.
-fn ln_scaled(value: &BigInt, scale: u32, digits: u32) -> BigInt {
+fn ln_scaled(value: &IBig, scale: u32, digits: u32) -> IBig {
     let (unit, one) = (power_of_ten(scale), power_of_ten(digits));
-    let doublings = value.bits() as i64 - unit.bits() as i64;
-    let rest = ln_ratio(&(value << (-doublings).max(0)), &(unit << doublings.max(0)), &one);
+    let doublings = value.bit_len() as i64 - unit.bit_len() as i64;
+    let rest = ln_ratio(&(value << (-doublings).max(0) as usize), &(unit << doublings.max(0) as usize), &one);
     rest + ln_ratio(&2.into(), &1.into(), &one) * doublings
 }
 
 /// `exp` of a number with this many digits after the point, and to as many.
-fn exp_scaled(value: BigInt, digits: u32) -> BigInt {
+fn exp_scaled(value: IBig, digits: u32) -> IBig {
     let one = power_of_ten(digits);
-    let halvings = (value.bits() + 4).saturating_sub(one.bits());
-    let (small, mut term, mut sum, mut count) = (value >> halvings, one.clone(), BigInt::ZERO, 0u32);
+    let halvings = (value.bit_len() + 4).saturating_sub(one.bit_len());
+    let (small, mut term, mut sum, mut count) = (value >> halvings, one.clone(), IBig::ZERO, 0u32);
     while !term.is_zero() {
         sum += &term;
         count += 1;
@@ -52,10 +53,10 @@ fn exp_scaled(value: BigInt, digits: u32) -> BigInt {
 }
 
 /// Roughly the power of ten of the first digit of a logarithm.
-fn ln_magnitude(value: &BigInt, scale: u32) -> i64 {
+fn ln_magnitude(value: &IBig, scale: u32) -> i64 {
     let (excess, unit) = (value - power_of_ten(scale), power_of_ten(scale));
     if excess.abs() * 10 <= unit {
-        return if excess.is_zero() { 0 } else { excess.magnitude().to_string().len() as i64 - 1 - i64::from(scale) };
+        return if excess.is_zero() { 0 } else { excess.abs().to_string().len() as i64 - 1 - i64::from(scale) };
     }
     let digits = value.to_string();
     let fraction: f64 = format!("0.{}", &digits[..digits.len().min(17)]).parse().unwrap_or(1.0);
@@ -63,7 +64,7 @@ fn ln_magnitude(value: &BigInt, scale: u32) -> i64 {
 }
 
 /// `exp` of a number that is near `estimate`, given a way to compute that to any number of digits.
-fn exp_of(estimate: f64, least_scale: u32, exact: impl Fn(u32) -> BigInt) -> Result<Numeric> {
+fn exp_of(estimate: f64, least_scale: u32, exact: impl Fn(u32) -> IBig) -> Result<Numeric> {
     let magnitude = (estimate.clamp(-MAX_EXPONENT, MAX_EXPONENT) * LOG10_E) as i64;
     let scale = inexact_scale(magnitude, least_scale);
     if estimate.abs() >= MAX_EXPONENT {
@@ -148,10 +149,6 @@ impl Numeric {
         let rough = |number: Self| number.round(places as i32, Rounding::Nearest);
         let ln = Self::new(ln_scaled(&magnitude, *base_scale, places + GUARD_DIGITS), places + GUARD_DIGITS);
         let power = exp_of(rough(rough(ln).multiply(exponent)).roughly(), *base_scale.max(times_scale), product)?;
-        Ok(if base.is_negative() && whole.is_some_and(|whole| (whole.abs() % 2u8).is_one()) {
-            power.negate()
-        } else {
-            power
-        })
+        Ok(if base.is_negative() && whole.is_some_and(|whole| whole.abs().bit(0)) { power.negate() } else { power })
     }
 }

@@ -183,7 +183,7 @@ impl<'a> Json<'a> {
             Kind::Null | Kind::Boolean => key.push(u8::from(self.0 == "true")),
             Kind::String => key.extend(self.unquoted()?.bytes().chain([0])),
             Kind::Number => {
-                key.extend(self.number()?.encode()?);
+                self.number()?.encode(key)?;
                 key.truncate(key.len() - Numeric::SCALE_BYTES);
             }
             Kind::Array | Kind::Object => {

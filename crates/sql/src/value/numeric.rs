@@ -5,8 +5,9 @@
 
 use std::fmt;
 
-use num_bigint::{BigInt, Sign};
-use num_traits::{Signed, ToPrimitive, Zero};
+use dashu_int::ops::{BitTest, DivRem, SquareRoot, UnsignedAbs};
+use dashu_int::{IBig, UBig};
+use num_traits::{Signed, ToPrimitive};
 use seamline_core::Result;
 
 use super::Type;
@@ -18,6 +19,16 @@ const MAX_SCALE: u32 = 16_383;
 const SIGNIFICANT_DIGITS: i64 = 16;
 const MAX_INEXACT_SCALE: i64 = 1000;
 
+/// All the powers of ten that fit.
+const POWERS: [u128; 39] = {
+    let (mut powers, mut exponent) = ([1; _], 1);
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
 const MINUS_INFINITY: u8 = 0;
 const NEGATIVE: u8 = 1;
 const ZERO: u8 = 2;
@@ -28,7 +39,7 @@ const NAN: u8 = 5;
 #[derive(Clone, Debug, PartialEq)]
 pub enum Numeric {
     /// An integer, and how many of its digits follow the point.
-    Finite(BigInt, u32),
+    Finite(IBig, u32),
     /// NaN or an infinity.
     Special(f64),
 }
@@ -41,15 +52,25 @@ pub enum Rounding {
     Down,
 }
 
-pub fn power_of_ten(exponent: u32) -> BigInt {
-    10u128.checked_pow(exponent).map_or_else(|| BigInt::from(10).pow(exponent), BigInt::from)
+pub fn power_of_ten(exponent: u32) -> IBig {
+    POWERS.get(exponent as usize).map_or_else(|| IBig::from(10).pow(exponent as usize), |&power| power.into())
 }
 
-fn divide(dividend: &BigInt, divisor: &BigInt, rounding: Rounding) -> BigInt {
-    let (quotient, remainder) = (dividend / divisor, dividend % divisor);
+/// Calls `read` with the decimal digits of a value, without its sign.
+fn with_digits<T>(value: &IBig, read: impl FnOnce(&str) -> T) -> T {
+    let magnitude = value.unsigned_abs();
+    match (u64::try_from(&magnitude), u128::try_from(&magnitude)) {
+        (Ok(small), _) => read(itoa::Buffer::new().format(small)),
+        (_, Ok(medium)) => read(itoa::Buffer::new().format(medium)),
+        _ => read(&magnitude.to_string()),
+    }
+}
+
+fn divide(dividend: &IBig, divisor: &IBig, rounding: Rounding) -> IBig {
+    let (quotient, remainder) = dividend.div_rem(divisor);
     let sign = remainder.signum() * divisor.signum();
     let away = match rounding {
-        Rounding::Nearest => remainder.magnitude() * 2u8 >= *divisor.magnitude(),
+        Rounding::Nearest => remainder.unsigned_abs() << 1 >= divisor.unsigned_abs(),
         Rounding::TowardZero => false,
         Rounding::Up => sign.is_positive(),
         Rounding::Down => sign.is_negative(),
@@ -58,14 +79,15 @@ fn divide(dividend: &BigInt, divisor: &BigInt, rounding: Rounding) -> BigInt {
 }
 
 /// The position and value of the leading digit in base 10,000, by which PostgreSQL chooses inexact results' scales.
-fn leading(value: &BigInt, scale: u32) -> (i64, u32) {
+fn leading(value: &IBig, scale: u32) -> (i64, u32) {
     if value.is_zero() {
         return (0, 0);
     }
-    let digits = value.magnitude().to_string();
-    let exponent = digits.len() as i64 - 1 - i64::from(scale);
-    let first = digits.bytes().chain([b'0'; 3]).take(exponent.rem_euclid(4) as usize + 1);
-    (exponent.div_euclid(4), first.fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0')))
+    with_digits(value, |digits| {
+        let exponent = digits.len() as i64 - 1 - i64::from(scale);
+        let first = digits.bytes().chain([b'0'; 3]).take(exponent.rem_euclid(4) as usize + 1);
+        (exponent.div_euclid(4), first.fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0')))
+    })
 }
 
 pub(super) fn inexact_scale(whole_digits: i64, least: u32) -> u32 {
@@ -75,7 +97,7 @@ pub(super) fn inexact_scale(whole_digits: i64, least: u32) -> u32 {
 impl Numeric {
     pub const SCALE_BYTES: usize = 2;
 
-    pub fn new(value: impl Into<BigInt>, scale: u32) -> Self {
+    pub fn new(value: impl Into<IBig>, scale: u32) -> Self {
         Self::Finite(value.into(), scale)
     }
 
@@ -99,7 +121,7 @@ impl Numeric {
         if scale > MAX_SCALE.into() || whole_digits > MAX_WHOLE_DIGITS {
             return Some(Err(Type::Numeric.overflow()));
         }
-        let value = digits.parse::<BigInt>().ok()? * sign;
+        let value = digits.parse::<IBig>().ok()? * sign;
         Some(Ok(Self::Finite(value * power_of_ten((-scale).max(0) as u32), scale.max(0) as u32)))
     }
 
@@ -111,49 +133,71 @@ impl Numeric {
         }
     }
 
-    pub fn encode(self) -> Result<Vec<u8>> {
-        let (value, scale) = match self {
-            Self::Special(value) if value.is_nan() => return Ok(vec![NAN, 0, 0]),
-            Self::Special(value) => return Ok(vec![if value > 0.0 { INFINITY } else { MINUS_INFINITY }, 0, 0]),
-            Self::Finite(_, scale) if scale > MAX_SCALE => {
-                return self.round(MAX_SCALE as i32, Rounding::Nearest).encode();
+    /// With no more digits than a column holds. Those after the point are rounded away, and those before it are an error.
+    pub fn storable(self) -> Result<Self> {
+        match &self {
+            Self::Finite(_, scale) if *scale > MAX_SCALE => self.round(MAX_SCALE as i32, Rounding::Nearest).storable(),
+            Self::Finite(value, scale)
+                if self.bytes() as i64 > MAX_WHOLE_DIGITS / 3
+                    && with_digits(value, str::len) as i64 - i64::from(*scale) > MAX_WHOLE_DIGITS =>
+            {
+                Err(Type::Numeric.overflow())
             }
-            Self::Finite(value, scale) => (value, scale),
-        };
-        let mut bytes = vec![ZERO];
-        if !value.is_zero() {
-            let digits = value.magnitude().to_string();
-            let exponent = digits.len() as i64 - i64::from(scale);
-            if exponent > MAX_WHOLE_DIGITS {
-                return Err(Type::Numeric.overflow());
-            }
-            bytes[0] = if value.is_negative() { NEGATIVE } else { POSITIVE };
-            bytes.extend((exponent as i32 ^ i32::MIN).to_be_bytes());
-            bytes.extend(digits.trim_end_matches('0').bytes().chain([0]));
-            if value.is_negative() {
-                bytes[1..].iter_mut().for_each(|byte| *byte = !*byte);
-            }
+            _ => Ok(self),
         }
-        bytes.extend((scale as u16).to_be_bytes());
-        Ok(bytes)
+    }
+
+    /// What its digits take in memory. A byte holds fewer than three.
+    pub fn bytes(&self) -> usize {
+        if let Self::Finite(value, _) = self { size_of_val(value.as_sign_words().1) } else { 0 }
+    }
+
+    /// Appends its stored form.
+    pub fn encode(self, out: &mut Vec<u8>) -> Result<()> {
+        let number = self.storable()?;
+        match &number {
+            Self::Special(value) if value.is_nan() => out.push(NAN),
+            Self::Special(value) => out.push(if *value > 0.0 { INFINITY } else { MINUS_INFINITY }),
+            Self::Finite(value, _) if value.is_zero() => out.push(ZERO),
+            Self::Finite(value, scale) => with_digits(value, |digits| {
+                out.push(if value.is_negative() { NEGATIVE } else { POSITIVE });
+                let start = out.len();
+                out.extend(((digits.len() as i32 - *scale as i32) ^ i32::MIN).to_be_bytes());
+                out.extend_from_slice(digits.trim_end_matches('0').as_bytes());
+                out.push(0);
+                if value.is_negative() {
+                    out[start..].iter_mut().for_each(|byte| *byte = !*byte);
+                }
+            }),
+        }
+        out.extend((number.scale().unwrap_or(0) as u16).to_be_bytes());
+        Ok(())
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
         let (bytes, scale) = bytes.split_last_chunk().expect("a numeric");
         let scale = u32::from(u16::from_be_bytes(*scale));
-        let (sign, mask) = match bytes[0] {
+        let mask = match bytes[0] {
             MINUS_INFINITY => return Self::Special(f64::NEG_INFINITY),
             INFINITY => return Self::Special(f64::INFINITY),
             NAN => return Self::Special(f64::NAN),
             ZERO => return Self::new(0, scale),
-            NEGATIVE => (Sign::Minus, 0xff),
-            _ => (Sign::Plus, 0),
+            NEGATIVE => 0xff,
+            _ => 0,
         };
         let (exponent, digits) = bytes[1..bytes.len() - 1].split_first_chunk::<4>().expect("a numeric");
         let exponent = i32::from_be_bytes(exponent.map(|byte| byte ^ mask)) ^ i32::MIN;
-        let mut digits: Vec<u8> = digits.iter().map(|byte| (byte ^ mask) - b'0').collect();
-        digits.resize((exponent + scale as i32) as usize, 0);
-        Self::Finite(BigInt::from_radix_be(sign, &digits, 10).expect("decimal digits"), scale)
+        let zeros = (exponent + scale as i32) as u32 - digits.len() as u32;
+        let digits = digits.iter().map(|byte| u64::from((byte ^ mask) - b'0'));
+        let magnitude = if digits.len() <= u64::MAX.ilog10() as usize {
+            digits.fold(0, |sum, digit| sum * 10 + digit).into()
+        } else if digits.len() < POWERS.len() {
+            digits.fold(0, |sum, digit| sum * 10 + u128::from(digit)).into()
+        } else {
+            UBig::from_digits(10, &Vec::from_iter(digits)).expect("decimal digits")
+        };
+        let value = IBig::from(magnitude) * power_of_ten(zeros);
+        Self::Finite(if bytes[0] == NEGATIVE { -value } else { value }, scale)
     }
 
     pub fn scale(&self) -> Option<u32> {
@@ -168,6 +212,7 @@ impl Numeric {
         let Self::Finite(value, scale) = self else { return self };
         let places = places.clamp(-(MAX_WHOLE_DIGITS as i32) - 1, MAX_SCALE as i32);
         let value = match u32::try_from(scale as i32 - places) {
+            Ok(0) => value,
             Ok(dropped) => divide(&value, &power_of_ten(dropped), rounding),
             Err(_) => value * power_of_ten(places as u32 - scale),
         };
@@ -177,7 +222,7 @@ impl Numeric {
     /// Without zeros at the end of its fraction.
     pub fn trim_scale(self) -> Self {
         let Self::Finite(mut value, mut scale) = self else { return self };
-        while scale > 0 && (&value % 10u8).is_zero() {
+        while scale > 0 && (&value % IBig::from(10)).is_zero() {
             (value, scale) = (value / 10u8, scale - 1);
         }
         Self::Finite(value, scale)
@@ -199,7 +244,7 @@ impl Numeric {
     /// -1, 0 or 1, or itself if special: all that matters of an operand when the other is special.
     pub fn sign(&self) -> f64 {
         match self {
-            Self::Finite(value, _) => value.signum().to_f64().unwrap_or_default(),
+            Self::Finite(value, _) => f64::from(i8::from(value.is_positive()) - i8::from(value.is_negative())),
             Self::Special(value) => *value,
         }
     }
@@ -212,7 +257,7 @@ impl Numeric {
     }
 
     /// Both as integers of one scale, if both are finite.
-    fn align(&self, other: &Self) -> Option<(BigInt, BigInt, u32)> {
+    fn align(&self, other: &Self) -> Option<(IBig, IBig, u32)> {
         let (Self::Finite(a, a_scale), Self::Finite(b, b_scale)) = (self, other) else { return None };
         let scale = *a_scale.max(b_scale);
         Some((a * power_of_ten(scale - a_scale), b * power_of_ten(scale - b_scale), scale))
@@ -264,16 +309,16 @@ impl Numeric {
         let Self::Finite(value, own_scale) = self else { return Ok(self.clone()) };
         let scale = scale.unwrap_or_else(|| inexact_scale(leading(value, *own_scale).0 * 2 + 1, *own_scale));
         let root = (value * power_of_ten(2 * (scale + 1)) / power_of_ten(*own_scale)).sqrt();
-        Ok(Self::Finite(root, scale + 1).round(scale as i32, Rounding::Nearest))
+        Ok(Self::new(root, scale + 1).round(scale as i32, Rounding::Nearest))
     }
 
     /// Computed exactly, and then rounded.
-    pub(super) fn whole_power(base: &BigInt, base_scale: u32, exponent: i16) -> Result<Self> {
+    pub(super) fn whole_power(base: &IBig, base_scale: u32, exponent: i16) -> Result<Self> {
         let times = u32::from(exponent.unsigned_abs());
-        if base.bits().max(u64::from(base_scale) * 3) * u64::from(times) > 4 * MAX_WHOLE_DIGITS as u64 {
+        if (base.bit_len() as u64).max(u64::from(base_scale) * 3) * u64::from(times) > 4 * MAX_WHOLE_DIGITS as u64 {
             return Err(Type::Numeric.overflow());
         }
-        let (raised, unit) = (base.pow(times), power_of_ten(base_scale * times));
+        let (raised, unit) = (base.pow(times as usize), power_of_ten(base_scale * times));
         let (dividend, divisor) = if exponent < 0 { (unit, raised) } else { (raised, unit) };
         let scale = inexact_scale(0, base_scale);
         Ok(Self::Finite(divide(&(dividend * power_of_ten(scale)), &divisor, Rounding::Nearest), scale))
@@ -287,7 +332,7 @@ impl fmt::Display for Numeric {
             Self::Special(value) => f.write_str(if *value > 0.0 { "Infinity" } else { "-Infinity" }),
             Self::Finite(value, 0) => write!(f, "{value}"),
             Self::Finite(value, scale) => {
-                let digits = format!("{:0>1$}", value.magnitude().to_string(), *scale as usize + 1);
+                let digits = format!("{:0>1$}", value.unsigned_abs().to_string(), *scale as usize + 1);
                 let (whole, fraction) = digits.split_at(digits.len() - *scale as usize);
                 write!(f, "{}{whole}.{fraction}", if value.is_negative() { "-" } else { "" })
             }

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, Datum, GenericByteBuilder, NullBufferBuilder, make_array,
+    Array, ArrayData, ArrayRef, AsArray, BooleanArray, Datum, GenericByteArray, GenericByteBuilder, NullBufferBuilder,
+    OffsetBufferBuilder, make_array,
 };
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, LargeBinaryType, Utf8Type};
@@ -134,8 +135,30 @@ bytes! {
     String => Utf8Type, Ok;
     &[u8] => BinaryType, Ok;
     Vec<u8> => BinaryType, Ok;
-    Numeric => LargeBinaryType, Numeric::encode;
     Interval => LargeBinaryType, |interval| Ok(interval.encode());
+}
+
+impl Output for Numeric {
+    fn collect(_: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
+        write_bytes::<LargeBinaryType, _>(values, Self::encode)
+    }
+}
+
+/// A column of what `write` appends for each value.
+pub fn write_bytes<T: ByteArrayType<Native = [u8]>, V>(
+    values: impl Iterator<Item = Result<Option<V>>>,
+    mut write: impl FnMut(V, &mut Vec<u8>) -> Result<()>,
+) -> Result<ArrayRef> {
+    let rows = values.size_hint().0;
+    let (mut bytes, mut ends, mut nulls) = (Vec::new(), OffsetBufferBuilder::new(rows), NullBufferBuilder::new(rows));
+    for value in values {
+        let (value, start) = (value?, bytes.len());
+        nulls.append(value.is_some());
+        value.map_or(Ok(()), |value| write(value, &mut bytes))?;
+        check_bytes(bytes.len())?;
+        ends.push_length(bytes.len() - start);
+    }
+    Ok(Arc::new(GenericByteArray::<T>::new(ends.finish(), bytes.into(), nulls.finish())))
 }
 
 fn collect_bytes<T: ByteArrayType, V: AsRef<T::Native>>(
@@ -184,6 +207,20 @@ impl<'a> Rows<'a> {
     pub fn map2<A: Input<'a>, B: Input<'a>, R: Output>(self, mut f: impl FnMut(A, B) -> Result<R>) -> Result<ArrayRef> {
         let (a, b) = (reader(&self.0[0]), reader(&self.0[1]));
         self.each(|row| a(row).zip(b(row)).map(|(a, b)| f(a, b)).transpose())
+    }
+
+    /// Like `map2`, for a function of decimals that is so quick and harmless that it is also given what NULLs hide.
+    pub fn zip(self, f: impl Fn(i128, i128) -> i128) -> Result<ArrayRef> {
+        if self.0.iter().any(|array| array.len() == 1 && array.is_null(0)) {
+            return self.map2(|a, b| Ok(f(a, b)));
+        }
+        let values = match (&*natives(&self.0[0]), &*natives(&self.0[1])) {
+            (&[a], b) => b.iter().map(|&b| f(a, b)).collect(),
+            (a, &[b]) => a.iter().map(|&a| f(a, b)).collect(),
+            (a, b) => a.iter().zip(b).map(|(&a, &b)| f(a, b)).collect(),
+        };
+        let [a, b] = [0, 1].map(|side| self.0[side].nulls().filter(|nulls| nulls.null_count() > 0));
+        from_natives::<i128>(self.1, values, NullBuffer::union(a, b))
     }
 
     /// Like `map2`, for a function that may give NULL.

@@ -8,7 +8,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{
     Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type, TimestampMicrosecondType,
 };
-use num_bigint::BigInt;
+use dashu_int::IBig;
 use num_traits::Float;
 use seamline_core::{Error, Result, SqlState};
 
@@ -202,7 +202,7 @@ fn shortest<T: Float + FromStr + LowerExp>(value: T) -> String {
         return plain;
     }
     let is_halfway = |text: &str| {
-        let halfway = |side: i64| Numeric::new(BigInt::from(2 * mantissa as i64 + side) << (exponent - 1), 0);
+        let halfway = |side: i64| Numeric::new(IBig::from(2 * mantissa as i64 + side) << (exponent - 1) as usize, 0);
         exponent > 0
             && matches!(Numeric::parse(text), Some(Ok(number)) if number == halfway(1) || number == halfway(-1))
     };

@@ -11,10 +11,10 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use seamline_core::Changes;
+use seamline_core::{Changes, terms};
 
 use crate::Layout;
-use crate::batch::consolidate::accumulate;
+use crate::batch::consolidate::{accumulate, add_terms};
 use crate::order::{Column, indices_of};
 use crate::packed::Dictionary;
 
@@ -36,17 +36,19 @@ pub struct Combiner {
 enum Sums {
     Counts(Vec<i64>),
     Decimals(Vec<i128>),
+    /// By group and bucket.
+    Terms(HashMap<(u32, i32), i128>),
 }
 
 impl Combiner {
-    /// One for rows of `layout`, if they are groups whose sums have a fixed width.
+    /// One for rows of `layout`, if they are groups.
     pub fn new(layout: &Arc<Layout>) -> Option<Self> {
         let sums_of = |data_type: &DataType| match data_type {
-            DataType::Int64 => Some(Sums::Counts(Vec::new())),
-            DataType::Decimal128(..) => Some(Sums::Decimals(Vec::new())),
-            _ => None,
+            DataType::Int64 => Sums::Counts(Vec::new()),
+            DataType::Binary => Sums::Terms(HashMap::default()),
+            _ => Sums::Decimals(Vec::new()),
         };
-        let sums: Vec<_> = layout.types()[layout.first_sum()..].iter().map(sums_of).collect::<Option<_>>()?;
+        let sums: Vec<_> = layout.types()[layout.first_sum()..].iter().map(sums_of).collect();
         let (strings, is_of_groups) =
             (vec![HashMap::default(); layout.order().len()], layout.rest().is_empty() || !sums.is_empty());
         is_of_groups.then(|| Self {
@@ -79,6 +81,14 @@ impl Combiner {
                 Sums::Decimals(totals) => {
                     accumulate(totals, count, &groups, column.as_primitive::<Decimal128Type>().values())
                 }
+                Sums::Terms(totals) => {
+                    for (row, &group) in groups.iter().enumerate() {
+                        for (bucket, amount) in terms::decode(column.as_binary::<i32>().value(row)) {
+                            let total = totals.entry((group, bucket)).or_default();
+                            *total = total.wrapping_add(amount);
+                        }
+                    }
+                }
             }
         }
     }
@@ -93,6 +103,11 @@ impl Combiner {
             columns.push(match sums {
                 Sums::Counts(counts) => Arc::new(Int64Array::from(counts)) as ArrayRef,
                 Sums::Decimals(sums) => Arc::new(Decimal128Array::from(sums).with_data_type(data_type.clone())),
+                Sums::Terms(totals) => {
+                    let (groups, totals): (Vec<_>, Vec<_>) =
+                        totals.into_iter().map(|((group, bucket), amount)| (group, (bucket, amount))).unzip();
+                    add_terms(&groups, self.weights.len(), |index| [totals[index]])
+                }
             });
         }
         Changes { columns, weights: self.weights.into() }

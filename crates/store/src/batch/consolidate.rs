@@ -8,7 +8,8 @@ use arrow::array::{
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{filter, take};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
-use seamline_core::{Changes, terms};
+use seamline_core::Changes;
+use seamline_core::terms::{self, Term};
 
 use crate::Layout;
 use crate::order::Sorting;
@@ -67,22 +68,31 @@ pub(crate) fn add_sums(column: &dyn Array, groups: &[u32], count: usize) -> Arra
             Arc::new(Int64Array::from(add_integers(values, groups, count)))
         }
         DataType::Binary => {
-            let (column, mut sums) = (column.as_binary::<i32>(), BinaryBuilder::new());
-            let (mut addends, mut sum) = (Vec::new(), Vec::new());
-            for group in Sorting::by_number(groups, count).groups() {
-                addends.clear();
-                addends.extend(group.iter().flat_map(|&row| terms::decode(column.value(row as usize))));
-                sum.clear();
-                terms::encode(&mut addends, &mut sum);
-                sums.append_value(&sum);
-            }
-            Arc::new(sums.finish())
+            let column = column.as_binary::<i32>();
+            add_terms(groups, count, |row| terms::decode(column.value(row)))
         }
         decimal => {
             let sums = add_integers(column.as_primitive::<Decimal128Type>().values(), groups, count);
             Arc::new(Decimal128Array::from(sums).with_data_type(decimal.clone()))
         }
     }
+}
+
+/// The same, given each row's terms.
+pub(crate) fn add_terms<T: IntoIterator<Item = Term>>(
+    groups: &[u32],
+    count: usize,
+    of: impl Fn(usize) -> T,
+) -> ArrayRef {
+    let (mut sums, mut addends, mut sum) = (BinaryBuilder::new(), Vec::new(), Vec::new());
+    for group in Sorting::by_number(groups, count).groups() {
+        addends.clear();
+        group.iter().for_each(|&row| addends.extend(of(row as usize)));
+        sum.clear();
+        terms::encode(&mut addends, &mut sum);
+        sums.append_value(&sum);
+    }
+    Arc::new(sums.finish())
 }
 
 fn add_integers<T: ArrowNativeTypeOp>(values: &[T], groups: &[u32], count: usize) -> Vec<T> {

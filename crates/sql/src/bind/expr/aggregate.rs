@@ -1,6 +1,9 @@
 //! SQL's aggregates, as expressions over the few that can be maintained: `avg` is a sum divided by a count, and a sum
 //! of floats is a sum of their terms. The same expressions serve in groups and in windows.
 
+use std::collections::BTreeMap;
+
+use recursive::recursive;
 use seamline_core::Result;
 
 use super::call::Call;
@@ -17,6 +20,8 @@ use crate::value::{Rounding, Type};
 
 /// The widest decimal that is summed as an integer. It leaves 14 digits for the number of rows.
 const MAX_SUMMED_PRECISION: u8 = 24;
+/// Each doubles the size of the expression that adds their sums.
+const MAX_SUMMED_SCALES: usize = 3;
 
 pub fn is_aggregate(name: &str) -> bool {
     let names = "count sum avg min max bool_and bool_or every string_agg array_agg json_agg jsonb_agg json_object_agg jsonb_object_agg \
@@ -43,7 +48,7 @@ impl Folds<'_> {
     fn sum(&mut self, value: Scalar) -> Scalar {
         if value.ty.digits().is_some_and(|(precision, _)| precision <= MAX_SUMMED_PRECISION) {
             return self.fold(Fold::Sum, value);
-        } else if let Some(sum) = self.sum_by_limbs(&value) {
+        } else if let Some(sum) = self.sum_by_scales(&value).or_else(|| self.sum_by_limbs(&value)) {
             return sum;
         }
         let ty = if value.ty.is_float() { Type::Double } else { value.ty.unbounded() };
@@ -61,6 +66,28 @@ impl Folds<'_> {
             Some(scale) => Scalar::call(Function::Math(Math::Round(Rounding::Nearest)), vec![sum, scale], ty),
             None => sum,
         }
+    }
+
+    /// The sum of a choice between decimals of different scales, such as `CASE ... ELSE 0 END`. Each scale has a sum of its
+    /// own, so no row takes a numeric, and the total still shows the largest scale that any row had.
+    fn sum_by_scales(&mut self, value: &Scalar) -> Option<Scalar> {
+        let mut precisions = BTreeMap::new();
+        (value.ty == Type::Numeric && !self.distinct && !value.is_volatile()).then_some(())?;
+        with_outcomes(value, value.ty, &mut |outcome| {
+            let (precision, scale) = outcome.ty.digits()?;
+            let widest = precisions.entry(scale).or_default();
+            *widest = precision.max(*widest);
+            Some(outcome)
+        })?;
+        (precisions.len() <= MAX_SUMMED_SCALES).then_some(())?;
+        let sums = precisions.into_iter().map(|(scale, precision)| {
+            let ty = Type::inferred(precision, scale);
+            let only = &mut |outcome: Scalar| {
+                Some(if outcome.ty.digits()?.1 == scale { outcome.cast(ty) } else { Scalar::null(ty) })
+            };
+            self.sum(with_outcomes(value, ty, only).expect("all are decimals")).cast(Type::Numeric)
+        });
+        sums.reduce(|a, b| compute(Arithmetic::Add, a.clone(), b.clone()).or_else(a).or_else(b))
     }
 
     /// The sum of a wide decimal, or of a product of two that is too wide to be one. No row takes a numeric.
@@ -110,15 +137,23 @@ impl Folds<'_> {
         let result = if value.ty.is_float() { Type::Double } else { Type::Numeric };
         let value = match value.ty.digits() {
             Some((precision, scale)) => value.cast(Type::inferred(precision, scale)),
-            None if result == Type::Double => value.cast(Type::Double).cast(Type::Text).cast(Type::Numeric),
+            None if result == Type::Double => value.cast(Type::Double),
             None => value,
         };
         let number = |value: i32| Scalar::literal(Type::Numeric, value);
-        let (count, sum) = (self.count(value.clone()).cast(Type::Numeric), self.sum(value.clone()));
-        let squares = self.sum(compute(Multiply, value.clone(), value));
-        let spread = compute(Subtract, compute(Multiply, count.clone(), squares), compute(Multiply, sum.clone(), sum));
+        let rows = self.count(value.clone());
+        let count = rows.clone().cast(Type::Numeric);
+        let spread = if result == Type::Double {
+            let [sum, squares] = [Sums::ToTerms, Sums::SquareToTerms].map(|terms| {
+                self.fold(Fold::Sum, Scalar::call(Function::Sums(terms), vec![value.clone()], Type::Bytea))
+            });
+            Scalar::call(Function::Sums(Sums::Spread), vec![rows, sum, squares], result)
+        } else {
+            let (sum, squares) = (self.sum(value.clone()), self.sum(compute(Multiply, value.clone(), value)));
+            compute(Subtract, compute(Multiply, count.clone(), squares), compute(Multiply, sum.clone(), sum))
+        };
         let pairs = compute(Multiply, count.clone(), compute(Subtract, count, number(of_sample.into())));
-        let is_zero = |value: &Scalar| value.clone().key().compare(Comparison::Equal, number(0).key());
+        let is_zero = |value: &Scalar| value.clone().key().compare(Comparison::Equal, number(0).cast(value.ty).key());
         let mut variance = compute(Divide, spread.clone().cast(result), pairs.clone().cast(result));
         if root {
             let scale = (result == Type::Numeric)
@@ -127,6 +162,31 @@ impl Folds<'_> {
             variance = Scalar::call(Function::Math(Math::Sqrt), [variance].into_iter().chain(scale).collect(), result);
         }
         is_zero(&pairs).choose(Scalar::null(result), is_zero(&spread).choose(number(0).cast(result), variance))
+    }
+}
+
+/// A numeric that is one of some integers and decimals, as the same choice among what `replace` makes of those.
+#[recursive]
+fn with_outcomes(value: &Scalar, ty: Type, replace: &mut dyn FnMut(Scalar) -> Option<Scalar>) -> Option<Scalar> {
+    match &value.node {
+        Node::Literal(None) => Some(Scalar::null(ty)),
+        Node::Literal(Some(text)) if text.ends_with(|last: char| last.is_ascii_digit()) => {
+            let scale = text.split_once('.').map_or(0, |(_, fraction)| fraction.len() as u8);
+            replace(Scalar::literal(Type::inferred(text.len().try_into().ok()?, scale), text))
+        }
+        Node::Call(Function::Cast, from) => replace(from[0].clone()),
+        Node::Call(Function::Case, arguments) => {
+            let is_test = |index: usize| index.is_multiple_of(2) && index + 1 < arguments.len();
+            let each = |(index, argument): (usize, &Scalar)| {
+                if is_test(index) { Some(argument.clone()) } else { with_outcomes(argument, ty, replace) }
+            };
+            Some(Scalar::call(Function::Case, arguments.iter().enumerate().map(each).collect::<Option<_>>()?, ty))
+        }
+        Node::Call(Function::Coalesce, choices) if let [first, second] = &choices[..] => {
+            let Node::Call(Function::Cast, from) = &first.node else { return None };
+            with_outcomes(&from[0].is_null().choose(second.clone(), first.clone()), ty, replace)
+        }
+        _ => None,
     }
 }
 
