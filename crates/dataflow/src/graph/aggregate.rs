@@ -2,7 +2,7 @@
 
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, Plan, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, Plan, Ranking, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
 use super::join::Part;
@@ -39,7 +39,12 @@ impl Tallies {
             Aggregate::Max(column) => Some(Tally::Values { column, descending: true }),
         };
         // Rows are counted by their weights, in any tally that has them all.
-        let has_all_rows = |tally: &Tally| !matches!(tally, Tally::DistinctTotals(_));
+        let has_all_rows = |tally: &Tally| match tally {
+            Tally::Totals => true,
+            Tally::DistinctTotals(_) => false,
+            // Without a key, they may be only a shortlist.
+            Tally::Values { .. } => key_len > 0,
+        };
         let counter = aggregates.iter().filter_map(tally_of).find(has_all_rows).unwrap_or(Tally::Totals);
 
         let mut this = Self { tallies: Vec::new(), readings: Vec::new() };
@@ -108,8 +113,11 @@ impl Lowering<'_> {
                 )
             }
             Tally::Values { column, descending } => {
-                let values = input.clone().select(&[keys, &[column]].concat());
+                let mut values = input.clone().select(&[keys, &[column]].concat());
                 let by_value = SortKey { descending, ..SortKey::ascending(keys.len()) };
+                if keys.is_empty() && self.may_be_large(&values) {
+                    values = self.shortlist(values, &[by_value], Ranking::RowNumber, 1);
+                }
                 return self.ordered(&values, Layout::new(values.types.clone(), &group, &[by_value]));
             }
         };

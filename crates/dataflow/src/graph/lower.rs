@@ -8,13 +8,16 @@ use seamline_core::RelationId;
 use seamline_core::catalog::View;
 use seamline_core::expr::Expr;
 use seamline_core::index::{Index, Want};
-use seamline_core::plan::{Plan, SortKey};
+use seamline_core::plan::{Plan, Ranking, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
 use super::{Flow, Graph, errors_of, rows_of};
 use crate::operator::{Compare, Lens, Operator, TopN, Window};
 use crate::output::{Sink, Target, Transform};
 use crate::scalar::Scalar;
+
+/// Each epoch reads this many rows of every share that it changes.
+const MOST_SHORTLISTED: u64 = 100;
 
 pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>) -> Graph {
     let errors = Arc::new(Layout::new(vec![DataType::Utf8; 2], &[0, 1], &[]));
@@ -141,14 +144,11 @@ impl Lowering<'_> {
                 self.join(left, right, *kind, on, condition.clone())
             }
             Plan::TopN { input, keys, order, ranking, limit } => {
-                let input = self.lower(input);
-                let (rows, lens) = self.ordered(&input, Layout::new(input.types.clone(), keys, order));
-                let columns = lens.columns.clone();
-                let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();
-                let operator = Operator::TopN(TopN { lens, order, ranking: *ranking, limit: *limit });
-                let types = [self.layout(rows).types(), &[DataType::Int64]].concat();
-                let shown = [columns, vec![types.len() - 1]].concat();
-                Stream { key: Some(keys.clone()), ..self.flow(operator, vec![rows], types, None).select(&shown) }
+                let mut input = self.lower(input);
+                if keys.is_empty() && *limit <= MOST_SHORTLISTED && self.may_be_large(&input) {
+                    input = self.shortlist(input, order, *ranking, *limit);
+                }
+                self.top_n(&input, keys, order, *ranking, *limit)
             }
             Plan::Window { input, keys, order, functions } => {
                 let input = self.lower(input);
@@ -170,6 +170,32 @@ impl Lowering<'_> {
                 self.flow(Operator::Compare(Compare), sides.into(), types, input.key)
             }
         }
+    }
+
+    fn top_n(&mut self, input: &Stream, keys: &[usize], order: &[SortKey], ranking: Ranking, limit: u64) -> Stream {
+        let (rows, lens) = self.ordered(input, Layout::new(input.types.clone(), keys, order));
+        let columns = lens.columns.clone();
+        let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();
+        let operator = Operator::TopN(TopN { lens, order, ranking, limit });
+        let types = [self.layout(rows).types(), &[DataType::Int64]].concat();
+        let shown = [columns, vec![types.len() - 1]].concat();
+        Stream { key: Some(keys.to_vec()), ..self.flow(operator, vec![rows], types, None).select(&shown) }
+    }
+
+    /// A few of the rows, with all those that rank `limit` or better. To be ranked at once, all would have to lie in one
+    /// partition. So they are spread first, and each share gives its best.
+    pub fn shortlist(&mut self, rows: Stream, order: &[SortKey], ranking: Ranking, limit: u64) -> Stream {
+        let width = rows.types.len();
+        let spread = Stream { types: [&rows.types[..], &[DataType::Int32]].concat(), ..rows.then(Transform::Spread) };
+        self.top_n(&spread, &[width], order, ranking, limit).select(&Vec::from_iter(0..width))
+    }
+
+    /// Whether they are a relation's rows, or a join's. Groups are taken to be far fewer.
+    pub fn may_be_large(&self, rows: &Stream) -> bool {
+        rows.branches.iter().map(|(flow, _)| &self.flows[*flow]).any(|flow| match flow.operator {
+            Operator::Pass(_) => flow.upstream.is_some(),
+            _ => matches!(flow.operator, Operator::Join(_)),
+        })
     }
 
     /// However often a view names a relation, it scans it once.

@@ -8,7 +8,9 @@ pub mod spread;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Decimal128Array, Int64Array, StringArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryBuilder, BooleanArray, Decimal128Array, Int64Array, NullArray, StringArray,
+};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
 use seamline_core::{Changes, Error, Ownership, terms};
@@ -22,6 +24,8 @@ use crate::scalar::{Scalar, truth};
 
 /// Hashing isn't worth setting up for fewer rows than a full sort's over this.
 const FEWEST_TO_COMBINE: usize = 256;
+/// A table of groups stays in the cache with the rows of this many sorts.
+const CACHED_SORTS: usize = 3;
 /// How much a [`Transform::Unnest`] hands on at once.
 const UNNESTED_BYTES: usize = 1 << 20;
 
@@ -121,7 +125,7 @@ impl<'a> Output<'a> {
     fn run(&mut self, sink: usize, transforms: &[Transform], mut changes: Changes) {
         for (place, transform) in transforms.iter().enumerate() {
             let Transform::Unnest(kept, lists) = transform else {
-                changes = self.apply(transform, changes);
+                changes = self.apply(transform, &transforms[place + 1..], changes);
                 continue;
             };
             let lists = Vec::from_iter(lists.iter().map(|list| self.evaluate(list, &changes)));
@@ -175,9 +179,17 @@ impl<'a> Output<'a> {
         self.pieces
     }
 
-    fn apply(&mut self, transform: &Transform, changes: Changes) -> Changes {
+    fn apply(&mut self, transform: &Transform, later: &[Transform], mut changes: Changes) -> Changes {
         let columns = match transform {
-            Transform::Filter(predicate) => return changes.filter(&truth(&self.evaluate(predicate, &changes))),
+            Transform::Filter(predicate) => {
+                let (passes, unread) = (truth(&self.evaluate(predicate, &changes)), NullArray::new(changes.len()));
+                for (column, values) in changes.columns.iter_mut().enumerate() {
+                    if !is_read(later, column) {
+                        *values = Arc::new(unread.clone());
+                    }
+                }
+                return changes.filter(&passes);
+            }
             Transform::NotNull(columns) => {
                 return match not_null(&changes, columns) {
                     Some(has_values) => changes.filter(&has_values),
@@ -210,7 +222,9 @@ impl<'a> Output<'a> {
         let freed = added_bytes - added_bytes * (combiner.rows() - before) / added;
         buffer.bytes -= freed;
         self.meter.hold(-(freed as i64));
-        buffer.is_diverse = (combiner.rows() - before) * 2 > added;
+        // Any table is quick while it stays in the processor's cache, and its first rows are new whatever is to come.
+        let most_new = if combiner.rows() < CACHED_SORTS * self.host.tuning.sort_rows { 0.95 } else { 0.5 };
+        buffer.is_diverse = (combiner.rows() - before) as f64 > most_new * added as f64;
         !buffer.is_diverse && combiner.rows() < self.host.tuning.step_rows
     }
 
@@ -260,17 +274,37 @@ impl Measure {
     fn of(self, changes: &Changes) -> ArrayRef {
         let column = changes.columns[self.column()].as_ref();
         let weights = match column.nulls() {
-            Some(nulls) => changes.weights.iter().zip(nulls).map(|(weight, valid)| weight * i64::from(valid)).collect(),
+            Some(nulls) => {
+                let mut weights = changes.weights.to_vec();
+                for (weights, valid) in weights.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+                    weights.iter_mut().zip(0..).for_each(|(weight, row)| *weight *= (valid >> row & 1) as i64);
+                }
+                weights.into()
+            }
             None => changes.weights.clone(),
         };
         match (self, column.data_type()) {
             (Self::Count(_), _) => Arc::new(Int64Array::new(weights, None)),
+            // Nearly all of a scan's rows are there once.
+            (_, DataType::Binary) if are_ones(&weights) => column.slice(0, column.len()),
+            (_, addend @ DataType::Decimal128(..)) if are_ones(&weights) => {
+                Arc::new(column.as_primitive::<Decimal128Type>().clone().with_data_type(sum_type(addend)))
+            }
             (_, DataType::Int16) => weigh::<Int16Type>(column, &weights),
             (_, DataType::Int32) => weigh::<Int32Type>(column, &weights),
             (_, DataType::Int64) => weigh::<Int64Type>(column, &weights),
             (_, DataType::Binary) => weigh_terms(column, &weights),
             _ => weigh::<Decimal128Type>(column, &weights),
         }
+    }
+}
+
+/// Whether some transforms may have a use for a column of their input.
+fn is_read(transforms: &[Transform], column: usize) -> bool {
+    match transforms {
+        [Transform::Filter(test), later @ ..] => test.expr().columns().contains(&column) || is_read(later, column),
+        [Transform::Project(values), ..] => values.iter().any(|value| value.expr().columns().contains(&column)),
+        _ => true,
     }
 }
 
@@ -299,6 +333,10 @@ pub(crate) fn multiply(sums: &dyn Array, factors: &[i64]) -> ArrayRef {
     }
 }
 
+fn are_ones(weights: &[i64]) -> bool {
+    weights.iter().fold(0, |others, weight| others | weight ^ 1) == 0
+}
+
 fn sum_type(addend: &DataType) -> DataType {
     match addend {
         DataType::Binary => DataType::Binary,
@@ -314,9 +352,6 @@ fn weigh<T: ArrowPrimitiveType<Native: Into<i128>>>(column: &dyn Array, weights:
 }
 
 fn weigh_terms(column: &dyn Array, weights: &[i64]) -> ArrayRef {
-    if column.null_count() == 0 && weights.iter().all(|&weight| weight == 1) {
-        return column.slice(0, column.len());
-    }
     let (mut products, mut terms, mut encoded) = (BinaryBuilder::new(), Vec::new(), Vec::new());
     for (value, &weight) in column.as_binary::<i32>().iter().zip(weights) {
         let weigh = |(bucket, amount): terms::Term| (bucket, amount.wrapping_mul(weight.into()));

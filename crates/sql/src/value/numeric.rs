@@ -68,14 +68,15 @@ fn with_digits<T>(value: &IBig, read: impl FnOnce(&str) -> T) -> T {
 
 fn divide(dividend: &IBig, divisor: &IBig, rounding: Rounding) -> IBig {
     let (quotient, remainder) = dividend.div_rem(divisor);
-    let sign = remainder.signum() * divisor.signum();
+    let is_negative = dividend.is_negative() != divisor.is_negative();
     let away = match rounding {
+        _ if remainder.is_zero() => false,
         Rounding::Nearest => remainder.unsigned_abs() << 1 >= divisor.unsigned_abs(),
         Rounding::TowardZero => false,
-        Rounding::Up => sign.is_positive(),
-        Rounding::Down => sign.is_negative(),
+        Rounding::Up => !is_negative,
+        Rounding::Down => is_negative,
     };
-    if away { quotient + sign } else { quotient }
+    quotient + i8::from(away) * if is_negative { -1 } else { 1 }
 }
 
 /// The position and value of the leading digit in base 10,000, by which PostgreSQL chooses inexact results' scales.
@@ -284,7 +285,10 @@ impl Numeric {
         let ((a_weight, a_first), (b_weight, b_first)) = (leading(a, *a_scale), leading(b, *b_scale));
         let weight = a_weight - b_weight - i64::from(a_first <= b_first);
         let scale = inexact_scale(weight * 4, *a_scale.max(b_scale));
-        let (dividend, divisor) = (a * power_of_ten(scale + b_scale), b * power_of_ten(*a_scale));
+        let (dividend, divisor) = match (scale + b_scale).checked_sub(*a_scale) {
+            Some(places) => (a * power_of_ten(places), b.clone()),
+            None => (a.clone(), b * power_of_ten(a_scale - scale - b_scale)),
+        };
         Ok(Self::Finite(divide(&dividend, &divisor, Rounding::Nearest), scale))
     }
 

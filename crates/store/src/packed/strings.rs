@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::integers::{Integers, Plane};
 use super::places::Places;
 
-const SHORT: usize = 16;
-
 /// So many distinct strings are always worth a dictionary; more, only while most rows repeat one.
 pub(crate) const SMALL_DICTIONARY: usize = 256;
 
@@ -99,22 +97,11 @@ impl<'a> Strings<'a> {
 
     /// Appends some strings to `bytes`, and fills `ends` with its length after each.
     pub(crate) fn unpack<T: ArrowNativeType>(self, places: &Places, bytes: &mut Vec<u8>, mut ends: &mut [T]) {
-        let short = (self.codes.is_some() && ends.len() >= self.entries).then(|| self.short_entries()).flatten();
-        match (self.codes.zip(short), places) {
-            (Some((codes, short)), _) => {
-                let mut end = bytes.len();
-                bytes.resize(end + ends.len() * short.iter().map(|(_, len)| *len).max().unwrap_or(0) + SHORT, 0);
-                places.unpack(codes, &mut &mut *ends, |code| T::usize_as(code as usize));
-                // A copy of a fixed size is one instruction, and one of the string's own size is a call.
-                let room = &mut bytes[..];
-                for code_then_end in ends {
-                    let (padded, len) = &short[code_then_end.as_usize()];
-                    room[end..end + SHORT].copy_from_slice(padded);
-                    end += len;
-                    *code_then_end = T::usize_as(end);
-                }
-                bytes.truncate(end);
-            }
+        let is_worth_padding = self.codes.is_some() && ends.len() >= self.entries;
+        let longest = is_worth_padding.then(|| (0..self.entries).map(|entry| self.entry(entry).len()).max()).flatten();
+        match (longest, places) {
+            (Some(longest @ ..=16), _) => self.unpack_padded::<16, T>(longest, places, bytes, ends),
+            (Some(longest @ ..=64), _) => self.unpack_padded::<64, T>(longest, places, bytes, ends),
             (None, Places::Ranges(ranges)) if self.codes.is_none() => {
                 for rows in ranges {
                     let [start, end] = [rows.start, rows.end].map(|row| self.offsets.get(row) as usize);
@@ -130,19 +117,39 @@ impl<'a> Strings<'a> {
         }
     }
 
-    /// Each entry of the dictionary, padded, with its length; if all are short.
-    fn short_entries(self) -> Option<Vec<([u8; SHORT], usize)>> {
+    /// The same, from a dictionary. A copy of a fixed size takes a few instructions, and one of the string's own size a call.
+    fn unpack_padded<const SIZE: usize, T: ArrowNativeType>(
+        self,
+        longest: usize,
+        places: &Places,
+        bytes: &mut Vec<u8>,
+        ends: &mut [T],
+    ) {
         let pad = |entry| {
-            let (string, mut padded) = (Self { codes: None, ..self }.get(entry), [0; SHORT]);
-            padded.get_mut(..string.len())?.copy_from_slice(string);
-            Some((padded, string.len()))
+            let (string, mut padded) = (&self.block[self.entry(entry)], [0; SIZE]);
+            padded[..string.len()].copy_from_slice(string);
+            (padded, string.len())
         };
-        (0..self.entries).map(pad).collect()
+        let (entries, mut end) = (Vec::from_iter((0..self.entries).map(pad)), bytes.len());
+        bytes.resize(end + ends.len() * longest + SIZE, 0);
+        places.unpack(self.codes.expect("a dictionary"), &mut &mut *ends, |code| T::usize_as(code as usize));
+        let room = &mut bytes[..];
+        for code_then_end in ends {
+            let (padded, len) = &entries[code_then_end.as_usize()];
+            room[end..end + SIZE].copy_from_slice(padded);
+            end += len;
+            *code_then_end = T::usize_as(end);
+        }
+        bytes.truncate(end);
     }
 
     #[inline]
     fn place(self, row: usize) -> Range<usize> {
-        let entry = self.codes.map_or(row, |codes| codes.get(row) as usize);
+        self.entry(self.codes.map_or(row, |codes| codes.get(row) as usize))
+    }
+
+    #[inline]
+    fn entry(self, entry: usize) -> Range<usize> {
         self.offsets.get(entry) as usize..self.offsets.get(entry + 1) as usize
     }
 }
