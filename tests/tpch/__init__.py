@@ -7,7 +7,12 @@ from pathlib import Path
 import pyarrow as pa
 from pyarrow import parquet
 
-QUERIES = dict(re.findall(r"^-- (q\d+)\n(.*?);", (Path(__file__).parent / "queries.sql").read_text(), re.S | re.M))
+
+def queries_in(name):
+    return dict(re.findall(r"^-- (\w+)\n(.*?);", (Path(__file__).parent / f"{name}.sql").read_text(), re.S | re.M))
+
+
+QUERIES = queries_in("queries")
 
 KEYS = {
     "region": ["r_regionkey"],

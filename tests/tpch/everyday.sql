@@ -23,7 +23,7 @@ FROM lineitem GROUP BY 1;
 SELECT l_orderkey, l_linenumber, l_comment FROM lineitem WHERE l_comment LIKE '%furious%deposits%';
 
 -- averages
-SELECT l_orderkey, avg(l_quantity) AS quantity, round(avg(l_extendedprice), 2) AS price FROM lineitem GROUP BY l_orderkey;
+SELECT l_orderkey, avg(l_quantity) AS quantity, avg(l_extendedprice) AS price FROM lineitem GROUP BY l_orderkey;
 
 -- quotients
 SELECT l_shipmode, sum(round(l_extendedprice / l_quantity, 2)) AS prices FROM lineitem GROUP BY l_shipmode;

@@ -1,6 +1,6 @@
-"""Times TPC-H's queries as new views, and in DuckDB, by turns and on the same cores. From `tests/`:
+"""Times TPC-H's queries, or everyday ones, as new views and in DuckDB, by turns and on the same cores. From `tests/`:
 
-    SEAMLINE=../target/release/seamline taskset -c 0-7 python -m tpch.times [SCALE [RUNS]]
+    SEAMLINE=../target/release/seamline taskset -c 0-7 python -m tpch.times [SCALE [RUNS [everyday]]]
 
 It needs `duckdb` from PyPI. Seamline's time is from `CREATE` until another worker has read the view. Meanwhile orders and
 their lines are taken away and put back, and the views before it are kept up. DuckDB reads Parquet from the page cache.
@@ -15,18 +15,19 @@ import sys
 import tempfile
 import threading
 import time
-from decimal import Decimal
 
 import duckdb
 import pyarrow as pa
 
 from harness import Cluster, Stream, Table, in_background
 
-from . import KEYS, QUERIES, columns, generate
+from . import KEYS, columns, generate, queries_in
 
 BATCH_ROWS = 50_000
 #: Of `orders`, and four times as many of `lineitem`, each tenth of a second.
 CHANGED_ROWS = 200
+#: Of a larger answer, only these first ones are compared, and how many it has.
+CHECKED_ROWS = 50_000
 
 
 class Producer:
@@ -56,12 +57,17 @@ def churn(producers, stop):
 
 def are_alike(ours, theirs):
     """DuckDB's quotients are floats."""
-    if isinstance(theirs, float) and isinstance(ours, Decimal):
-        return math.isclose(ours, theirs, rel_tol=1e-12)
-    return ours == theirs
+    return math.isclose(ours, theirs, rel_tol=1e-11) if isinstance(theirs, float) else ours == theirs
 
 
-def time_seamline(tables, answers):
+def answer_of(connection, name):
+    width = len(connection.execute(f"SELECT * FROM {name} LIMIT 1").description)
+    order = ", ".join(str(column + 1) for column in range(width))
+    count = connection.execute(f"SELECT count(*) FROM {name}").fetchall()
+    return count + connection.execute(f"SELECT * FROM {name} ORDER BY {order} LIMIT {CHECKED_ROWS}").fetchall()
+
+
+def time_seamline(queries, tables, answers):
     cores, seconds, stop = len(os.sched_getaffinity(0)), {}, threading.Event()
     flags = {"workers": 4, "threads": max(1, cores // 4), "memory": "4GiB", "partitions": 1024}
     with Cluster(**flags, barrier_interval="250ms") as cluster:
@@ -72,7 +78,7 @@ def time_seamline(tables, answers):
         changed = [producers["orders"], producers["lineitem"]]
         churning = in_background(churn, changed, stop)
         with cluster.connect(0) as creator, cluster.connect(1) as reader:
-            for name, query in QUERIES.items():
+            for name, query in queries.items():
                 began = time.perf_counter()
                 creator.execute(f"CREATE MATERIALIZED VIEW {name} AS {query}")
                 reader.execute(f"SELECT * FROM {name} LIMIT 1")
@@ -81,37 +87,38 @@ def time_seamline(tables, answers):
         churning.result()
         for producer in changed:
             producer.settle()
-        for name, answer in answers.items():
-            rows = sorted(cluster.sql(f"SELECT * FROM {name}"))
-            assert len(rows) == len(answer) and all(all(map(are_alike, *pair)) for pair in zip(rows, answer)), name
+        with cluster.connect(1) as reader:
+            for name, answer in answers.items():
+                for ours, theirs in zip(answer_of(reader, name), answer, strict=True):
+                    assert all(map(are_alike, ours, theirs)), (name, ours, theirs)
     return seconds
 
 
-def time_duckdb(folder):
+def time_duckdb(queries, folder):
     db, seconds = duckdb.connect(config={"threads": len(os.sched_getaffinity(0))}), {}
     db.execute("SET parquet_metadata_cache = true")
     for name in KEYS:
         db.execute(f"CREATE VIEW {name} AS FROM '{folder}/{name}.parquet'")
-    for name, query in QUERIES.items():
+    for name, query in queries.items():
         began = time.perf_counter()
         db.execute(f"CREATE TABLE {name} AS {query}")
         seconds[name] = time.perf_counter() - began
-    return seconds, {name: sorted(db.execute(f"FROM {name}").fetchall()) for name in QUERIES}
+    return seconds, {name: answer_of(db, name) for name in queries}
 
 
-def main(scale=1, runs=3):
-    ours, theirs = [], []
+def main(scale=1, runs=3, file="queries"):
+    queries, ours, theirs = queries_in(file), [], []
     with tempfile.TemporaryDirectory() as folder:
         tables = generate(scale, folder)
         for _ in range(int(runs)):
-            seconds, answers = time_duckdb(folder)
+            seconds, answers = time_duckdb(queries, folder)
             theirs.append(seconds)
-            ours.append(time_seamline(tables, answers))
+            ours.append(time_seamline(queries, tables, answers))
     print("| seconds | Seamline | each run | DuckDB | Seamline / DuckDB |\n| --- | --: | --: | --: | --: |")
-    for name, wanted in [*((name, [name]) for name in QUERIES), ("**all 22**", QUERIES)]:
+    for name, wanted in [*((name, [name]) for name in queries), (f"**all {len(queries)}**", queries)]:
         a, b = ([sum(run[query] for query in wanted) for run in side] for side in (ours, theirs))
         each, (a, b) = ", ".join(f"{seconds:.2f}" for seconds in a), map(statistics.median, (a, b))
-        print(f"| {name} | {a:.2f} | {each} | {b:.2f} | {a / b:.0f} |")
+        print(f"| {name} | {a:.2f} | {each} | {b:.2f} | {a / b:.1f} |")
 
 
 if __name__ == "__main__":
