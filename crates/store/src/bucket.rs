@@ -206,6 +206,28 @@ impl Bucket {
         Err(self.noted(error))
     }
 
+    /// The same for some extents of one object, in order, by one request. Any that it doesn't bring whole is got alone.
+    pub(crate) async fn get_together(&self, extents: &[Extent]) -> Result<Vec<Result<Bytes>>> {
+        let (first, end) = (extents[0], extents.iter().map(|it| it.offset.saturating_add(it.len)).max().unwrap_or(0));
+        if extents.len() == 1 {
+            return Ok(vec![self.get(first).await]);
+        }
+        let path = path(first.object);
+        let all = match self.hedged(end - first.offset, || self.objects.get_range(&path, first.offset..end)).await {
+            Ok(all) => all,
+            Err(error) => return Err(self.noted(self.diagnose(first, error).await)),
+        };
+        let mut parts = Vec::new();
+        for &extent in extents {
+            let part = all.get((extent.offset - first.offset) as usize..).and_then(|it| it.get(..extent.len as usize));
+            parts.push(match part.filter(|part| crc32fast::hash(part) == extent.checksum) {
+                Some(part) => Ok(Bytes::copy_from_slice(part)),
+                None => self.get(extent).await,
+            });
+        }
+        Ok(parts)
+    }
+
     async fn hedged<T, F>(&self, bytes: u64, request: impl Fn() -> F) -> object_store::Result<T>
     where
         F: Future<Output = object_store::Result<T>>,

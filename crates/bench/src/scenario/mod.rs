@@ -86,6 +86,9 @@ pub(crate) struct Details {
     /// Give each new view this fixed limit, in rows a second
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
+    /// Have each new view keep its own copies, instead of sharing indexes
+    #[arg(long)]
+    private: bool,
 }
 
 impl Scenario {
@@ -135,7 +138,8 @@ impl Scenario {
         rate: u64,
         capacity: f64,
     ) -> Result<Vec<Built>> {
-        let settings = details.limit.map(|limit| format!("SET backfill_rate_limit = {limit}")).unwrap_or_default();
+        let limit = details.limit.map(|limit| format!("SET backfill_rate_limit = {limit};")).unwrap_or_default();
+        let settings = limit + if details.private { "SET share_indexes = off" } else { "" };
         let create = async || {
             if details.together {
                 try_join_all(views.iter().map(|view| run.create(view, &settings))).await

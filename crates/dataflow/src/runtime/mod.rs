@@ -147,10 +147,10 @@ impl Dataflow {
         }
         self.scheduler.release(barrier, &mut self.views)?;
         let (mut cargo, surplus) = (Cargo::new(), &Arc::default());
-        let loads = self
-            .views
-            .iter_mut()
-            .map(|(&id, view)| view.cargo(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error)));
+        let loads =
+            self.views.iter_mut().filter(|(_, view)| view.build.is_some()).map(|(&id, view)| {
+                view.cargo(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error))
+            });
         let loads = try_join_all(loads).await.inspect_err(|(id, _)| self.failed = Some(*id));
         for (round, pieces) in loads.map_err(|(_, error)| error)?.into_iter().flatten() {
             cargo.entry(round).or_default().extend(pieces);

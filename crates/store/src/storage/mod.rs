@@ -3,3 +3,5 @@
 pub mod cache;
 pub mod catalogs;
 pub mod store;
+
+mod fetcher;

@@ -1,16 +1,15 @@
 //! The bucket behind the local cache.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 use seamline_core::{Extent, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::storage::cache::Cache;
+use crate::storage::fetcher::Fetcher;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE, Place};
 use crate::{Block, Bucket, Manifest};
 
@@ -25,20 +24,8 @@ pub struct Store {
     bucket: Bucket,
     pub(crate) cache: Arc<Cache>,
     manifests: Arc<Mutex<RecentManifests>>,
-    fetches: Arc<Mutex<BTreeMap<Extent, Fetch>>>,
+    fetcher: Arc<Fetcher>,
     fetch_bytes: u64,
-}
-
-/// A block on its way from the bucket. Any of those who wait for it drives it, so none waits for a lower priority.
-type Fetch = WeakShared<BoxFuture<'static, Result<Block>>>;
-
-/// Takes a block off the list of fetches, once it is dropped.
-struct Fetching(Store, Extent);
-
-impl Drop for Fetching {
-    fn drop(&mut self) {
-        self.0.fetches.lock().remove(&self.1);
-    }
 }
 
 /// The newest first.
@@ -55,11 +42,12 @@ impl Store {
         let (folder, capacity_bytes) = cache.unzip();
         let cache = Cache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
             .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
+        let cache = Arc::new(cache);
         Ok(Self {
+            fetcher: Arc::new(Fetcher::new(bucket.clone(), cache.clone())),
             bucket,
-            cache: Arc::new(cache),
+            cache,
             manifests: Arc::default(),
-            fetches: Arc::default(),
             fetch_bytes: u64::MAX,
         })
     }
@@ -108,9 +96,9 @@ impl Store {
     }
 
     pub(crate) async fn load(&self, entry: &Entry) -> Result<Block> {
-        match &entry.place {
-            Place::Memory(block) => Ok(block.clone()),
-            Place::Stored(extent) => self.block(*extent).await,
+        match self.at_hand(entry) {
+            Some(block) => Ok(block),
+            None => self.fetcher.fetch(entry.extent().expect("a stored block"), self.fetch_bytes).await,
         }
     }
 
@@ -120,55 +108,5 @@ impl Store {
             Place::Memory(block) => Some(block.clone()),
             Place::Stored(extent) => self.cache.get(*extent),
         }
-    }
-
-    /// All who want it at the same time share one fetch, as do hundreds of views after a partition has moved.
-    async fn block(&self, extent: Extent) -> Result<Block> {
-        if let Some(block) = self.cache.get(extent) {
-            return Ok(block);
-        }
-        let fetch = {
-            let mut fetches = self.fetches.lock();
-            fetches.get(&extent).and_then(WeakShared::upgrade).unwrap_or_else(|| {
-                let fetch = Fetching(self.clone(), extent).run().boxed().shared();
-                fetches.extend(fetch.downgrade().map(|fetch| (extent, fetch)));
-                fetch
-            })
-        };
-        fetch.await
-    }
-}
-
-impl Fetching {
-    async fn run(self) -> Result<Block> {
-        let Self(store, extent) = &self;
-        let bytes = store.bucket.get(*extent).await?;
-        Block::open(bytes.clone())?.check_strings()?;
-        store.cache.put_block(*extent, bytes)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use arrow::array::Int64Array;
-    use arrow::datatypes::DataType;
-    use seamline_core::{Changes, Generation, ObjectName};
-
-    use super::*;
-    use crate::{Layout, Sorted};
-
-    #[tokio::test(start_paused = true)]
-    async fn all_who_want_a_block_at_once_share_one_fetch() {
-        let store = Store::new(Bucket::new(Arc::new(object_store::memory::InMemory::new())).slowed(), None).unwrap();
-        let rows = Changes { columns: vec![Arc::new(Int64Array::from(vec![1]))], weights: vec![1].into() };
-        let bytes = Block::pack(&Sorted::new(&Layout::new(vec![DataType::Int64], &[0], &[]), &rows, 1)).bytes().clone();
-        let object = ObjectName { generation: Generation(1), writer: 0, sequence: 0 };
-        let extent = Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) };
-        store.bucket.put(object, bytes).await.unwrap();
-
-        // One request in a hundred straggles.
-        let began = tokio::time::Instant::now();
-        futures::future::try_join_all((0..200).map(|_| store.block(extent))).await.unwrap();
-        assert_eq!((began.elapsed().as_millis(), store.fetches.lock().len()), (100, 0));
     }
 }
