@@ -2,7 +2,7 @@
 
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
-    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Ownership, RelationId, Result, Upload,
+    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Ownership, Partition, RelationId, Result, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,8 @@ pub enum ToLeader {
     Status(Ticket),
     /// It wants to hand its partitions over.
     Drain,
+    /// It has done what it can about a [`FromLeader::Warm`].
+    Warmed(Ticket),
 }
 
 /// A worker's news of one generation.
@@ -96,6 +98,8 @@ pub enum FromLeader {
     Outcome(Ticket, Result<Outcome>),
     /// The answer to a request for the status.
     Status(Ticket, Status),
+    /// These partitions are about to come to it.
+    Warm(Ticket, Vec<Partition>),
     /// A draining worker is no longer needed.
     Released,
     /// To a standby: there is no need to take over.

@@ -43,6 +43,7 @@ pub use read::page::{Cut, Page};
 pub use state::{Sizes, State};
 pub use storage::catalogs::Catalogs;
 pub use storage::store::Store;
+pub use storage::warmth::Warmth;
 pub use task::{joined, persevere};
 pub use trace::Trace;
 pub use trace::history::{History, Milestone};

@@ -9,6 +9,7 @@
 
 mod balance;
 mod generation;
+mod handover;
 mod pace;
 mod roster;
 
@@ -22,6 +23,7 @@ use seamline_core::{Catalog, Commit, Error, Generation, RelationId, SqlState};
 use crate::builds::Builds;
 use crate::leader::balance::balance;
 use crate::leader::generation::{Asker, Run, answer};
+use crate::leader::handover::{DRAIN_PATIENCE, Handover, JOIN_PATIENCE};
 use crate::leader::roster::Roster;
 use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
 use crate::{Action, Event, LinkId, Now, Reads, Settings};
@@ -66,6 +68,7 @@ pub struct Leader {
     attempts: u32,
     phase: Phase,
     roster: Roster,
+    handover: Handover,
     builds: Builds,
     /// Commands that can't be dealt with yet, and when they came.
     commands: Vec<(Duration, Asker, Command)>,
@@ -96,6 +99,7 @@ impl Leader {
             recent_commits: VecDeque::new(),
             attempts: 0,
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
+            handover: Handover::default(),
             builds: Builds::default(),
             commands: Vec::new(),
             damage_met_at: None,
@@ -159,12 +163,7 @@ impl Leader {
             out.push(Action::FreeReserve);
         }
         let candidates = self.roster.candidates(now);
-        match &mut self.phase {
-            // If all have been blamed, all are kept, and must not be left out one by one as the blame wears off.
-            Phase::Running(run) if run.links == candidates => self.roster.enlist(&candidates, run.terms.generation),
-            Phase::Running(run) => run.close(),
-            Phase::Gathering { .. } | Phase::Raising { .. } => {}
-        }
+        self.change_members(now, &candidates, out);
 
         // Reads go to the last commit's members, so a worker stays until a commit names its successors.
         for (link, node) in self.roster.nodes.iter().filter(|(_, node)| node.draining) {
@@ -187,6 +186,31 @@ impl Leader {
         };
         if writing_since.is_none_or(|since| now < since + LOG_PATIENCE) && !candidates.is_empty() {
             out.push(Action::Send(self.roster.links(Role::Standby), FromLeader::Leading));
+        }
+    }
+
+    /// Ends the generation if others should be its members. One that has been blamed is not kept waiting for them.
+    fn change_members(&mut self, now: Duration, candidates: &[LinkId], out: &mut Vec<Action>) {
+        let Phase::Running(run) = &mut self.phase else { return };
+        if run.links == candidates {
+            // If all have been blamed, all are kept, and must not be left out one by one as the blame wears off.
+            self.roster.enlist(candidates, run.terms.generation);
+            return self.handover.end();
+        }
+        let leaving = Vec::from_iter(run.links.iter().filter(|link| !candidates.contains(link)));
+        let is_draining = |link: &&LinkId| self.roster.nodes.get(link).is_some_and(|node| node.draining);
+        if candidates.is_empty() || !leaving.iter().all(is_draining) {
+            return run.close();
+        }
+        if !self.handover.is_for(candidates) {
+            let before = &run.terms.ownership;
+            let stays = |partition| candidates.iter().position(|link| *link == run.links[before.owner(partition)]);
+            let after = balance((0..).take(before.partition_count()).map(stays).collect(), candidates.len());
+            let patience = if leaving.is_empty() { JOIN_PATIENCE } else { DRAIN_PATIENCE };
+            self.handover.begin((&run.links, before), (candidates, &after), now + patience, out);
+        }
+        if self.handover.is_due(now) {
+            run.close();
         }
     }
 
@@ -221,6 +245,10 @@ impl Leader {
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Probed(answered) => node.probed(answered, now),
             ToLeader::Drain => node.draining = true,
+            ToLeader::Warmed(ticket) => {
+                self.handover.warmed(link, ticket);
+                self.change_members(now, &self.roster.candidates(now), out);
+            }
             // Its client may have given up, flushed, and seen that nothing happened. If not, the worker sends it again.
             ToLeader::Command(ticket, _, heard_of) if heard_of < node.missed_flush => {
                 out.push(answer((link, ticket), Err(SqlState::UNAVAILABLE.error("a FLUSH has overtaken the command"))))
@@ -277,6 +305,7 @@ impl Leader {
             Start { generation: self.generation, workers, ownership, commit: self.commit.clone(), suspects_damage };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         self.attempts += 1;
+        self.handover.end();
         self.roster.enlist(&links, self.generation);
         let mut run = Run::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
         run.mend(&take(&mut self.stuck));

@@ -68,7 +68,11 @@ fn news_of_an_old_generation_is_ignored() {
 fn a_worker_that_its_peers_cannot_reach_is_left_out_for_a_while() {
     let mut story = Story::running(true);
     story.report("a", Progress::Unreachable("b".into())).expect("stop; start aaaaaa from 1; 2!; committed 2");
-    story.wait(14_900).skip().wait(100).expect("62!; committed 62; stop; start aaabbb from 62; 63!; committed 63");
+    story
+        .wait(14_900)
+        .skip()
+        .wait(100)
+        .expect("62!; committed 62; 63!; committed 63; stop; start aaabbb from 63; 64!; committed 64");
 }
 
 #[test]
@@ -158,4 +162,27 @@ fn a_worker_that_comes_without_the_store_joins_only_once_it_has_it() {
     assert_eq!(story.wait(20_000).generation, first);
     story.skip().say("c", ToLeader::Probed(true)).wait(100);
     assert!(story.trace.iter().any(|line| line.starts_with("start aaccbb")), "{:?}", story.trace);
+}
+
+const WARMING: fn(&Event) -> bool = |event| matches!(event, Event::Heard(_, ToLeader::Warmed(_)));
+
+#[test]
+fn a_join_and_a_drain_wait_until_those_who_gain_are_warm_but_not_for_ever() {
+    let mut story = Story::running(true);
+    let first = story.generation;
+    assert_eq!(story.stall(WARMING).connect("c").wait(20_000).generation, first);
+    story.skip().resume().expect("82!; committed 82; stop; start aaccbb from 82; 83!; committed 83");
+    assert_eq!(story.warmed, [("c", vec![2, 3])]);
+
+    let second = story.generation;
+    assert_eq!(story.stall(WARMING).say("c", ToLeader::Drain).wait(9_900).generation, second);
+    assert_eq!(story.warmed[1..], [("a", vec![2]), ("b", vec![3])]);
+    assert!(story.wait(300).generation > second);
+}
+
+#[test]
+fn a_failure_does_not_wait_for_a_worker_that_is_warming() {
+    let mut story = Story::running(true);
+    story.stall(WARMING).connect("c").wait(200).skip().lose("b").wait(500);
+    story.expect("stop; start aaaccc from 1; 2!; committed 2");
 }

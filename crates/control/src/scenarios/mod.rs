@@ -45,6 +45,8 @@ struct Story {
     trace: Vec<String>,
     status: Option<Status>,
     halted: Vec<RelationId>,
+    /// Who was told to warm its cache, and with which partitions.
+    warmed: Vec<(&'static str, Vec<u16>)>,
     /// Those of the last barrier.
     share: f64,
     may_scan: bool,
@@ -72,6 +74,7 @@ impl Story {
             trace: Vec::new(),
             status: None,
             halted: Vec::new(),
+            warmed: Vec::new(),
             share: 1.0,
             may_scan: true,
             intakes: Vec::new(),
@@ -254,6 +257,10 @@ impl Story {
                 self.trace.push(outcome.map_or_else(|e| e.state.as_str().into(), |_| "ok".into()))
             }
             FromLeader::Status(_, status) => self.status = Some(status),
+            FromLeader::Warm(ticket, partitions) => {
+                self.warmed.push((self.names[to[0].0 as usize], partitions));
+                return vec![Event::Heard(to[0], ToLeader::Warmed(ticket))];
+            }
             FromLeader::Released => self.trace.push(format!("release {}", self.names[to[0].0 as usize])),
             FromLeader::Leading => self.reassured_at = self.now,
         }

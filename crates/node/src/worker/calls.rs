@@ -124,7 +124,6 @@ impl Shared {
             let sending = match link.receiver.recv().await? {
                 Call::Scans => sender.send(&self.own_scans()).await,
                 Call::Costs(manifest) => sender.send(&self.own_costs(manifest).await).await,
-                Call::Write(_) if self.is_scanner() => sender.send(&Passed::Done(Err(recovering()))).await,
                 Call::Write(write) => sender.send(&Passed::Done(self.write(write, Some(&mut link)).await)).await,
                 Call::Dataflow(request) => tokio::select! {
                     biased;
@@ -160,7 +159,7 @@ impl Shared {
     }
 
     pub(super) async fn scans(&self) -> Result<Vec<PartitionScan>> {
-        if self.is_scanner() {
+        if self.is_outsider() {
             let commit = &self.snapshots.latest().await?.commit;
             let asked = commit.members.iter().map(|member| self.calls.ask(&member.address, Call::Scans));
             let scans: Vec<Vec<_>> = try_join_all(asked).await?;

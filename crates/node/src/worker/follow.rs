@@ -101,7 +101,7 @@ impl Shared {
         }
     }
 
-    async fn obey(&self, leader: &Incumbent) -> Result<Infallible> {
+    async fn obey(self: &Arc<Self>, leader: &Incumbent) -> Result<Infallible> {
         let purpose = Purpose::Follow(leader.clone(), self.me.clone());
         let Link { sender, mut receiver } = self.environment.dial(&leader.address, purpose).await?;
         let (tickets, askers, heard_of) = Default::default();
@@ -128,7 +128,7 @@ impl Shared {
         }
     }
 
-    fn heard(&self, line: &LeaderLink, message: FromLeader) {
+    fn heard(self: &Arc<Self>, line: &LeaderLink, message: FromLeader) {
         let seat_in = |generation| self.seat().ok().filter(|seat| seat.terms.generation == generation);
         match message {
             FromLeader::Start(terms) => self.take_seat(Some(Seat::start(self, terms, line.sender.clone()))),
@@ -154,6 +154,7 @@ impl Shared {
                     let _ = asker.send(message);
                 }
             }
+            FromLeader::Warm(ticket, partitions) => self.start_warming(line.sender.clone(), ticket, partitions),
             FromLeader::Released => self.released.cancel(),
             FromLeader::Leading => {}
         }
@@ -163,5 +164,6 @@ impl Shared {
         if let Some(old) = self.seat.send_replace(seat) {
             old.end();
         }
+        *self.warming.lock() = None;
     }
 }

@@ -17,11 +17,13 @@ mod reporter;
 mod seat;
 mod snapshots;
 mod status;
+mod warm;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
 use seamline_core::catalog::Kind;
 use seamline_core::cluster::{Cluster, Command, Costs, Outcome, PartitionScan, Producer, Snapshot, Status};
@@ -32,6 +34,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Environment;
 use crate::network::{Link, Purpose, unavailable};
@@ -65,6 +68,8 @@ struct Shared {
     snapshots: Arc<Snapshots>,
     calls: Arc<Calls>,
     costs: LatestCosts,
+    /// From the news of a join or a drain, until the next change of seat.
+    warming: Mutex<Option<AbortOnDropHandle<()>>>,
     draining: CancellationToken,
     released: CancellationToken,
 }
@@ -98,6 +103,7 @@ impl Worker {
             announced: Notify::new(),
             calls,
             costs: LatestCosts::default(),
+            warming: Mutex::default(),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
         });
@@ -137,6 +143,11 @@ impl Worker {
 impl Shared {
     fn is_scanner(&self) -> bool {
         self.me.role != Role::Worker
+    }
+
+    /// Whether it has no seat, and none is about to come: it is a scanner, or warms its cache to join.
+    fn is_outsider(&self) -> bool {
+        self.is_scanner() || self.warming.lock().is_some() && self.seat().is_err()
     }
 
     fn seat(&self) -> Result<Arc<Seat>> {
@@ -193,7 +204,7 @@ impl Shared {
 
     /// `sender` is the link to the worker that has passed the write on, if one has.
     async fn write(&self, write: Write, sender: Option<&mut Link>) -> Result<u64> {
-        if self.is_scanner() {
+        if self.is_outsider() && sender.is_none() {
             return self.pass_on(write).await;
         }
         let seat = self.seat()?;

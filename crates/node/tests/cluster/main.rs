@@ -193,3 +193,23 @@ async fn an_empty_log_is_not_started_over_a_bucket_in_use() {
     rig.log = CommitLog::in_memory();
     assert_eq!(rig.coordinator("stranger").run().await.state, SqlState::INVALID_ARGUMENT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn workers_take_partitions_over_with_warm_caches_and_take_writes_while_they_wait() {
+    let (mut rig, a, b) = Rig::start().await;
+    futures::future::try_join_all((0..100).map(|n| a.write(Write::Put(row(n))))).await.unwrap();
+    let is_read_at_once = async |count| {
+        let began = tokio::time::Instant::now();
+        assert_eq!(rows(&a).await.len(), count);
+        began.elapsed().is_zero()
+    };
+
+    rig.bucket = rig.bucket.clone().slowed();
+    let c = rig.worker("c");
+    sleep(Duration::from_millis(150)).await;
+    assert_eq!((c.write(Write::Put(row(100))).await, c.is_serving()), (Ok(1), false));
+    c.serving().await;
+    assert!(is_read_at_once(101).await);
+    b.drain().await;
+    assert!(is_read_at_once(101).await);
+}

@@ -28,7 +28,7 @@ const SWEEPS_OF_GRACE: u32 = 2;
 pub(crate) struct Cache {
     /// Without one, objects are kept in memory.
     folder: Option<PathBuf>,
-    capacity_bytes: u64,
+    pub capacity_bytes: u64,
     index: Mutex<Index>,
 }
 
@@ -56,6 +56,11 @@ struct Object {
     blocks: BTreeMap<u64, Block>,
     /// Its path may now name another file.
     evicted: bool,
+}
+
+/// While this is alive, its object counts as needed.
+pub(crate) struct Spared {
+    _object: Arc<Mutex<Object>>,
 }
 
 struct Mapped(Arc<Mmap>);
@@ -116,11 +121,16 @@ impl Cache {
         object.written_here = true;
     }
 
+    pub fn spare(&self, name: ObjectName) -> Spared {
+        Spared { _object: self.touch(name, 0) }
+    }
+
     /// Drops the objects that have for a while been neither `needed` nor used.
     pub fn sweep(&self, needed: &BTreeSet<ObjectName>) {
         let mut unneeded = Vec::new();
         for (name, entry) in &mut self.index.lock().entries {
-            entry.sweeps_unneeded = if needed.contains(name) { 0 } else { entry.sweeps_unneeded + 1 };
+            let is_needed = needed.contains(name) || Arc::strong_count(&entry.object) > 1;
+            entry.sweeps_unneeded = if is_needed { 0 } else { entry.sweeps_unneeded + 1 };
             if entry.sweeps_unneeded > SWEEPS_OF_GRACE {
                 unneeded.push((*name, entry.object.clone()));
             }

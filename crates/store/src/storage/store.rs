@@ -25,7 +25,7 @@ pub struct Store {
     pub(crate) cache: Arc<Cache>,
     manifests: Arc<Mutex<RecentManifests>>,
     fetcher: Arc<Fetcher>,
-    fetch_bytes: u64,
+    pub(crate) fetch_bytes: u64,
 }
 
 /// The newest first.
