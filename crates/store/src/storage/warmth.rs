@@ -63,6 +63,10 @@ impl Warmth {
             tokio::task::yield_now().await;
             Ok(if is_cold { len } else { 0 })
         };
-        stream::iter(entries).map(fetch).buffer_unordered(REQUESTS_AT_ONCE).try_fold(0, async |sum, len| Ok(sum + len)).await
+        stream::iter(entries)
+            .map(fetch)
+            .buffer_unordered(REQUESTS_AT_ONCE)
+            .try_fold(0, async |sum, len| Ok(sum + len))
+            .await
     }
 }
