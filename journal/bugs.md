@@ -253,3 +253,10 @@
   client still waits. A command names the last commit that its worker has heard of. A write is confirmed once there is room
   for it, and admitted only if no barrier has committed during that round trip.
   Test: `a_flush_settles_what_a_scanner_had_on_the_wire_when_its_client_gave_up`.
+
+## Garbled reads are taken for damage
+
+- **Symptom.** A ready view was built anew, though the store held nothing wrong.
+- **Found by** seed 301608, while the bucket garbled three reads in ten.
+- **Cause.** Three reads with the same wrong checksum counted as damage, and a block of a few rows has few ways to be garbled.
+- **Fix.** It takes six. Test: `three_reads_that_are_wrong_in_the_same_way_are_not_yet_damage`.

@@ -31,6 +31,9 @@ const PROBES: u32 = 10;
 /// Once writes have gone unanswered for this long, probes write too.
 const WRITES_IN_DOUBT_AFTER: Duration = Duration::from_secs(1);
 
+/// Damage has views built anew, and a small block can be garbled in the same way a few times by chance.
+const READS_TO_SHOW_DAMAGE: usize = 6;
+
 /// A file that holds room for one commit without rows: manifests, a catalog, and entries of the log.
 const RESERVE: &str = "reserve";
 const RESERVE_BYTES: u64 = 8 << 20;
@@ -197,9 +200,10 @@ impl Bucket {
                 Err(error) => break self.diagnose(extent, error).await,
             }
             // Bytes that were garbled on their way would not be so in the same way each time.
-            match wrong_checksums[..] {
-                [first, second, third] if first == second && second == third => break damaged(extent),
-                [_, _, _] => break unavailable(format!("object {} arrives garbled", extent.object)),
+            let are_alike = wrong_checksums.iter().all(|checksum| *checksum == wrong_checksums[0]);
+            match wrong_checksums.len() {
+                READS_TO_SHOW_DAMAGE if are_alike => break damaged(extent),
+                3.. if !are_alike => break unavailable(format!("object {} arrives garbled", extent.object)),
                 _ => {}
             }
         };
@@ -307,6 +311,21 @@ mod tests {
     use seamline_core::Generation;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn three_reads_that_are_wrong_in_the_same_way_are_not_yet_damage() {
+        let objects = Arc::new(object_store::memory::InMemory::new());
+        let object = ObjectName { generation: Generation(1), writer: 0, sequence: 0 };
+        let extent = Extent { object, offset: 0, len: 5, checksum: crc32fast::hash(b"right") };
+        let bucket = Bucket::new(objects.clone()).slowed();
+        objects.put(&path(object), "wrong".into()).await.unwrap();
+        assert_eq!(bucket.get(extent).await.unwrap_err().state, SqlState::CORRUPT);
+        let mend = async {
+            sleep(Duration::from_millis(350)).await;
+            objects.put(&path(object), "right".into()).await.unwrap();
+        };
+        assert_eq!(tokio::join!(bucket.get(extent), mend).0.unwrap(), "right");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_straggling_request_is_overtaken_by_a_second() {
