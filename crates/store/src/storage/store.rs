@@ -25,7 +25,7 @@ pub struct Store {
     pub(crate) cache: Arc<Cache>,
     manifests: Arc<Mutex<RecentManifests>>,
     fetcher: Arc<Fetcher>,
-    pub(crate) fetch_bytes: u64,
+    fetch_bytes: u64,
 }
 
 /// The newest first.

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Commit, ObjectName, Partition, RelationId, Result};
-use tokio::sync::Semaphore;
 
 use crate::Store;
 use crate::storage::cache::Spared;
 use crate::trace::run::{Entry, Run};
 
-/// Most blocks are small, so it is the wait for each request that counts.
-const REQUESTS_AT_ONCE: usize = 256;
+/// More than the fetcher has requests under way, so that each of those takes in its neighbours.
+const BLOCKS_AT_ONCE: usize = 256;
 
 /// Keeps what it has fetched from being swept out of the cache, as no state of this worker names that yet.
 pub struct Warmth {
@@ -54,18 +53,15 @@ impl Warmth {
         }
         self.spared = spared;
 
-        let in_flight = &Semaphore::new(store.fetch_bytes.min(u32::MAX.into()) as usize);
         let fetch = |entry: Entry| async move {
-            let len = entry.extent().map_or(0, |extent| extent.len);
-            let _room = in_flight.acquire_many(len.min(store.fetch_bytes) as u32).await;
             let is_cold = store.at_hand(&entry).is_none();
             store.load(&entry).await?;
             tokio::task::yield_now().await;
-            Ok(if is_cold { len } else { 0 })
+            Ok(entry.extent().filter(|_| is_cold).map_or(0, |extent| extent.len))
         };
         stream::iter(entries)
             .map(fetch)
-            .buffer_unordered(REQUESTS_AT_ONCE)
+            .buffer_unordered(BLOCKS_AT_ONCE)
             .try_fold(0, async |sum, len| Ok(sum + len))
             .await
     }
