@@ -38,10 +38,25 @@ Two workers of 2 threads and 512 MiB, rows of 100 bytes, one run each, on a busy
 | 8M rows | 1.7 GiB, and not done in 6 minutes | 312 MiB; 5.7 s |
 
 The run that never ended had outgrown the 256 MiB that one column of a batch may hold. Either way everybody waits, so the fourth
-promise does not hold through such a transaction. To avoid that, its effects would have to trail in a lane of their own.
+promise does not hold through such a transaction.
 
 `TRUNCATE` has the same problem backwards, which the first version overlooked: a few bytes of log undo a whole table in one
 epoch. Now deletions of the committed rows go first, in parts. For the 8M rows that took 385 MiB, and 8.7 s between commits.
+
+### Why the pause stays
+
+The pause is the time that the tables and their views take to absorb the transaction; waiting for upstream is no part of it. We looked for a
+way to stage that work and reveal it at once. None was built.
+
+| way | why not |
+| --- | --- |
+| Stage the table's rows, and reveal them in one epoch. | That moves only the table's share. Every view above it still has all its work to do in that epoch, and now all at once, in memory. |
+| Commit on, but leave the table and its views as they were. | A view that joins it with another table would be behind that one, against the first promise. So all that views connect must stand still, with its offsets, acknowledgements and clock. That is a second commit protocol, which helps only those who share no table. |
+| Commit the parts, and refuse reads of the table and its views meanwhile. | Reads fail that now only lag. After a crash, half a transaction is durable, and they fail until upstream is back. |
+| Build second copies of the table and its views by backfill, and swap them in. | It is the one that keeps every promise, but it costs a backfill of all those views, for a transaction of 17 MiB too; and a swap ends subscriptions. |
+
+So the bound is upstream's to set, by the size of its transactions. What is checked is that nothing sees a part: not a read, a subscriber,
+a `FLUSH`, another table's write, nor the commit that a leaving worker forces (`tests/test_cdc.py`).
 
 ## Values that the log leaves out
 

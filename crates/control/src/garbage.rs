@@ -8,12 +8,19 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::{Commit, Epoch, Generation, ObjectName, Upload};
+use seamline_core::{Commit, Epoch, Extent, Generation, ObjectName, Upload};
 use serde::{Deserialize, Serialize};
 
 /// The objects that the workers of a commit still want, as each has said. Only the collector looks into them.
 #[derive(Debug)]
 pub struct Holdings(pub(crate) Vec<Upload>);
+
+impl Holdings {
+    /// See [`Upload::chapters`].
+    pub fn chapters(&self) -> BTreeSet<Extent> {
+        self.0.iter().flat_map(|upload| &upload.chapters).copied().collect()
+    }
+}
 
 /// The newest objects that a commit can name. It follows from the commit's record, so any leader can judge by it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,7 +69,7 @@ impl Reads {
 pub struct Garbage(BTreeMap<ObjectName, Epoch>);
 
 impl Garbage {
-    /// Condemns those of `objects` that are of no use from `commit` on.
+    /// Condemns those of `objects` that are of no use from `commit` on. Those of its chapters must have been left out.
     pub fn condemn(&mut self, commit: &Commit, holdings: &Holdings, objects: Vec<ObjectName>) {
         let named =
             holdings.0.iter().map(|upload| &upload.manifest).chain(&commit.catalog).map(|extent| &extent.object);
@@ -94,7 +101,7 @@ impl Garbage {
 mod tests {
     use std::time::SystemTime;
 
-    use seamline_core::{Extent, Ownership};
+    use seamline_core::Ownership;
 
     use super::*;
 
@@ -124,8 +131,13 @@ mod tests {
     #[test]
     fn only_what_is_accounted_for_and_unwanted_goes_and_not_before_reads_have_moved_on() {
         let extent = |name| Extent { object: names(name)[0], offset: 0, len: 0, checksum: 0 };
-        let upload =
-            Upload { manifest: extent("2-0-4"), failing: vec![], held: names("1-1-0 2-0-1"), next_sequence: 5 };
+        let upload = Upload {
+            manifest: extent("2-0-4"),
+            failing: vec![],
+            held: names("1-1-0 2-0-1"),
+            chapters: vec![],
+            next_sequence: 5,
+        };
         let commit = Commit {
             generation: Generation(2),
             epoch: Epoch(30),

@@ -77,8 +77,10 @@ pub struct Upload {
     pub manifest: Extent,
     /// The views for which the worker holds rows that may be errors.
     pub failing: Vec<RelationId>,
-    /// Every object that the manifest names, or that the worker is still using or writing.
+    /// Every object that the manifest names, or that the worker is still using or writing; but for those of `chapters`.
     pub held: Vec<ObjectName>,
+    /// The older parts of what it keeps for subscribers. Each lists objects, that would be too many to name here.
+    pub chapters: Vec<Extent>,
     /// The worker's objects from this sequence number on are newer than `held`.
     pub next_sequence: u64,
 }

@@ -176,10 +176,9 @@ impl PageRead {
     }
 
     pub async fn run(self, host: &Host) -> Result<Selected> {
-        let manifest = host.store.manifest(self.manifest).await?;
         let trace = match self.between {
-            Some((after, through)) => manifest.changes(self.arrangement, after, through),
-            None => manifest.traces.get(&self.arrangement).cloned(),
+            Some(commits) => host.store.changes(self.manifest, self.arrangement, commits).await?,
+            None => host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).cloned(),
         };
         let Some(trace) = trace else {
             return Ok(Selected { rows: None, next: None });
@@ -208,10 +207,7 @@ pub(crate) struct HistoryRead {
 
 impl HistoryRead {
     pub async fn run(self, host: &Host) -> Result<Option<History>> {
-        Ok(host.store.manifest(self.manifest).await?.histories.get(&self.arrangement).map(|history| {
-            let later = history.commits.range(self.since.next()..).map(|(&epoch, &milestone)| (epoch, milestone));
-            History { floor: history.floor, commits: later.collect() }
-        }))
+        host.store.history(self.manifest, self.arrangement, self.since).await
     }
 }
 

@@ -43,6 +43,7 @@ impl Shape {
             object_bytes: dice::pick(&[3_000, 100_000]),
             flush_bytes: dice::pick(&[1_000, 1 << 20]),
             small_merge_rows: 30,
+            ..Sizes::default()
         };
         let (step_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
         let (sort_rows, search_rows) = (batch_rows, batch_rows as u64);

@@ -119,10 +119,14 @@ impl Bucket {
 
     /// Stores one value as an object of its own.
     pub async fn put_document(&self, object: ObjectName, document: &impl Serialize) -> Result<Extent> {
+        let (extent, bytes) = Self::document(object, document);
+        self.put(object, bytes).await.map(|()| extent)
+    }
+
+    /// What [`Self::put_document`] would return, and store.
+    pub(crate) fn document(object: ObjectName, document: &impl Serialize) -> (Extent, Bytes) {
         let bytes = postcard::to_extend(document, FORMAT.to_vec()).expect("writing to memory");
-        let extent = Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) };
-        self.put(object, bytes.into()).await?;
-        Ok(extent)
+        (Extent { object, offset: 0, len: bytes.len() as u64, checksum: crc32fast::hash(&bytes) }, bytes.into())
     }
 
     /// Reads what [`Self::put_document`] stored.

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use object_store::memory::InMemory;
 use rand::prelude::*;
-use seamline_core::{Changes, Epoch, Generation, RelationId, Result, SqlState, Upload};
-use seamline_store::{ArrangementId, Block, Bucket, Cut, Key, Layout, Sizes, Sorted, State, Store, Trace};
+use seamline_core::{Changes, Epoch, Generation, Partition, RelationId, Result, SqlState, Upload};
+use seamline_store::{
+    ArrangementId, Block, Bucket, Cut, Key, Layout, Manifest, Milestone, Sizes, Sorted, State, Store, Trace,
+};
 use tokio::runtime::Handle;
 
 const ID: ArrangementId = ArrangementId { relation: RelationId(2), index: 0 };
@@ -24,8 +26,13 @@ fn layout() -> Layout {
 }
 
 fn state_in(store: &Store) -> State {
-    let sizes = Sizes { block_bytes: 500, object_bytes: 5_000, flush_bytes: 5_000, small_merge_rows: 500 };
-    let mut state = State::new(store.clone(), (Generation(1), 0), sizes, &Handle::current(), &Handle::current());
+    worker_in(store, Generation(1), 0)
+}
+
+fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
+    let sizes =
+        Sizes { block_bytes: 500, object_bytes: 5_000, flush_bytes: 5_000, small_merge_rows: 500, chapter_commits: 3 };
+    let mut state = State::new(store.clone(), (generation, worker), sizes, &Handle::current(), &Handle::current());
     state.create(ID, Arc::new(layout()));
     state
 }
@@ -261,4 +268,62 @@ async fn a_manifest_repeats_nothing_of_the_many_arrangements_that_have_not_chang
     assert_eq!(committed(&elsewhere, &later).await.unwrap(), Model::from([((1, 1), 1), ((2, 2), 1)]));
     let manifest = elsewhere.manifest(later.manifest).await.unwrap();
     assert!(manifest.traces.keys().copied().eq([ID].into_iter().chain(others.skip(1))));
+}
+
+/// Partitions move at random, some flows trail, and a commit is kept for 60 of the 200.
+#[tokio::test]
+async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapters() {
+    let (store, rng) =
+        (Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap(), &mut StdRng::seed_from_u64(0));
+    let (mut before, mut added) = (Vec::<(BTreeSet<Partition>, Upload)>::new(), BTreeMap::<Epoch, Model>::new());
+    for generation in 0..10 {
+        let mut shares = vec![BTreeSet::new(); 3];
+        (0..PARTITIONS as Partition).for_each(|partition| _ = shares.choose_mut(rng).unwrap().insert(partition));
+        let mut after = Vec::new();
+        for (worker, own) in shares.into_iter().filter(|own| !own.is_empty()).enumerate() {
+            let (mut state, mut upload) = (worker_in(&store, Generation(generation), worker), None);
+            for (had, upload) in before.iter().filter(|(had, _)| !had.is_disjoint(&own)) {
+                state.adopt(&store.manifest(upload.manifest).await.unwrap(), &(had & &own), had);
+            }
+            let (start, trail) = (generation * 20, rng.random_range(0..8));
+            state.keep_backlogs(&[(ID, Epoch(start))].into());
+            for epoch in (start + 1..=start + 20).map(Epoch) {
+                let rows = sorted(&[((rng.random_range(0..50), epoch.0 as i64), 1)]);
+                if epoch > Epoch(1) && own.contains(&rows.partitions()[0]) {
+                    add(added.entry(epoch).or_default(), rows.changes());
+                    state.append(ID, epoch, Block::pack(&rows));
+                }
+                let at = SystemTime::UNIX_EPOCH + Duration::from_secs(epoch.0);
+                let kept = (Milestone { at, is_doubtful: false }, Duration::from_secs(60));
+                state.keep_histories(epoch, &[(ID, kept)].into());
+                let seen = Epoch(epoch.0.saturating_sub(trail).max(start));
+                state.keep_backlogs(&[(ID, seen)].into());
+                upload = Some(checkpoint(&mut state).await);
+                let unseen = scan(&store, &state.changes_since(ID, seen), 100).await.unwrap();
+                let is_own = |row: &(i64, i64)| own.contains(&sorted(&[(*row, 1)]).partitions()[0]);
+                let due = added.range(seen.next()..).flat_map(|(_, rows)| rows.keys()).filter(|row| is_own(row));
+                assert_eq!(BTreeSet::from_iter(unseen.keys()), due.collect(), "a flow gets all it has yet to see");
+            }
+            after.push((own, upload.unwrap()));
+        }
+        before = after;
+    }
+
+    let (mut told, mut chapters) = (BTreeMap::<Epoch, Model>::new(), 0);
+    for (_, Upload { manifest, chapters: own, .. }) in before {
+        let history = store.history(manifest, ID, Epoch(139)).await.unwrap().unwrap();
+        assert!((100..140).contains(&history.floor.0), "{}", history.floor);
+        for &epoch in history.commits.keys() {
+            let trace = store.changes(manifest, ID, (Epoch(epoch.0 - 1), epoch)).await.unwrap();
+            for (row, weight) in scan(&store, &trace.unwrap(), 100).await.unwrap() {
+                *told.entry(epoch).or_default().entry(row).or_default() += weight;
+            }
+        }
+        for chapter in own {
+            assert!(Manifest::objects_of_chapter(store.bucket(), chapter).await.unwrap().len() > 1);
+            chapters += 1;
+        }
+    }
+    assert_eq!(told, added.split_off(&Epoch(140)));
+    assert!(chapters > 10);
 }

@@ -310,7 +310,13 @@ impl Story {
             let mut report = EpochReport { builds: builds.collect(), threads: 2, ..EpochReport::default() };
             (self.symptoms)(barrier, &mut report);
             news.push((link, Progress::Ran(barrier.epoch, report)));
-            let upload = Upload { manifest: NOWHERE, failing: Vec::new(), held: Vec::new(), next_sequence: 0 };
+            let upload = Upload {
+                manifest: NOWHERE,
+                failing: Vec::new(),
+                held: Vec::new(),
+                chapters: Vec::new(),
+                next_sequence: 0,
+            };
             news.extend(barrier.commit.then_some((link, Progress::Uploaded(upload))));
         }
         news.into_iter().map(|(link, news)| Event::Heard(link, ToLeader::Progress(self.generation, news))).collect()

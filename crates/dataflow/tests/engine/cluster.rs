@@ -69,6 +69,7 @@ impl Cluster {
             object_bytes: pick(&[2_000, 100_000]),
             flush_bytes: pick(&[1_000, 1 << 20]) as u64,
             small_merge_rows: 50,
+            ..Sizes::default()
         };
         let tuning = Tuning {
             sizes,

@@ -1,12 +1,15 @@
 //! The shell around [`Garbage`]: it lists the bucket after commits, and deletes as reads move on.
 
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_control::{Garbage, Holdings, Reads};
-use seamline_core::{Commit, Result};
+use seamline_core::{Commit, Extent, ObjectName, Result};
+use seamline_store::Manifest;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -24,14 +27,15 @@ impl Coordinator {
         mut published: watch::Receiver<Option<Arc<Published>>>,
         reads: watch::Receiver<Reads>,
     ) -> Infallible {
-        let (mut garbage, mut next_listing) = (Garbage::default(), Instant::now());
+        let (mut garbage, mut chapters, mut next_listing) = (Garbage::default(), BTreeMap::new(), Instant::now());
         loop {
             sleep(PAUSE).await;
             let round = async {
                 let started = Instant::now();
                 if started >= next_listing && published.has_changed().unwrap_or(false) {
                     let latest = published.borrow_and_update().clone().expect("a commit has been published");
-                    garbage.condemn(&latest.0, &latest.1, self.bucket.list().await?);
+                    let objects = self.objects_outside(latest.1.chapters(), &mut chapters).await?;
+                    garbage.condemn(&latest.0, &latest.1, objects);
                     // However large the bucket, listing it takes a fraction of the time.
                     next_listing = started + started.elapsed().min(10 * PAUSE) * 5;
                 }
@@ -42,6 +46,22 @@ impl Coordinator {
                 tracing::warn!("garbage will be collected later: {error}");
             }
         }
+    }
+
+    /// Lists the bucket, but for what these chapters need. Each is read only once, into `known`.
+    async fn objects_outside(
+        &self,
+        chapters: BTreeSet<Extent>,
+        known: &mut BTreeMap<Extent, Vec<ObjectName>>,
+    ) -> Result<Vec<ObjectName>> {
+        known.retain(|chapter, _| chapters.contains(chapter));
+        for chapter in chapters {
+            if let Entry::Vacant(unread) = known.entry(chapter) {
+                unread.insert(Manifest::objects_of_chapter(&self.bucket, chapter).await?);
+            }
+        }
+        let needed = BTreeSet::from_iter(known.values().flatten());
+        Ok(self.bucket.list().await?.into_iter().filter(|object| !needed.contains(object)).collect())
     }
 
     /// Whatever this fails to delete is condemned again after the next listing.

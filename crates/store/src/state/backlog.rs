@@ -52,6 +52,11 @@ impl Backlog {
         self.epochs = self.epochs.split_off(&epoch.next());
     }
 
+    /// Takes out `epoch` and all before it.
+    pub fn take_through(&mut self, epoch: Epoch) -> Vec<(Epoch, Trace)> {
+        self.epochs.extract_if(..=epoch, |_, _| true).map(|(epoch, slot)| (epoch, slot.lock().clone())).collect()
+    }
+
     pub fn since(&self, epoch: Epoch) -> Trace {
         let runs = self.epochs.range(epoch.next()..).flat_map(|(_, slot)| slot.lock().runs.clone());
         Trace { layout: self.layout.clone(), runs: runs.collect() }

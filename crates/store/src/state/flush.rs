@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use seamline_core::{RelationId, Result, Upload};
+use futures::future::try_join_all;
+use seamline_core::{ObjectName, RelationId, Result, Upload};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -17,7 +18,7 @@ use super::writer::Errand;
 use super::{Arrangement, Shared};
 use crate::trace::manifest::Scribe;
 use crate::trace::run::Run;
-use crate::{ArrangementId, History, Manifest};
+use crate::{ArrangementId, History, Manifest, persevere};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
@@ -30,6 +31,8 @@ pub(super) struct Checkpoint {
     pub arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
     pub backlogs: BTreeMap<ArrangementId, Backlog>,
     pub histories: BTreeMap<ArrangementId, History>,
+    /// The new ones among their chapters.
+    pub chapters: Vec<(ObjectName, Bytes)>,
     pub scans: Bytes,
     pub failing: Vec<RelationId>,
     pub done: oneshot::Sender<Upload>,
@@ -95,21 +98,25 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
 }
 
 async fn write_manifest(shared: &Shared, scribe: &mut Scribe, checkpoint: Checkpoint) -> Result<()> {
-    let Checkpoint { arrangements, backlogs, histories, scans, failing, done } = checkpoint;
+    let Checkpoint { arrangements, backlogs, histories, chapters, scans, failing, done } = checkpoint;
+    let store = &shared.objects.store;
+    try_join_all(chapters.iter().map(|(name, bytes)| persevere(|| store.bucket().put(*name, bytes.clone())))).await?;
+    let chapters = histories.values().flat_map(|history| &history.chapters).map(|it| it.manifest).collect();
+
     let traces =
         arrangements.iter().map(|(id, arrangement)| (*id, arrangement.trace(arrangement.runs.lock().stored.clone())));
     let traces = traces.filter(|(_, trace)| !trace.is_blank()).collect();
     let backlogs = backlogs.iter().map(|(id, it)| (*id, it.traces())).collect();
     let manifest = Manifest { traces, backlogs, histories, scans, base: None };
 
-    let store = &shared.objects.store;
     let extent = scribe.write(&manifest, store.bucket(), || shared.objects.next_name()).await?;
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (mut held, next_sequence) = shared.objects.held();
     held.insert(extent.object);
     shared.objects.is_committing.send_replace(false);
     store.keep_own(extent, manifest);
-    let _ = done.send(Upload { manifest: extent, failing, held: held.iter().copied().collect(), next_sequence });
+    let _ =
+        done.send(Upload { manifest: extent, failing, held: held.iter().copied().collect(), chapters, next_sequence });
     store.cache.sweep(&held);
     Ok(())
 }

@@ -19,7 +19,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use seamline_core::{Epoch, Error, Generation, Partition, RelationId, Result, SqlState, Upload, WorkerIndex};
+use seamline_core::{
+    Epoch, Error, Generation, ObjectName, Partition, RelationId, Result, SqlState, Upload, WorkerIndex,
+};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -29,7 +31,7 @@ use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 use self::writer::Objects;
 use crate::trace::run::Run;
-use crate::{ArrangementId, Block, History, Layout, Manifest, Milestone, Store, Trace, joined};
+use crate::{ArrangementId, Block, Chapter, History, Layout, Manifest, Milestone, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
@@ -42,11 +44,19 @@ pub struct Sizes {
     pub flush_bytes: u64,
     /// Merges of fewer rows have a lane of their own, so that they never wait for a large one.
     pub small_merge_rows: u64,
+    /// The commits in a [`Chapter`].
+    pub chapter_commits: usize,
 }
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { block_bytes: 2 << 20, object_bytes: 16 << 20, flush_bytes: 32 << 20, small_merge_rows: 1 << 19 }
+        Self {
+            block_bytes: 2 << 20,
+            object_bytes: 16 << 20,
+            flush_bytes: 32 << 20,
+            small_merge_rows: 1 << 19,
+            chapter_commits: 256,
+        }
     }
 }
 
@@ -58,6 +68,8 @@ pub struct State {
     shared: Arc<Shared>,
     backlogs: BTreeMap<ArrangementId, Backlog>,
     histories: BTreeMap<ArrangementId, History>,
+    /// The epochs after which flows have yet to see the backlogs.
+    seen: BTreeMap<ArrangementId, Epoch>,
     /// Its length is bounded by the push-back on [`State::unflushed_bytes`].
     flushes: mpsc::UnboundedSender<Flush>,
     fresh_bytes: u64,
@@ -139,6 +151,7 @@ impl State {
             shared,
             backlogs: BTreeMap::new(),
             histories: BTreeMap::new(),
+            seen: BTreeMap::new(),
             flushes,
             fresh_bytes: 0,
             fresh_epochs: 0,
@@ -166,7 +179,7 @@ impl State {
             arrangement.runs.lock().stored.extend(runs(trace));
         }
         for (&id, history) in &manifest.histories {
-            self.histories.entry(id).or_default().join(history);
+            self.histories.entry(id).or_default().join(history, kept.first() == had.first());
         }
         for (&id, epochs) in &manifest.backlogs {
             for (epoch, trace) in epochs {
@@ -239,6 +252,7 @@ impl State {
 
     /// From now on, keeps the changes of these arrangements apart, each after its epoch; and else only the histories'.
     pub fn keep_backlogs(&mut self, after: &BTreeMap<ArrangementId, Epoch>) {
+        self.seen.clone_from(after);
         let mut after = after.clone();
         for (&id, history) in &self.histories {
             let lowest = after.entry(id).or_insert(history.floor);
@@ -314,8 +328,9 @@ impl State {
         let (done, upload) = oneshot::channel();
         let arrangements = self.shared.arrangements.lock().clone();
         self.shared.objects.is_committing.send_replace(true);
+        let chapters = self.close_chapters();
         let (backlogs, histories) = (self.backlogs.clone(), self.histories.clone());
-        self.flush(Some(Checkpoint { arrangements, backlogs, histories, scans, failing, done }));
+        self.flush(Some(Checkpoint { arrangements, backlogs, histories, chapters, scans, failing, done }));
         upload.map(|upload| upload.map_err(|_| SqlState::UNAVAILABLE.error("the upload was abandoned"))).boxed()
     }
 
@@ -328,6 +343,26 @@ impl State {
     pub async fn failure(&mut self) -> Error {
         let failure = self.tasks.join_next().await.and_then(|task| joined(task).err());
         failure.unwrap_or_else(|| SqlState::UNAVAILABLE.error("the worker is stopping"))
+    }
+
+    /// Moves the oldest commits of each long history to a chapter, unless a flow has yet to see them. None of them is the
+    /// commit that is under way, so their changes are stored.
+    fn close_chapters(&mut self) -> Vec<(ObjectName, Bytes)> {
+        let (objects, mut closed) = (&self.shared.objects, Vec::new());
+        for (&id, history) in &mut self.histories {
+            let size = objects.sizes.chapter_commits;
+            if history.commits.len() > size
+                && let Some((&first, _)) = history.commits.first_key_value()
+                && let Some((&last, &Milestone { at, .. })) = history.commits.iter().nth(size - 1)
+                && self.seen.get(&id).is_none_or(|&seen| seen >= last)
+            {
+                let backlog = self.backlogs.get_mut(&id).expect("a history has one").take_through(last);
+                let (manifest, bytes) = Manifest::chapter(*objects.next_name(), id, history.split(last), backlog);
+                history.chapters.push(Chapter { manifest, first, last, at });
+                closed.push((manifest.object, bytes));
+            }
+        }
+        closed
     }
 
     fn flush(&mut self, checkpoint: Option<Checkpoint>) {

@@ -4,14 +4,15 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use seamline_core::{Extent, Result, SqlState};
+use seamline_core::{Epoch, Extent, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::storage::cache::Cache;
 use crate::storage::fetcher::Fetcher;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE, Place};
-use crate::{Block, Bucket, Manifest};
+use crate::{ArrangementId, Block, Bucket, History, Manifest, Trace};
 
 /// Enough for the commit in flight, the latest, and reads that began just before that.
 const OWN_MANIFESTS_KEPT: usize = 3;
@@ -81,6 +82,38 @@ impl Store {
             fetched[0].1.clone()
         };
         cell.get_or_try_init(|| async { Manifest::read(&self.bucket, extent).await.map(Arc::new) }).await.cloned()
+    }
+
+    /// An arrangement's history in a manifest, with all its commits that are later than `since`, and no chapters.
+    pub async fn history(&self, manifest: Extent, id: ArrangementId, since: Epoch) -> Result<Option<History>> {
+        let manifest = self.manifest(manifest).await?;
+        let Some(history) = manifest.histories.get(&id) else { return Ok(None) };
+        let mut whole = History { floor: history.floor, ..History::default() };
+        whole.add_commits(history, since);
+        let wanted = Vec::from_iter(history.chapters_within(since, Epoch(u64::MAX)).map(|it| it.manifest));
+        // Past the cache, which so many would only empty.
+        let read = |chapter| Manifest::read(&self.bucket, chapter);
+        let mut chapters = stream::iter(wanted).map(read).buffered(FETCHES_AT_ONCE);
+        while let Some(chapter) = chapters.try_next().await? {
+            chapter.histories.values().for_each(|part| whole.add_commits(part, since));
+        }
+        Ok(Some(whole))
+    }
+
+    /// What the commits in that history did, that are later than `after` and through `through`; if anything.
+    pub async fn changes(
+        &self,
+        manifest: Extent,
+        id: ArrangementId,
+        (after, through): (Epoch, Epoch),
+    ) -> Result<Option<Trace>> {
+        let manifest = self.manifest(manifest).await?;
+        let Some(history) = manifest.histories.get(&id) else { return Ok(None) };
+        let mut parts = Vec::from_iter(manifest.changes(id, after, through));
+        for chapter in Vec::from_iter(history.chapters_within(after, through)) {
+            parts.extend(self.manifest(chapter.manifest).await?.changes(id, after, through));
+        }
+        Ok(parts.into_iter().reduce(|all, part| Trace { runs: [all.runs, part.runs].concat(), ..all }))
     }
 
     /// Keeps a manifest that this worker has just written, as reads of its partitions will come here.

@@ -2,23 +2,36 @@
 //!
 //! The backlog has every change after `floor`, and each of them belongs to the first listed commit that is no earlier.
 //! Commits that changed nothing here are left out, so an arrangement at rest costs nothing, and never loses its history.
+//!
+//! Each manifest spells all that out, and commits can come by the hundred a second. So the oldest are moved, with their
+//! changes, to a [`Chapter`], which is written once. A change is in the backlog or in one chapter, and never in both.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use seamline_core::Epoch;
+use seamline_core::{Epoch, Extent};
 use serde::{Deserialize, Serialize};
-
-/// Each manifest spells out the whole backlog, so it must have a bound however quickly commits come.
-const MOST_COMMITS: usize = 4096;
 
 /// What one worker can tell of an arrangement's past.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     /// The commit that it starts from.
     pub floor: Epoch,
-    /// The later ones that changed this worker's part, or that are doubtful.
+    /// The later ones that changed this worker's part, or that are doubtful; but for those in chapters.
     pub commits: BTreeMap<Epoch, Milestone>,
+    /// They are only ever read whole, so they aren't split when partitions move: one of the new owners takes each.
+    pub chapters: Vec<Chapter>,
+}
+
+/// Some commits of one worker's history, stored as a manifest that has only those and their backlog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chapter {
+    /// Where that is.
+    pub manifest: Extent,
+    pub(crate) first: Epoch,
+    pub(crate) last: Epoch,
+    /// When the last one's barrier was sent.
+    pub(crate) at: SystemTime,
 }
 
 /// A commit in a [`History`].
@@ -36,22 +49,42 @@ impl History {
         self.commits.range(..=epoch).next_back().map_or(self.floor, |(&last, _)| last)
     }
 
-    /// Adds that of other partitions.
-    pub(crate) fn join(&mut self, other: &Self) {
-        for (&epoch, &milestone) in &other.commits {
-            self.commits.entry(epoch).or_insert(milestone).is_doubtful |= milestone.is_doubtful;
-        }
-        self.floor = self.floor.max(other.floor);
-        self.commits = self.commits.split_off(&self.floor.next());
+    /// Those that have commits later than `after` and through `through`.
+    pub(crate) fn chapters_within(&self, after: Epoch, through: Epoch) -> impl Iterator<Item = &Chapter> {
+        self.chapters.iter().filter(move |chapter| after < chapter.last && chapter.first <= through)
     }
 
-    pub(crate) fn trim(&mut self, now: SystemTime, span: Duration) {
-        while let Some((&epoch, oldest)) = self.commits.first_key_value()
-            && (oldest.at + span < now || self.commits.len() > MOST_COMMITS)
-        {
-            self.commits.remove(&epoch);
-            self.floor = epoch;
+    /// Adds the commits of another, that are later than `after`.
+    pub(crate) fn add_commits(&mut self, other: &Self, after: Epoch) {
+        for (&epoch, &milestone) in other.commits.range(after.next()..) {
+            self.commits.entry(epoch).or_insert(milestone).is_doubtful |= milestone.is_doubtful;
         }
+    }
+
+    /// Adds that of other partitions, and its chapters if this is their `heir`.
+    pub(crate) fn join(&mut self, other: &Self, is_heir: bool) {
+        self.add_commits(other, other.floor);
+        self.chapters.extend(other.chapters.iter().filter(|_| is_heir).cloned());
+        self.raise_floor(other.floor);
+    }
+
+    /// Forgets what is older than `span`. A chapter stays until all of it is.
+    pub(crate) fn trim(&mut self, now: SystemTime, span: Duration) {
+        let commits = self.commits.iter().take_while(|(_, it)| it.at + span < now).map(|(&epoch, _)| epoch);
+        let chapters = self.chapters.iter().filter(|it| it.at + span < now).map(|it| it.last);
+        self.raise_floor(commits.chain(chapters).max().unwrap_or_default());
+    }
+
+    fn raise_floor(&mut self, floor: Epoch) {
+        self.floor = self.floor.max(floor);
+        self.commits = self.commits.split_off(&self.floor.next());
+        self.chapters.retain(|chapter| chapter.last > self.floor);
+    }
+
+    /// Takes out the commits through `last`, as a history of their own.
+    pub(crate) fn split(&mut self, last: Epoch) -> Self {
+        let later = self.commits.split_off(&last.next());
+        Self { floor: self.floor, commits: std::mem::replace(&mut self.commits, later), chapters: Vec::new() }
     }
 }
 
@@ -65,22 +98,22 @@ mod tests {
 
     fn history(floor: u64, commits: impl IntoIterator<Item = u64>, is_doubtful: bool) -> History {
         let commits = commits.into_iter().map(|epoch| (Epoch(epoch), Milestone { at: at(epoch), is_doubtful }));
-        History { floor: Epoch(floor), commits: commits.collect() }
+        History { floor: Epoch(floor), commits: commits.collect(), chapters: Vec::new() }
     }
 
     #[test]
     fn a_new_owner_knows_only_what_all_the_old_ones_did_and_has_the_doubts_of_each() {
         let mut joined = history(10, [20, 30, 50], false);
-        joined.join(&history(20, [30, 40], true));
+        joined.join(&history(20, [30, 40], true), true);
         let commits = Vec::from_iter(joined.commits.iter().map(|(epoch, it)| (epoch.0, it.is_doubtful)));
         assert_eq!((joined.floor, commits), (Epoch(20), vec![(30, true), (40, true), (50, false)]));
     }
 
     #[test]
-    fn the_floor_rises_past_commits_that_are_too_old_or_too_many() {
+    fn the_floor_rises_past_commits_that_are_too_old() {
         let mut kept = history(0, 1..=5000, false);
         kept.trim(at(5000), Duration::from_secs(9000));
-        assert_eq!(kept.floor, Epoch(5000 - MOST_COMMITS as u64));
+        assert_eq!(kept.floor, Epoch(0));
         kept.trim(at(5000), Duration::from_secs(10));
         assert_eq!((kept.floor, kept.commits.len()), (Epoch(4989), 11));
     }

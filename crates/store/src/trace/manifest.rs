@@ -119,8 +119,26 @@ impl Scribe {
 }
 
 impl Manifest {
-    /// What the commits later than `after` and through `through` did to an arrangement with a history, if anything.
-    pub fn changes(&self, id: ArrangementId, after: Epoch, through: Epoch) -> Option<Trace> {
+    /// That of a [`Chapter`](crate::Chapter), as it is to be stored. Its runs must be stored already.
+    pub(crate) fn chapter(
+        name: ObjectName,
+        id: ArrangementId,
+        history: History,
+        backlog: Vec<(Epoch, Trace)>,
+    ) -> (Extent, Bytes) {
+        let (backlogs, histories) = ([(id, backlog)].into(), [(id, history)].into());
+        let short = Self { traces: BTreeMap::new(), backlogs, histories, scans: Bytes::new(), base: None };
+        Bucket::document(name, &Abridged { short, long: Vec::new(), base: None })
+    }
+
+    /// The objects that a stored chapter needs, its own among them.
+    pub async fn objects_of_chapter(bucket: &Bucket, chapter: Extent) -> Result<Vec<ObjectName>> {
+        let Self { backlogs, .. } = Self::read(bucket, chapter).await?;
+        Ok(backlogs.values().flatten().flat_map(|(_, trace)| trace.objects()).chain([chapter.object]).collect())
+    }
+
+    /// What the commits later than `after` and through `through` did to an arrangement with a history, chapters aside.
+    pub(crate) fn changes(&self, id: ArrangementId, after: Epoch, through: Epoch) -> Option<Trace> {
         let (after, backlog) = (self.histories.get(&id)?.last_through(after), self.backlogs.get(&id)?);
         let [first, end] = [after, through].map(|bound| backlog.partition_point(|(epoch, _)| *epoch <= bound));
         let runs = backlog.get(first..end)?.iter().flat_map(|(_, trace)| trace.runs.clone());
