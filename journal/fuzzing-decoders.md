@@ -30,4 +30,4 @@ A manifest that pointed to a run that its listing lacks was also a panic; that o
 
 **Not covered.** A peer's message is decoded, but not acted on, and the strings in a peer's block are not checked: peers are trusted.
 Nor are a mutated manifest's runs read. `login` never gets as far as the proof, as it can't know the nonce. TLS and HTTP/2 are
-left to their libraries, and the sources' decoders have no target.
+left to their libraries, and so is Kafka's protocol. The sources' own decoders are [fuzzed apart](sources.md#can-the-checks-fail).

@@ -134,6 +134,18 @@ def test_the_console_shows_a_backfill_from_start_to_end(cluster, page):
     assert all(any(url.startswith(node.http) for node in cluster.nodes) for url in asked)
 
 
+def test_a_source_that_is_down_shows_everywhere_until_it_is_dropped(cluster, page):
+    cluster.sql("CREATE TABLE feed (n int) WITH (connector = 'kafka', brokers = '127.0.0.1:1', topic = 't')")
+    page.goto(cluster.workers[0].http)
+    expect(page.locator("#health")).to_contain_text("feed: ")
+    expect(page.locator("#graph g.warn title")).to_have_text("feed: table, down")
+    status = subprocess.check_output([BINARY, "status", "--dir", cluster.folder], text=True)
+    assert ["feed", "kafka", "down"] in [line.split()[:3] for line in status.splitlines()]
+    assert metrics(cluster.workers[0])[("seamline_sources_down",)] == 1
+    cluster.sql("DROP TABLE feed")
+    assert metrics(cluster.workers[0])[("seamline_sources_down",)] == 0
+
+
 def test_the_console_stays_small_with_900_views(launch, page):
     cluster = launch(workers=1, partitions=4)
     cluster.sql(*(f"CREATE TABLE t{n} (id int)" for n in range(3)))

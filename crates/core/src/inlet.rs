@@ -39,8 +39,8 @@ pub trait Inlet: Send + Sync {
     /// If the call is dropped, the batch has none.
     async fn admit(&self, batch: Batch) -> Result<Acknowledgement>;
 
-    /// Lets epochs pass, but none commit, until the future that this returns is awaited. So a commit has all that is
-    /// admitted in between, or none of it. Dropping that future, or this call, ends the generation.
+    /// After one more commit, lets epochs pass but none commit, until the future that this returns is awaited. So a commit
+    /// has all that is admitted in between, or none of it. Dropping that future, or this call, may end the generation.
     async fn hold_commits(&self) -> Result<BoxFuture<'static, Result<()>>>;
 
     /// Asks for an early commit of what has been admitted, as a waiting statement does.

@@ -43,6 +43,7 @@ pub(super) async fn scrape(State(site): State<Arc<Site>>, login: Login) -> Resul
     if let Some(snapshot) = snapshot {
         metrics.gauge("seamline_committed_epoch", "The latest commit", snapshot.epoch().0 as f64);
         metrics.of_costs(snapshot.catalog(), &costs);
+        status.iter().for_each(|status| metrics.of_sources(snapshot.catalog(), status));
     }
     if let Some(status) = status {
         metrics.of_cluster(&status);
@@ -76,13 +77,12 @@ impl Metrics {
         );
     }
 
-    fn of_cluster(&mut self, Status { nodes, commits, sources_down, .. }: &Status) {
+    fn of_cluster(&mut self, Status { nodes, commits, .. }: &Status) {
         let nodes = nodes.iter().map(|node| {
             let labels = vec![label("node", &node.name), label("role", &node.role), label("state", &node.state)];
             (labels, node.partitions as f64)
         });
         self.gauges("seamline_node_partitions", "Each node that the leader hears, and what it owns", nodes);
-        self.gauge("seamline_sources_down", "Tables whose source can't be reached", sources_down.len() as f64);
         let Some(last) = commits.last() else { return };
         let seconds = |from: SystemTime, to: SystemTime| to.duration_since(from).unwrap_or_default().as_secs_f64();
         self.gauge(
@@ -99,6 +99,16 @@ impl Metrics {
         let changes: u64 = commits[first + 1..].iter().map(|commit| commit.row_count).sum();
         let rate = changes as f64 / seconds(commits[first].barrier_at, last.barrier_at).max(f64::MIN_POSITIVE);
         self.gauge("seamline_changes_per_second", "Changes to tables that were committed lately", rate);
+    }
+
+    fn of_sources(&mut self, catalog: &Catalog, Status { sources_down, .. }: &Status) {
+        let sources = catalog.iter().filter(|(_, table)| table.source.is_some());
+        let down = sources.filter(|(id, table)| sources_down.contains_key(id) || table.failure().is_some());
+        self.gauge(
+            "seamline_sources_down",
+            "Tables whose source can't be reached, or has stopped",
+            down.count() as f64,
+        );
     }
 
     /// An index counts as a view. Those without a name may be described alike, and then add up.

@@ -87,6 +87,8 @@ impl Inlet for Seated {
     }
 
     async fn hold_commits(&self) -> Result<BoxFuture<'static, Result<()>>> {
+        // What is read during the pause should be as fresh as it can be.
+        self.command(Command::Flush).await?;
         let (this, unfinished) = (self.clone(), Unfinished(Some(self.seat.clone())));
         self.hold(true).await?;
         Ok(async move {

@@ -50,6 +50,7 @@ export async function overview() {
     if (upstream !== null) relations.get(name).upstream.push(upstream);
   }
   for (const view of views) Object.assign(relations.get(view.name) ?? {}, { state: view.state });
+  for (const source of sources) Object.assign(relations.get(source.table_name) ?? {}, { state: source.state });
 
   const backfills = views.filter((view) => view.state === "backfilling").slice(0, MOST_BACKFILLS);
   const names = backfills.map((view) => `'${view.name.replaceAll("'", "''")}'`);
