@@ -55,7 +55,10 @@ way to stage that work and reveal it at once. None was built.
 | Commit the parts, and refuse reads of the table and its views meanwhile. | Reads fail that now only lag. After a crash, half a transaction is durable, and they fail until upstream is back. |
 | Build second copies of the table and its views by backfill, and swap them in. | It is the one that keeps every promise, but it costs a backfill of all those views, for a transaction of 17 MiB too; and a swap ends subscriptions. |
 
-So the bound is upstream's to set, by the size of its transactions. What is checked is that nothing sees a part: not a read, a subscriber,
+One thing did help: a commit just before the pause, which until then came on top of up to 2.5 s since the last. Through six transactions of 1M rows,
+reads were at worst 1.3 to 2.7 s old without it, and 0.4 to 1.0 s with it (two workers of 2 threads, a dev build).
+
+Beyond that the bound is upstream's to set, by the size of its transactions. What is checked is that nothing sees a part: not a read, a subscriber,
 a `FLUSH`, another table's write, nor the commit that a leaving worker forces (`tests/test_cdc.py`).
 
 ## Values that the log leaves out

@@ -21,18 +21,24 @@ at which it held any that might not cancel. Those are merged into the next, so r
 
 **Renaming ends a history.** After two views swap names, `SINCE` would otherwise apply the changes of one to a copy of the other.
 
-**What it costs.** Each manifest spells out the whole history. The worst case is single-row `INSERT`s, each with a commit of its own
-(3 workers, a dev build, a folder in memory, a busy machine; one run, the median of the last 200):
+**Chapters.** At first each manifest spelt out the whole history, so that had a bound of 4,096 commits, whatever the retention said. Single-row
+`INSERT`s, each with a commit of its own, reach that in a quarter of a minute. Now the oldest 256 commits move to a *chapter*, written once.
 
-| commits retained | one `INSERT` | a commit's manifests |
-| --- | --- | --- |
-| no subscriber | 2.7 ms | 0.3 kB |
-| 1,000 | 6.6 ms | 87 kB |
-| 2,000 | 4.8 ms | 174 kB |
-| 4,000 | 7.5 ms | 347 kB |
+- Slowing early commits to fit the bound would have let a subscriber hold writers up. Merging old commits would lose epochs that one may resume from.
+- A chapter's objects are not held by its worker, whose every upload would then list them all. The collector reads each chapter once instead.
+- When partitions move, a chapter isn't split, as it is only read whole. One heir takes it, and no recovery has to fetch it.
 
-Hence the bound of 4,096 commits for each worker's part. Replaying those 4,000 took 0.6 s. Writing old parts of a history once, as long
-runs are, would lift the bound; it isn't done. Streams commit 240 times in the default ten minutes. Their cost was not measured.
+3 workers, a dev build, a folder in memory, a busy machine; one run of each, the median of the last 200 or so:
+
+| commits retained | one `INSERT`, before | a commit's manifests | with chapters | at most |
+| --- | --- | --- | --- | --- |
+| no subscriber | 2.7 ms | 0.3 kB | 2.5 ms | 0.3 kB |
+| 1,000 | 6.6 ms | 87 kB | 3.6 ms | 23 kB |
+| 4,000 | 7.5 ms | 347 kB | 2.7 ms | 23 kB |
+| 20,000 | not kept | | 2.3 ms | 26 kB |
+
+The price is a slower replay, 16 s for the 20,000 where 4,000 took 0.6 s; we believe because a chapter's changes leave the cache, and are
+fetched one commit after another. Streams commit 240 times in the default ten minutes, and so fill no chapter.
 
 A snapshot of 10M rows (790 MB as text) went to psql in 10 s, and took the serving worker from 200 to 205 MiB.
 
