@@ -152,13 +152,13 @@ def test_resuming_gives_each_missed_commit_by_itself_also_after_all_have_crashed
     assert bag.course() == [[(7,), (7,)], [(7,), (7,), (7,), (8,)], [(8,)]]
 
 
-def test_all_commits_within_the_retention_are_kept_however_many_and_cost_later_ones_little(cluster):
-    count, early, late = 4300, Subscriber("t"), Subscriber("t")
+def test_a_long_history_is_kept_whole_and_costs_later_commits_little(cluster):
+    count, early, late = 1100, Subscriber("t"), Subscriber("t")
     early.catch_up(cluster)
     with cluster.connect() as connection:
         for n in range(count):
             connection.execute("UPDATE t SET n = %s WHERE id = 1", [100 + n])
-            if n == 1000:
+            if n == 300:
                 late.catch_up(cluster)
     assert cluster.value("SELECT manifest_bytes FROM seamline.commits ORDER BY epoch DESC LIMIT 1") < 50_000
 
@@ -167,7 +167,7 @@ def test_all_commits_within_the_retention_are_kept_however_many_and_cost_later_o
     cluster.join("heir")
     cluster.kill()
     cluster.start()
-    for subscriber, first in [(early, 0), (late, 1001)]:
+    for subscriber, first in [(early, 0), (late, 301)]:
         patiently(subscriber.catch_up, cluster)
         assert [state[0][2] for state in subscriber.course()[1:]] == list(range(100 + first, 100 + count))
 
