@@ -25,7 +25,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub(crate) use self::fences::FENCE_EVERY;
 use self::fences::Fences;
-pub(crate) use self::paging::{Paged, may_fault};
+pub(crate) use self::paging::{Asked, Paged, Visit, may_fault};
 pub(crate) use self::unpack::{Pick, expect, unpack, unpack_sorted};
 use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, SMALL_DICTIONARY, StringPlanes};

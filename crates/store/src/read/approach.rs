@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use crate::block::FENCE_EVERY;
+use crate::block::{Asked, FENCE_EVERY};
 use crate::order::{Columns, gallop};
 use crate::read::probes::{Probes, Stretch};
 use crate::trace::run::Entry;
@@ -94,11 +94,12 @@ fn expect<'a, R>(layout: &Layout, parts: impl Iterator<Item = (&'a Block, R)> + 
 where
     R: Iterator<Item = Range<usize>> + Clone,
 {
+    let asked = &mut Asked::default();
     for (block, rows) in parts.clone() {
-        layout.key().iter().for_each(|by| block.expect(by.column, rows.clone()));
+        layout.key().iter().for_each(|by| block.expect(by.column, rows.clone(), asked));
     }
     for (block, rows) in parts {
-        layout.key().iter().for_each(|by| block.expect_strings(by.column, rows.clone()));
+        layout.key().iter().for_each(|by| block.expect_strings(by.column, rows.clone(), asked));
     }
 }
 

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
 use crate::batch::consolidate::{add_sums, add_up, matters};
-use crate::block::{Pick, expect, may_fault, unpack};
+use crate::block::{Pick, Visit, expect, may_fault, unpack};
 use crate::order;
 use crate::read::approach::{Search, approach};
 use crate::read::probes::Probes;
@@ -160,9 +160,7 @@ impl Located {
 
     /// The sum of the weights of each key's rows.
     pub fn weights(&self) -> Vec<i64> {
-        if may_fault(self.picks.iter().map(|pick| &pick.block)) {
-            expect(&self.picks, std::iter::empty());
-        }
+        expect(&self.picks, std::iter::empty());
         let mut weights = vec![0; self.key_count];
         for pick in &self.picks {
             for ((key, _), rows) in pick.ranges.iter().zip(pick.rows()) {
@@ -175,7 +173,7 @@ impl Located {
     /// The sums of each key's rows, by their columns. The others have the type `Null`.
     pub fn sums(&self) -> Vec<ArrayRef> {
         let sums = Vec::from_iter(self.layout.first_sum()..self.layout.types().len());
-        let (keys, changes) = unpack(&self.layout, &self.picks, Some(&sums));
+        let (keys, changes) = unpack(&self.layout, &self.picks, Some(&sums), Visit::Lookup);
         let others = std::iter::repeat_n(new_null_array(&DataType::Null, self.key_count), self.layout.first_sum());
         others.chain(sums.iter().map(|&sum| add_sums(&changes.columns[sum], &keys, self.key_count))).collect()
     }
@@ -218,7 +216,7 @@ impl Located {
 
     /// The sum of `picks`. The rows that come to nothing are left out, unless `keep_all`.
     fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>, keep_all: bool) -> Found {
-        let (mut keys, mut changes) = unpack(&self.layout, picks, wanted);
+        let (mut keys, mut changes) = unpack(&self.layout, picks, wanted, Visit::Lookup);
         if picks.len() > 1 || wanted.is_some() {
             let sorting = order::sort(&keys, &changes.columns, &[], self.layout.rest());
             (keys, changes) = add_up(&self.layout, &keys, &changes, sorting, keep_all);

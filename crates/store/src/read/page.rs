@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
-use crate::block::{Pick, may_fault, unpack, unpack_sorted};
+use crate::block::{Asked, Pick, Visit, may_fault, unpack, unpack_sorted};
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
@@ -118,7 +118,7 @@ impl Page {
 
     /// The rows in no order, and not added up. Columns that are not `wanted` have the type `Null`.
     pub fn changes(&self, wanted: Option<&[usize]>) -> Changes {
-        unpack(&self.layout, &self.picks, wanted).1
+        unpack(&self.layout, &self.picks, wanted, Visit::Scan).1
     }
 
     /// The rows, added up as if they had no columns but those `wanted`.
@@ -174,7 +174,8 @@ impl Page {
             let is_cut = |bound: &Key| bound.partition() == partition && !bound.is_start();
             if (is_cut(&self.start) || is_cut(&self.end)) && may_fault([&block]) {
                 // One wait for all the keys is shorter than one for each halving.
-                self.layout.key().iter().for_each(|by| block.expect(by.column, std::iter::once(rows.clone())));
+                let (rows, asked) = (std::iter::once(rows.clone()), &mut Asked::default());
+                self.layout.key().iter().for_each(|by| block.expect(by.column, rows.clone(), asked));
             }
             let first = first_from(partition, rows.clone(), &self.start);
             let mut end = first_from(partition, first..rows.end, &self.end);

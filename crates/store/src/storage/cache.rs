@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use seamline_core::{Extent, ObjectName, Result};
 
 use crate::Block;
-use crate::block::Paged;
+use crate::block::{Asked, Paged};
 
 /// Reads of the last commits may still want an object that the worker itself has replaced.
 const SWEEPS_OF_GRACE: u32 = 2;
@@ -186,7 +186,7 @@ impl Cache {
         let bytes = object.contents.as_ref().filter(|contents| reaches(contents))?.slice(offset..offset + len);
         let paged = object.mapping.clone().map(|mapping| Paged::new(mapping, offset..offset + len));
         if !object.written_here {
-            paged.iter().for_each(|paged| paged.expect(Some(0..len)));
+            paged.iter().for_each(|paged| paged.expect(Some(0..len), &mut Asked::default()));
             if crc32fast::hash(&bytes) != extent.checksum {
                 return None;
             }
