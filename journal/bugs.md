@@ -260,3 +260,9 @@
 - **Found by** seed 301608, while the bucket garbled three reads in ten.
 - **Cause.** Three reads with the same wrong checksum counted as damage, and a block of a few rows has few ways to be garbled.
 - **Fix.** It takes six. Test: `three_reads_that_are_wrong_in_the_same_way_are_not_yet_damage`.
+## A read fails on a row that its filter leaves out
+
+- **Symptom.** `SELECT m, 12 / m FROM (... GROUP BY a, b) WHERE m <> 0` raised a division by zero. The same query as a view was right.
+- **Found by** the SQL fuzzer, with `FUZZ_SEEDS=6..7`.
+- **Cause.** DataFusion moves a projection below a filter if that makes the rows narrower, whatever it computes.
+- **Fix.** Reads run without that rule. Our planner has already dropped the columns that nothing needs. The query is in `cases/queries.txt`.

@@ -19,6 +19,9 @@ pub fn batch_of(columns: Vec<ArrayRef>, rows: usize) -> RecordBatch {
 
 /// Appends `batch` to `out`.
 pub fn encode(batch: &RecordBatch, out: &mut Vec<u8>) {
+    // Growing would copy the columns that are already there.
+    let bytes = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or(0) + column.len() / 8 + 512;
+    out.reserve(batch.columns().iter().map(bytes).sum());
     let mut writer = StreamWriter::try_new(out, batch.schema_ref()).expect("a flat schema");
     writer.write(batch).and_then(|()| writer.finish()).expect("writing to memory");
 }

@@ -20,6 +20,9 @@ use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::stream::RecordBatchReceiverStream;
 use datafusion::physical_plan::{ExecutionPlan, SendableRecordBatchStream, execute_stream};
@@ -76,7 +79,14 @@ fn new_session(runtime: Arc<RuntimeEnv>) -> SessionState {
         // Merging sorted batches takes more memory than was set aside for them, so a full sort would fail to spill.
         .with_sort_in_place_threshold_bytes(usize::MAX)
         .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
-    SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).build()
+    // It would compute a value ahead of the filter that guards it.
+    let mut rules = PhysicalOptimizer::new().rules;
+    rules.retain(|rule| rule.name() != ProjectionPushdown::new().name());
+    SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(runtime)
+        .with_physical_optimizer_rules(rules)
+        .build()
 }
 
 /// A column of a query's result.
