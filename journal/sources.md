@@ -97,6 +97,10 @@ The crash had hidden something worse. In a topic that was made anew and had grow
 and skipped the first messages. Now a table is bound to its topic's id, in the catalog. Looking once a second would let a second of the
 wrong messages commit, so batches wait until a broker has named the id again. Those that wait together share the question.
 
+With 400 partitions a question takes 5 ms. In three runs each, by turns, a second of processor time took in 351,000 to 357,000 messages with
+the questions, and 362,000 to 406,000 without. Letting twelve batches wait instead of four gave 373,000 to 376,000; as hardly any ever
+waited together, we took that for noise.
+
 ## Can the checks fail?
 
 `seamline chaos --sources` found nothing, so three mistakes were planted, and each was caught within 20 faults: a table that
