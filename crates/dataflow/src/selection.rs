@@ -178,7 +178,7 @@ impl PageRead {
     pub async fn run(self, host: &Host) -> Result<Selected> {
         let trace = match self.between {
             Some(commits) => host.store.changes(self.manifest, self.arrangement, commits).await?,
-            None => host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).cloned(),
+            None => host.store.manifest(self.manifest).await?.traces.get(&self.arrangement).map(|it| Trace::clone(it)),
         };
         let Some(trace) = trace else {
             return Ok(Selected { rows: None, next: None });

@@ -32,6 +32,9 @@ use crate::output::{Sink, Target};
 /// The type of the last column, and the key, of a table that was given no key.
 pub(crate) const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
 
+/// Which of a view's arrangements has its errors.
+pub(crate) const ERRORS: u32 = 1;
+
 /// The arrangement of a relation's own rows.
 pub(crate) fn rows_of(relation: RelationId) -> ArrangementId {
     ArrangementId { relation, index: 0 }
@@ -39,7 +42,7 @@ pub(crate) fn rows_of(relation: RelationId) -> ArrangementId {
 
 /// The arrangement of the errors that a view's query raises: `(sqlstate, message)`, weighted as the rows that fail are.
 pub(crate) fn errors_of(relation: RelationId) -> ArrangementId {
-    ArrangementId { relation, index: 1 }
+    ArrangementId { relation, index: ERRORS }
 }
 
 /// A table or a view, as it is run.

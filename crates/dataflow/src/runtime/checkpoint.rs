@@ -12,6 +12,7 @@ use seamline_store::{Catalogs, persevere};
 
 use super::Dataflow;
 use crate::backfill::{Backfill, Progress};
+use crate::graph::ERRORS;
 
 /// The scan positions in a manifest, by view and flow.
 type Positions = BTreeMap<(RelationId, usize), BTreeMap<Partition, Progress>>;
@@ -23,7 +24,7 @@ impl Dataflow {
             let backfills = view.build.iter().flat_map(|build| &build.backfills);
             positions.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
         }
-        let failing = self.views.keys().copied().filter(|&view| self.may_fail(view)).collect();
+        let failing = self.state.with_runs_in(ERRORS);
         self.state.checkpoint(postcard::to_stdvec(&positions).expect("writing to memory").into(), failing)
     }
 

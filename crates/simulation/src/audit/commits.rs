@@ -72,7 +72,7 @@ impl Audit {
         let manifests: Vec<_> = commit.members.iter().map(manifest).collect();
         let backlogs = || manifests.iter().flat_map(|manifest| manifest.backlogs.values());
         Mark::LongBacklogCommitted.hit_if(backlogs().any(|epochs| epochs.len() > 12));
-        let traces = manifests.iter().flat_map(|manifest| manifest.traces.values());
+        let traces = manifests.iter().flat_map(|manifest| manifest.traces.values()).map(Arc::as_ref);
         let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
         let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
         let bases = manifests.iter().filter_map(|manifest| manifest.base);

@@ -103,9 +103,9 @@ async fn write_manifest(shared: &Shared, scribe: &mut Scribe, checkpoint: Checkp
     try_join_all(chapters.iter().map(|(name, bytes)| persevere(|| store.bucket().put(*name, bytes.clone())))).await?;
     let chapters = histories.values().flat_map(|history| &history.chapters).map(|it| it.manifest).collect();
 
-    let traces =
-        arrangements.iter().map(|(id, arrangement)| (*id, arrangement.trace(arrangement.runs.lock().stored.clone())));
-    let traces = traces.filter(|(_, trace)| !trace.is_blank()).collect();
+    let stored = arrangements.iter().filter_map(|(&id, arrangement)| Some(arrangement.stored()?.map(|it| (id, it))));
+    let (traces, unheld): (Vec<_>, Vec<_>) = stored.map(|[held, unheld]| (held, unheld)).unzip();
+    let (traces, unheld) = (BTreeMap::from_iter(traces), BTreeMap::from_iter(unheld));
     let backlogs = backlogs.iter().map(|(id, it)| (*id, it.traces())).collect();
     let manifest = Manifest { traces, backlogs, histories, scans, base: None };
 
@@ -114,7 +114,7 @@ async fn write_manifest(shared: &Shared, scribe: &mut Scribe, checkpoint: Checkp
     let (mut held, next_sequence) = shared.objects.held();
     held.insert(extent.object);
     shared.objects.is_committing.send_replace(false);
-    store.keep_own(extent, manifest);
+    store.keep_own(extent, Manifest { traces: unheld, ..manifest });
     let _ =
         done.send(Upload { manifest: extent, failing, held: held.iter().copied().collect(), chapters, next_sequence });
     store.cache.sweep(&held);

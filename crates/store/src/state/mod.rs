@@ -102,11 +102,25 @@ struct Runs {
     /// In memory, oldest first. The first `flushing` are with the flush task.
     memory: Vec<Arc<Run>>,
     flushing: usize,
+    /// What [`Arrangement::stored`] last gave.
+    listed: Option<[Arc<Trace>; 2]>,
 }
 
 impl Arrangement {
     fn trace(&self, runs: Vec<Arc<Run>>) -> Trace {
         Trace { layout: self.layout.clone(), runs }
+    }
+
+    /// Its stored runs, if it has any; and the same again, but holding no objects. While they stay the same, so do the
+    /// pointers, and a commit costs an idle arrangement next to nothing.
+    fn stored(&self) -> Option<[Arc<Trace>; 2]> {
+        let Runs { stored, listed, .. } = &mut *self.runs.lock();
+        let last = listed.iter().flat_map(|[held, _]| &held.runs);
+        if !last.map(Arc::as_ptr).eq(stored.iter().map(Arc::as_ptr)) {
+            let both = [stored.clone(), stored.iter().map(|run| run.unheld()).collect()];
+            *listed = (!stored.is_empty()).then(|| both.map(|runs| Arc::new(self.trace(runs))));
+        }
+        listed.clone()
     }
 
     /// Those that the flush task hasn't been given.
@@ -293,6 +307,14 @@ impl State {
     /// Says which views are unfinished.
     pub fn set_unfinished(&mut self, views: BTreeSet<RelationId>) {
         *self.shared.unfinished.lock() = views;
+    }
+
+    /// The relations whose arrangement of this index has any runs.
+    pub fn with_runs_in(&self, index: u32) -> Vec<RelationId> {
+        let has_runs = |runs: &Runs| !runs.stored.is_empty() || !runs.memory.is_empty();
+        let arrangements = self.shared.arrangements.lock();
+        let found = arrangements.iter().filter(|(id, it)| id.index == index && has_runs(&it.runs.lock()));
+        found.map(|(id, _)| id.relation).collect()
     }
 
     /// The most stored runs in any one arrangement, but for unfinished views'.

@@ -116,11 +116,10 @@ impl Store {
         Ok(parts.into_iter().reduce(|all, part| Trace { runs: [all.runs, part.runs].concat(), ..all }))
     }
 
-    /// Keeps a manifest that this worker has just written, as reads of its partitions will come here.
+    /// Keeps a manifest that this worker has just written, as reads of its partitions will come here. It must no
+    /// more keep objects from the collector than one that was fetched, so its `traces` are to hold none.
     pub(crate) fn keep_own(&self, extent: Extent, mut manifest: Manifest) {
-        // It must no more keep objects from the collector than one that was fetched.
-        let backlogs = manifest.backlogs.values_mut().flatten().map(|(_, trace)| trace);
-        for run in manifest.traces.values_mut().chain(backlogs).flat_map(|trace| &mut trace.runs) {
+        for run in manifest.backlogs.values_mut().flatten().flat_map(|(_, trace)| &mut trace.runs) {
             *run = run.unheld();
         }
         let own = &mut self.manifests.lock().own;

@@ -37,7 +37,7 @@ pub struct ArrangementId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     /// The arrangements that have any runs.
-    pub traces: BTreeMap<ArrangementId, Trace>,
+    pub traces: BTreeMap<ArrangementId, Arc<Trace>>,
     /// The changes of each epoch that unfinished views have yet to see, or that are retained for subscribers.
     pub backlogs: BTreeMap<ArrangementId, Vec<(Epoch, Trace)>>,
     /// For those that have subscribers, the commits that their backlogs fall into.
@@ -63,8 +63,8 @@ struct Abridged {
 #[derive(Default)]
 pub(crate) struct Scribe {
     last_whole: Option<(Extent, Hold)>,
-    /// The runs of that. They are only told apart here, and not kept from the collector.
-    runs: BTreeMap<ArrangementId, Vec<Weak<Run>>>,
+    /// The traces of that. They are only told apart here, and not kept from the collector.
+    traces: Vec<(ArrangementId, Weak<Trace>)>,
 }
 
 impl Scribe {
@@ -75,18 +75,14 @@ impl Scribe {
         bucket: &Bucket,
         next_name: impl Fn() -> Hold,
     ) -> Result<Extent> {
-        let is_same = |id: &ArrangementId| match (self.runs.get(id), manifest.traces.get(id)) {
-            (Some(then), Some(now)) => then.iter().map(Weak::as_ptr).eq(now.runs.iter().map(Arc::as_ptr)),
-            _ => false,
-        };
-        let changed: BTreeSet<_> =
-            self.runs.keys().chain(manifest.traces.keys()).copied().filter(|id| !is_same(id)).collect();
+        let changed = self.changed(manifest);
         let base = self.last_whole.as_ref().filter(|_| changed.len() * FEW_CHANGED <= manifest.traces.len());
         let written = manifest.traces.iter().filter(|(id, _)| base.is_none() || changed.contains(id));
         let (mut traces, mut long): (BTreeMap<_, _>, _) =
             (written.map(|(id, it)| (*id, it.clone())).collect(), Vec::new());
         for (id, trace) in &mut traces {
-            long.extend(trace.runs.extract_if(.., |run| run.entries.len() > FEW_BLOCKS).map(|run| (*id, run)));
+            let runs = &mut Arc::make_mut(trace).runs;
+            long.extend(runs.extract_if(.., |run| run.entries.len() > FEW_BLOCKS).map(|run| (*id, run)));
         }
 
         let unlisted: Vec<_> = long.iter().map(|(_, run)| run).filter(|run| run.listed.get().is_none()).collect();
@@ -111,10 +107,23 @@ impl Scribe {
         let name = next_name();
         let extent = persevere(|| bucket.put_document(*name, &abridged)).await?;
         if abridged.base.is_none() {
-            let runs = manifest.traces.iter().map(|(id, trace)| (*id, trace.runs.iter().map(Arc::downgrade).collect()));
-            *self = Self { last_whole: Some((extent, name)), runs: runs.collect() };
+            let traces = manifest.traces.iter().map(|(id, trace)| (*id, Arc::downgrade(trace))).collect();
+            *self = Self { last_whole: Some((extent, name)), traces };
         }
         Ok(extent)
+    }
+
+    /// The arrangements that have come, changed or gone since the last whole manifest.
+    fn changed(&self, manifest: &Manifest) -> BTreeSet<ArrangementId> {
+        let (mut then, mut changed) = (self.traces.iter().peekable(), BTreeSet::new());
+        for (id, now) in &manifest.traces {
+            changed.extend(std::iter::from_fn(|| then.next_if(|(gone, _)| gone < id)).map(|(gone, _)| gone));
+            if then.next_if(|(same, _)| same == id).is_none_or(|(_, then)| then.as_ptr() != Arc::as_ptr(now)) {
+                changed.insert(*id);
+            }
+        }
+        changed.extend(then.map(|(gone, _)| gone));
+        changed
     }
 }
 
@@ -162,7 +171,7 @@ impl Manifest {
             let (trace, run) =
                 found.ok_or_else(|| SqlState::CORRUPT.error("a manifest names a run that isn't there"))?;
             run.listed.get_or_init(|| (listed, Arc::new(listed.listing.object)));
-            trace.runs.push(run.clone());
+            Arc::make_mut(trace).runs.push(run.clone());
         }
         Ok(manifest)
     }
