@@ -21,7 +21,7 @@ use crate::workload::{Table, Variant, View, Workload};
 
 /// How many standing views are backfilled at a time, unless there are so many that this would take more turns.
 const STANDING_AT_ONCE: usize = 4;
-const STANDING_TURNS: usize = 40;
+const STANDING_TURNS: usize = 12;
 
 /// A cluster with Quarrymint's history in it.
 pub struct Run {
