@@ -327,3 +327,27 @@ async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapt
     assert_eq!(told, added.split_off(&Epoch(140)));
     assert!(chapters > 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_merges_hundreds_of_small_runs_without_a_round_trip_for_each() {
+    let bucket = Bucket::new(Arc::new(InMemory::new())).slowed();
+    let ids = Vec::from_iter((1..200).map(|index| ArrangementId { index, ..ID }));
+    let open = |generation| {
+        let mut state = worker_in(&Store::new(bucket.clone(), None).unwrap(), Generation(generation), 0);
+        ids.iter().for_each(|&id| state.create(id, Arc::new(layout())));
+        state
+    };
+    let add_runs = async |state: &mut State| {
+        ids.iter().for_each(|&id| state.append(id, Epoch::default(), Block::pack(&sorted(&[((0, 0), 1)]))));
+        checkpoint(state).await
+    };
+    let (mut first, mut heir, all) = (open(1), open(2), (0..PARTITIONS as Partition).collect());
+    add_runs(&mut first).await;
+    add_runs(&mut first).await;
+    let manifest = add_runs(&mut first).await.manifest;
+    heir.adopt(&Store::new(bucket.clone(), None).unwrap().manifest(manifest).await.unwrap(), &all, &all);
+    add_runs(&mut heir).await;
+    assert_eq!(heir.most_runs(), 4);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(heir.most_runs(), 1);
+}

@@ -12,11 +12,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use seamline_core::{ObjectName, Result};
 
 use super::writer::Errand;
 use super::{Arrangement, Shared};
-use crate::trace::run::{Entry, Run};
+use crate::trace::run::{Entry, FETCHES_AT_ONCE, Run};
 use crate::{ArrangementId, Cut, Key, Store, Trace};
 
 const SMALL_FAN_IN: u64 = 4;
@@ -48,7 +49,8 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
             tokio::time::sleep(REST_FOR_AN_ARRANGEMENT * arrangements).await;
             continue;
         }
-        let traces = merges.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())).collect();
+        let traces = Vec::from_iter(merges.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())));
+        prefetch(&shared.objects.store, &traces).await;
         let written = match shared.objects.write(traces, Errand::Merge).await {
             Err(error) if error.is_damage() => {
                 set_damaged_aside(&shared.objects.store, merges).await;
@@ -65,6 +67,14 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
         shared.stored.send_replace(());
     }
     Ok(())
+}
+
+/// After partitions have moved, thousands of small runs are not in the cache. A merge would fetch them one by one, for
+/// minutes, while new runs piled up. It is left to the merge to fail.
+async fn prefetch(store: &Store, traces: &[Trace]) {
+    let everything = Key::everything();
+    let fetches = Vec::from_iter(traces.iter().map(|trace| trace.prefetch(store, &everything, LARGE_ROWS as usize)));
+    stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).count().await;
 }
 
 /// Gives up the claims to those runs that can be read.
