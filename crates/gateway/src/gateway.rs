@@ -7,12 +7,14 @@ use seamline_core::cluster::Cluster;
 use tokio::runtime::Handle;
 
 use crate::login::Gate;
+use crate::progress::Progress;
 
 /// What lies behind a worker's doors.
 pub struct Gateway {
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) queries: Handle,
     pub(crate) gate: Gate,
+    pub(crate) progress: Arc<Progress>,
     pub(crate) vault: Vault,
     pub(crate) memory_bytes: u64,
 }
@@ -29,6 +31,7 @@ impl Gateway {
         vault: Vault,
         memory_bytes: u64,
     ) -> Arc<Self> {
-        Arc::new(Self { gate: Gate::new(cluster.clone(), admin_password), cluster, queries, vault, memory_bytes })
+        let (gate, progress) = (Gate::new(cluster.clone(), admin_password), Arc::default());
+        Arc::new(Self { gate, progress, cluster, queries, vault, memory_bytes })
     }
 }

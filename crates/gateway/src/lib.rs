@@ -19,6 +19,7 @@ mod http;
 mod login;
 mod port;
 mod postgres;
+mod progress;
 mod session;
 mod value;
 

@@ -92,7 +92,7 @@ impl Session {
     async fn report_progress(&self, view: RelationId) -> Infallible {
         loop {
             sleep(PROGRESS_INTERVAL).await;
-            match self.cluster.status().await {
+            match self.progress.status(&*self.cluster).await {
                 Ok(status) => status.views.iter().filter(|v| v.id == view).for_each(|v| self.notice(progress(v))),
                 Err(error) => self.notice(format!("waiting for the cluster: {}", error.message)),
             }

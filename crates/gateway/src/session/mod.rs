@@ -38,6 +38,7 @@ use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
 use crate::guard::{compute, joined};
 use crate::login::Login;
+use crate::progress::Progress;
 
 const SUCCESS: SqlState = SqlState::new("00000");
 pub const WARNING: SqlState = SqlState::new("01000");
@@ -65,6 +66,7 @@ pub struct Notice {
 pub struct Session {
     cluster: Arc<dyn Cluster>,
     queries: Handle,
+    progress: Arc<Progress>,
     vault: Vault,
     login: Login,
     notices: mpsc::UnboundedSender<Notice>,
@@ -82,6 +84,7 @@ impl Session {
         Self {
             cluster,
             queries,
+            progress: gateway.progress.clone(),
             vault: gateway.vault.clone(),
             login,
             notices,
