@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -74,12 +75,18 @@ impl Fetcher {
             number = label.2 + 1;
         }
         let label = (extent.object, span, number);
-        let pending = Pending(self.clone(), label);
-        // In a task, so that a reader that stops polling holds no turn.
-        let answer = async { joined(AbortOnDropHandle::new(tokio::spawn(pending.run())).await) }.boxed().shared();
+        let answer = by_itself(Pending(self.clone(), label).run().boxed()).boxed().shared();
         let weak = answer.downgrade().expect("not yet polled");
         requests.insert(label, Request { extents: [extent].into(), is_sent: false, answer: weak });
         answer
+    }
+}
+
+/// What has to wait goes on in a task, so that a reader that stops polling holds no turn.
+async fn by_itself(mut answer: Answer) -> Result<Blocks> {
+    match futures::poll!(&mut answer) {
+        Poll::Ready(blocks) => blocks,
+        Poll::Pending => joined(AbortOnDropHandle::new(tokio::spawn(answer)).await),
     }
 }
 
@@ -120,7 +127,7 @@ mod tests {
         let rows = Changes { columns: vec![Arc::new(Int64Array::from(vec![1]))], weights: vec![1].into() };
         let block = Block::pack(&Sorted::new(&Layout::new(vec![DataType::Int64], &[0], &[]), &rows, 1));
         let (len, checksum, mut extents) = (block.bytes().len() as u64, crc32fast::hash(block.bytes()), Vec::new());
-        for sequence in 0..40 {
+        for sequence in 0..20 {
             let object = ObjectName { generation: Generation(1), writer: 0, sequence };
             bucket.put(object, block.bytes().repeat(50).into()).await.unwrap();
             extents.extend((0..100).map(|place| Extent { object, offset: place / 2 * len, len, checksum }));
@@ -130,10 +137,10 @@ mod tests {
         let began = tokio::time::Instant::now();
         let blocks = join_all(extents.iter().map(|&extent| fetcher.fetch(extent, u64::MAX))).await;
         assert!(blocks.iter().all(Result::is_ok) && fetcher.requests.lock().is_empty());
-        assert_eq!(began.elapsed().as_millis(), 200, "forty requests of 100 ms take two turns");
+        assert_eq!(began.elapsed().as_millis(), 200, "after the first 32, one request for each object");
 
-        let some = [extents[0], Extent { checksum: 0, ..extents[2] }];
-        let blocks = join_all(some.map(|extent| fetcher.fetch(extent, u64::MAX))).await;
-        assert_eq!(Vec::from_iter(blocks.into_iter().map(|it| Some(it.err()?.state))), [None, Some(SqlState::CORRUPT)]);
+        extents[1500].checksum = 0;
+        let blocks = join_all(extents.iter().map(|&extent| fetcher.fetch(extent, u64::MAX))).await;
+        assert_eq!(Vec::from_iter(blocks.into_iter().filter_map(|it| Some(it.err()?.state))), [SqlState::CORRUPT]);
     }
 }
