@@ -33,7 +33,9 @@ pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
             let peers = catalog.views().flat_map(|(_, view)| &view.wants).filter(is_peer);
             let (copies, sharers): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.supply == Supply::Private);
             let copied: f32 = copies.iter().map(|copy| copy.fraction.unwrap_or(USUAL_FRACTION)).sum();
-            if want.is_filtered && sharers.is_empty() && copied < WORTH_AN_INDEX {
+            let is_coming = |peer: &&Want| matches!(&peer.supply, Supply::Own(index) if index.covers(&want.index));
+            // Widening an index costs as much as building it.
+            if want.is_filtered && !sharers.iter().any(is_coming) && copied < WORTH_AN_INDEX {
                 return Supply::Private;
             }
             Supply::Own(

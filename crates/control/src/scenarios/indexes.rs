@@ -48,7 +48,7 @@ fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
     story.expect("3! +u u:own u:stage0; 4 u:stage1; 5 u:ready; committed 3; ok; 6! u:publish; committed 6");
     story.want("v", 1, true);
     story.expect("7! +v v:shares4 v:stage0; 8 v:stage1; 9 v:ready; committed 7; ok; 10!; committed 10");
-    story.want("w", 2, true).wait(250);
+    story.want("w", 2, false).wait(250);
     story.expect("11! +w w:own w:stage0; 12 w:stage1; 13 w:ready; committed 11; ok; 14! w:publish; 15 u:shares7 v:shares7 -; committed 14; 16");
 }
 
@@ -56,7 +56,7 @@ fn a_wider_index_takes_over_the_readers_of_a_narrower_one() {
 fn a_view_waits_for_an_index_that_is_being_built_but_only_at_full_speed() {
     let state = |story: &Story, name| story.catalog.find(name).unwrap().1.view().unwrap().state.clone();
     let mut story = with_table();
-    story.finish_stages("a", 0).want("u", 1, false).want("v", 1, true).want("w", 2, true).wait(1000);
+    story.finish_stages("a", 0).want("u", 1, false).want("v", 1, true).want("w", 2, false).wait(1000);
     let started = ViewState::Backfilling { stage: 0 };
     assert_eq!([state(&story, "v"), state(&story, "w")], [ViewState::Queued, started.clone()]);
     for name in ["u", "w"] {
@@ -75,6 +75,13 @@ fn filtered_views_keep_copies_until_those_are_worth_an_index() {
         view.view().unwrap().wants[0].supply == Supply::Private
     });
     assert_eq!(is_private, [true, true, true, false, false]);
+}
+
+#[test]
+fn one_filtered_view_does_not_widen_an_index() {
+    let mut story = with_table();
+    let (_, view) = story.want("u", 1, false).want("v", 2, true).committed.find("v").unwrap();
+    assert_eq!(view.view().unwrap().wants[0].supply, Supply::Private);
 }
 
 #[test]

@@ -78,7 +78,9 @@ impl Lowering<'_> {
             types.splice(sides[0].1.columns.len().., [DataType::Boolean]);
         }
         let [(left, left_lens), (right, right_lens)] = sides;
-        let join = Join { kind, lenses: [left_lens, right_lens], condition: condition.as_ref().map(Scalar::from) };
+        let is_selective = !right_lens.filters.is_empty() || right != rows_of(right.relation);
+        let condition = condition.as_ref().map(Scalar::from);
+        let join = Join { kind, lenses: [left_lens, right_lens], condition, is_selective };
         self.flow(Operator::Join(join), vec![left, right], types, None)
     }
 }

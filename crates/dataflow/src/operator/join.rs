@@ -8,18 +8,23 @@
 //! l joined with (R + r)   +   the matches of L in r   +   the padding or the marks of L that r changes
 //! ```
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, UInt32Array, new_null_array};
 use seamline_core::plan::JoinKind;
-use seamline_core::{Changes, Result};
-use seamline_store::{Found, Layout, Matches, Rows, Sorted, Trace};
+use seamline_core::{Changes, Partition, Result};
+use seamline_store::{Cut, Found, Key, Layout, Matches, Page, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::{Lens, Region};
 use crate::Host;
 use crate::output::{Output, multiply, not_null};
 use crate::scalar::{Scalar, truth};
+
+/// With this many times fewer rows on the right, an inner join reads those first. If a filter has thinned them out, most
+/// of the left rows then needn't be unpacked.
+const FEWER: u64 = 4;
 
 /// The columns of its first input, then those of its second or else the mark.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +34,8 @@ pub(crate) struct Join {
     pub lenses: [Lens; 2],
     /// What a match needs beyond equal keys.
     pub condition: Option<Scalar>,
+    /// Whether the right rows are less than a whole relation, and so may lack most of the left keys.
+    pub is_selective: bool,
 }
 
 /// Left rows, found by their keys. Their sums, if they have any, are multiplied whenever their weights are.
@@ -39,16 +46,35 @@ struct Left {
 }
 
 impl Join {
-    /// Emits what some left rows give.
-    pub(super) async fn probe(
+    /// Emits what a page from the start of `range` of the left input gives.
+    pub(super) async fn scan(
         &self,
-        layout: &Layout,
-        left: Sorted,
-        right: &Trace,
+        inputs: &[Trace],
+        range: &Range<Key>,
+        page: &Page,
         output: &mut Output<'_>,
     ) -> Result<()> {
+        let (layout, right) = (inputs[0].layout(), &inputs[1]);
+        let may_narrow =
+            self.kind == JoinKind::Inner && self.is_selective && right.stored_rows() * FEWER < inputs[0].stored_rows();
+        let mut narrowed = None;
+        if may_narrow {
+            let last = range.end.partition() - Partition::from(range.end.is_start());
+            let partitions = Key::start_of(range.start.partition())..Key::start_of(last + 1);
+            let partners = right.page(&output.host.store, &partitions, page.rows().div_ceil(2), Cut::Anywhere).await?;
+            if partners.end == partitions.end {
+                let keys = self.lenses[1].read(right.layout(), &partners, output).keys(right.layout());
+                narrowed = Some(page.among(&keys)).filter(|narrowed| 2 * narrowed.rows() < page.rows());
+            }
+        }
+        let left = self.lenses[0].read(layout, narrowed.as_ref().unwrap_or(page), output);
+        self.probe(layout, left, right, output).await
+    }
+
+    /// Emits what some left rows give, which have passed their lens.
+    async fn probe(&self, layout: &Layout, left: Sorted, right: &Trace, output: &mut Output<'_>) -> Result<()> {
         let [left_lens, right_lens] = &self.lenses;
-        let mut left = left_lens.net(layout, left_lens.select(left, output));
+        let mut left = left_lens.net(layout, left);
         // NULL keys match nothing, and are not even looked up: a shared arrangement may have very many.
         if let Some(has_key) = not_null(left.changes(), &layout.key_columns()) {
             if self.kind != JoinKind::Inner {
@@ -88,7 +114,8 @@ impl Join {
             right_changes = right_changes.filter(&has_key);
         }
         let right_after = before[1].with(&right_changes);
-        self.probe(layout, region.select(layout, &changes[0]), &right_after, output).await?;
+        let left_changes = left_lens.select(region.select(layout, &changes[0]), output);
+        self.probe(layout, left_changes, &right_after, output).await?;
 
         let right_changes = self.that_matter(right_changes, &before[1], output.host).await?;
         let (keys, right_changes) = Found::of(right_layout, &right_lens.net(right_layout, right_changes));

@@ -11,7 +11,7 @@ use arrow::buffer::BooleanBuffer;
 use seamline_core::Changes;
 use seamline_core::expr::Expr;
 use seamline_core::plan::SortKey;
-use seamline_store::{Found, Layout, Located, Sorted};
+use seamline_store::{Found, Layout, Located, Page, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Output;
@@ -92,6 +92,14 @@ impl Lens {
             }
         }
         rows.first_that(count, |rows| self.passes(rows, output).expect("a filter"))
+    }
+
+    /// The rows of a page that pass, added up as if they had only the columns that it reads.
+    pub(super) fn read(&self, layout: &Layout, page: &Page, output: &mut Output) -> Sorted {
+        match self.wanted(layout) {
+            wanted if self.filters.is_empty() => page.sorted(wanted.as_deref()),
+            wanted => page.sorted_where(wanted.as_deref(), |rows| self.passes(rows, output)),
+        }
     }
 
     fn passes(&self, rows: &Changes, output: &mut Output) -> Option<BooleanArray> {

@@ -81,10 +81,7 @@ impl Operator {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
             Self::Pass(columns) => output.emit(&page.changes(Some(columns))),
-            Self::Join(join) => {
-                let left = page.sorted(join.lenses[0].wanted(layout).as_deref());
-                join.probe(layout, left, &inputs[1], output).await?
-            }
+            Self::Join(join) => join.scan(inputs, range, &page, output).await?,
             Self::Compare(_) => output.emit(&Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?),
             Self::Window(window) => window.scan(layout, &page.by_key().1, output).await,
             Self::Reduce(_) | Self::TopN(_) => {

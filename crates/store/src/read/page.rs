@@ -3,13 +3,15 @@
 
 use std::cell::LazyCell;
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::BooleanArray;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
+use super::probes::{Probes, Stretch};
 use crate::block::{Asked, Pick, Visit, may_fault, unpack, unpack_sorted};
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
@@ -124,6 +126,35 @@ impl Page {
     /// The rows, added up as if they had no columns but those `wanted`.
     pub fn sorted(&self, wanted: Option<&[usize]>) -> Sorted {
         unpack_sorted(&self.layout, &self.picks, wanted)
+    }
+
+    /// The same, of the rows that `keep` chooses, if it does. The others are not sorted.
+    pub fn sorted_where(
+        &self,
+        wanted: Option<&[usize]>,
+        keep: impl FnOnce(&Changes) -> Option<BooleanArray>,
+    ) -> Sorted {
+        let (mut partitions, mut changes) = unpack(&self.layout, &self.picks, wanted, Visit::Scan);
+        if let Some(keep) = keep(&changes) {
+            (partitions, changes) =
+                (keep.values().set_indices().map(|row| partitions[row]).collect(), changes.filter(&keep));
+        }
+        Sorted::in_partitions(&self.layout, &partitions, &changes)
+    }
+
+    /// Just the rows of these `keys`, which have the layout [`Layout::of_key`]. They are found in place.
+    pub fn among(&self, keys: &Sorted) -> Self {
+        let (probes, keys_of) = (Probes::new(keys), BTreeMap::from_iter(keys.by_partition()));
+        let narrow = |Pick { block, ranges }: &Pick<Partition>| {
+            let stretches = ranges.iter().filter_map(|(partition, rows)| {
+                Some(Stretch { keys: keys_of.get(partition)?.clone(), rows: rows.start as usize..rows.end as usize })
+            });
+            let found = probes.search(&self.layout, block, stretches.collect());
+            let ranges = Vec::from_iter(found.into_iter().map(|(key, rows)| (keys.partitions()[key as usize], rows)));
+            (!ranges.is_empty()).then(|| Pick { block: block.clone(), ranges })
+        };
+        let picks = self.picks.iter().filter_map(narrow).collect();
+        Self { picks, ..Self::new(&self.layout, &(self.start.clone()..self.end.clone()), self.cut) }
     }
 
     /// The keys of a page that is cut between them, in the layout [`Layout::of_key`], and where their rows lie. A key
