@@ -49,7 +49,7 @@ pub enum Scenario {
     Jam,
     /// The views are built twice: the second time with --scanners workers added that are only for backfills
     Scanners,
-    /// The views are built twice, with the load off: the second time, each after all caches have been emptied
+    /// The views are built twice: the second time, each after all caches have been emptied
     ColdCache,
     /// First, a view over the table of carriers is created and dropped twenty times
     SmallTable,
@@ -156,7 +156,7 @@ impl Scenario {
             Self::LoadSteps => return pressure::in_steps(run, capacity, create()).await,
             Self::Jam => jam::brake(run, &views[0], rate).await?,
             Self::Scanners => return scanners::compare(run, views, details.scanners, create).await,
-            Self::ColdCache => return cold::compare(run, views).await,
+            Self::ColdCache => return cold::compare(run, views, rate).await,
             Self::SmallTable => small::views(run).await?,
             Self::Hostile => hostile::views(run).await?,
             Self::HugeReads => hostile::reads(run).await?,
