@@ -24,8 +24,6 @@ use crate::scalar::{Scalar, truth};
 
 /// Hashing isn't worth setting up for fewer rows than a full sort's over this.
 const FEWEST_TO_COMBINE: usize = 256;
-/// A table of groups stays in the cache with the rows of this many sorts.
-const CACHED_SORTS: usize = 3;
 /// How much a [`Transform::Unnest`] hands on at once.
 const UNNESTED_BYTES: usize = 1 << 20;
 
@@ -222,9 +220,7 @@ impl<'a> Output<'a> {
         let freed = added_bytes - added_bytes * (combiner.rows() - before) / added;
         buffer.bytes -= freed;
         self.meter.hold(-(freed as i64));
-        // Any table is quick while it stays in the processor's cache, and its first rows are new whatever is to come.
-        let most_new = if combiner.rows() < CACHED_SORTS * self.host.tuning.sort_rows { 0.95 } else { 0.5 };
-        buffer.is_diverse = (combiner.rows() - before) as f64 > most_new * added as f64;
+        buffer.is_diverse = (combiner.rows() - before) * 2 > added;
         !buffer.is_diverse && combiner.rows() < self.host.tuning.step_rows
     }
 
