@@ -42,35 +42,8 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
                 Err(error) => Err(error),
             }
         }
-        Command::Together(commands) => {
-            let (mut catalog, (mut all, mut outcome)) = (catalog.clone(), Decision::default());
-            for command in commands {
-                let (definitions, own) = decide(&catalog, command)?;
-                definitions.iter().for_each(|definition| catalog.apply(definition));
-                all.extend(definitions);
-                outcome.relations.extend(own.relations);
-                outcome.notices.extend(own.notices);
-            }
-            Ok((all, outcome))
-        }
-        Command::Drop { names, noun, if_exists, cascade } => {
-            let (mut named, mut notices) = (BTreeSet::new(), Vec::new());
-            for name in names {
-                match find(catalog, &name, noun) {
-                    Ok(id) => drop(named.insert(id)),
-                    Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => {
-                        notices.push(format!("{}, skipping", error.message));
-                    }
-                    Err(error) => return Err(error),
-                }
-            }
-            if noun != Noun::Index {
-                return remove(catalog, named, cascade, notices);
-            }
-            // Without a name, an index stays for just as long as views read it.
-            let unnamed = named.iter().map(|&index| Definition::Rename(index, String::new())).collect();
-            Ok((unnamed, Outcome { relations: named.into_iter().collect(), notices }))
-        }
+        Command::Together(commands) => together(catalog, commands),
+        Command::Drop { names, noun, if_exists, cascade } => drop_named(catalog, names, noun, if_exists, cascade),
         Command::Cancel(id) => {
             let unfinished = catalog.get(id).is_some_and(|view| !view.is_ready());
             remove(catalog, unfinished.then_some(id).into_iter().collect(), true, Vec::new())
@@ -119,6 +92,19 @@ fn check_unneeded<'a>(id: RelationId, change: &str, views: impl Iterator<Item = 
     let names = Vec::from_iter(views.filter(|view| view.needs().any(|needed| needed == id)).map(|view| &*view.name));
     let message = format!("cannot {change} because these views depend on it: {}", names.join(", "));
     if names.is_empty() { Ok(()) } else { Err(SqlState::HAS_DEPENDENTS.error(message)) }
+}
+
+/// Each is decided against the catalog as those before it leave it.
+fn together(catalog: &Catalog, commands: Vec<Command>) -> Result<Decision> {
+    let (mut catalog, (mut all, mut outcome)) = (catalog.clone(), Decision::default());
+    for command in commands {
+        let (definitions, own) = decide(&catalog, command)?;
+        definitions.iter().for_each(|definition| catalog.apply(definition));
+        all.extend(definitions);
+        outcome.relations.extend(own.relations);
+        outcome.notices.extend(own.notices);
+    }
+    Ok((all, outcome))
 }
 
 fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
@@ -213,6 +199,25 @@ fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_
         definitions.extend([Definition::Create(rejects_of(id), rejects)].into_iter().chain(set_slot));
     }
     Ok((definitions, outcome))
+}
+
+fn drop_named(catalog: &Catalog, names: Vec<String>, noun: Noun, if_exists: bool, cascade: bool) -> Result<Decision> {
+    let (mut named, mut notices) = (BTreeSet::new(), Vec::new());
+    for name in names {
+        match find(catalog, &name, noun) {
+            Ok(id) => drop(named.insert(id)),
+            Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => {
+                notices.push(format!("{}, skipping", error.message));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    if noun != Noun::Index {
+        return remove(catalog, named, cascade, notices);
+    }
+    // Without a name, an index stays for just as long as views read it.
+    let unnamed = named.iter().map(|&index| Definition::Rename(index, String::new())).collect();
+    Ok((unnamed, Outcome { relations: named.into_iter().collect(), notices }))
 }
 
 fn remove(

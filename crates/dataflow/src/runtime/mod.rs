@@ -37,7 +37,7 @@ use crate::read::with_all_upstream;
 use crate::runtime::round::{Cargo, Delta, Rounds};
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::view::{UpstreamScan, View};
-use crate::write::{Searches, Writer, Written};
+use crate::write::{ByTable, Searches, Writer, Written};
 use crate::{Brake, Caller, Host, Peers, Scans, Spending, Witness};
 
 /// How often scans that wait for a flush look again.
@@ -124,21 +124,12 @@ impl Dataflow {
     }
 
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
-    pub async fn run_epoch(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<Sealed> {
+    pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         let was_flushed = self.state.unflushed_bytes() == 0;
         self.heed_brake();
         barrier.definitions.iter().for_each(|definition| self.define(definition));
-        let write_count = writes.len();
-        writes.extend(self.tick(barrier));
-        let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
-        let writer = Writer { host, exchange, catalog: &self.catalog, state, barrier };
-        let Written { changes, mut outcomes, restarted } = writer.apply(writes, &mut self.searches).await?;
-        outcomes.truncate(write_count);
-        for table in restarted {
-            self.remove(table);
-            self.create_arrangements(table);
-        }
-        let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
+
+        let (changes, outcomes) = self.apply_writes(barrier, writes).await?;
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
         let row_count = user_changes.flat_map(|(_, changes)| changes).map(|changes| changes.len() as u64).sum();
 
@@ -146,20 +137,7 @@ impl Dataflow {
             outcome?;
         }
         self.scheduler.release(barrier, &mut self.views)?;
-        let (mut cargo, surplus) = (Cargo::new(), &Arc::default());
-        let loads =
-            self.views.iter_mut().filter(|(_, view)| view.build.is_some()).map(|(&id, view)| {
-                view.cargo(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error))
-            });
-        let loads = try_join_all(loads).await.inspect_err(|(id, _)| self.failed = Some(*id));
-        for (round, pieces) in loads.map_err(|(_, error)| error)?.into_iter().flatten() {
-            cargo.entry(round).or_default().extend(pieces);
-        }
-        let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let rounds = Rounds { host, exchange, state, views: &self.views, spending: &self.scheduler.spending, surplus };
-        for (id, block) in rounds.run(delta, cargo, &mut self.failed).await? {
-            self.state.append(id, barrier.epoch, block);
-        }
+        self.run_flows(barrier.epoch, changes).await?;
         if barrier.commit {
             self.keep_histories(barrier);
         }
@@ -173,27 +151,14 @@ impl Dataflow {
             self.state.seal(memory_used > 1.0);
             None
         };
+
         self.hurried = false;
         self.heed_brake();
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
-        let lags = &self.scheduler.lags;
-        let builds: Vec<_> =
-            self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
-        let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
-        let report = EpochReport {
-            row_count,
-            most_runs: self.state.most_runs(),
-            builds,
-            threads: self.host.threads,
-            store_free_bytes,
-            // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
-            memory_used: if was_flushed { 0.0 } else { memory_used },
-            pushed_back: false,
-            room_bytes: self.scheduler.room_bytes(&self.views, &self.state),
-            waiting_bytes: self.scheduler.ask(),
-        };
+        // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
+        let report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
         Ok(Sealed { report, outcomes, upload })
     }
 
@@ -259,6 +224,59 @@ impl Dataflow {
     /// What it takes to check the backfills' invariant at this moment.
     pub fn witness(&self) -> Witness {
         Witness::of(self.views.values(), &self.state, &self.exchange)
+    }
+
+    /// The changes that all workers' writes make to this one's partitions, and the outcomes of its own `writes`.
+    async fn apply_writes(&mut self, barrier: &Barrier, mut writes: Vec<Write>) -> Result<(ByTable, Vec<Result<u64>>)> {
+        let write_count = writes.len();
+        writes.extend(self.tick(barrier));
+        let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
+        let writer = Writer { host, exchange, catalog: &self.catalog, state, barrier };
+        let Written { changes, mut outcomes, restarted } = writer.apply(writes, &mut self.searches).await?;
+        outcomes.truncate(write_count);
+        for table in restarted {
+            self.remove(table);
+            self.create_arrangements(table);
+        }
+        Ok((changes, outcomes))
+    }
+
+    /// Takes the changes through the ready views, and the finished steps' output along with them. Then appends it all.
+    async fn run_flows(&mut self, epoch: Epoch, changes: ByTable) -> Result<()> {
+        let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
+        let (mut cargo, surplus) = (Cargo::new(), &Arc::default());
+        let loads =
+            self.views.iter_mut().filter(|(_, view)| view.build.is_some()).map(|(&id, view)| {
+                view.cargo(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error))
+            });
+        let loads = try_join_all(loads).await.inspect_err(|(id, _)| self.failed = Some(*id));
+        for (round, pieces) in loads.map_err(|(_, error)| error)?.into_iter().flatten() {
+            cargo.entry(round).or_default().extend(pieces);
+        }
+        let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
+        let rounds = Rounds { host, exchange, state, views: &self.views, spending: &self.scheduler.spending, surplus };
+        for (id, block) in rounds.run(delta, cargo, &mut self.failed).await? {
+            self.state.append(id, epoch, block);
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, row_count: u64, memory_used: f64) -> EpochReport {
+        let lags = &self.scheduler.lags;
+        let builds: Vec<_> =
+            self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
+        let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
+        EpochReport {
+            row_count,
+            most_runs: self.state.most_runs(),
+            builds,
+            threads: self.host.threads,
+            store_free_bytes,
+            memory_used,
+            pushed_back: false,
+            room_bytes: self.scheduler.room_bytes(&self.views, &self.state),
+            waiting_bytes: self.scheduler.ask(),
+        }
     }
 
     /// The write that sets the clock, if it is this worker's to make and any view reads it.

@@ -32,7 +32,7 @@ use crate::selection::Selector;
 use crate::{Frame, Host};
 
 /// Changes, by the table that they are to.
-type ByTable = BTreeMap<RelationId, Vec<Sorted>>;
+pub(crate) type ByTable = BTreeMap<RelationId, Vec<Sorted>>;
 
 /// One worker's part in applying one epoch's writes.
 pub(crate) struct Writer<'a> {
