@@ -4,7 +4,8 @@
 //! for each tier. Among large runs, where a merge costs most and lookups gain no more, it is eight.
 //! Two more rules reclaim space that tiers alone would leave for ever: see [`due`].
 //!
-//! Large merges take only idle time, until they are overdue. Otherwise a cluster that is never idle would get ever slower.
+//! Only the largest merges wait for idle time. If the others did, a backfill would take it from them, and the epochs
+//! would slow down with every run that lookups have to visit.
 //!
 //! A run that turns out to be damaged is never merged again, and harms only those who need its rows.
 
@@ -16,7 +17,7 @@ use futures::{StreamExt, stream};
 use seamline_core::{ObjectName, Result};
 
 use super::writer::Errand;
-use super::{Arrangement, Shared};
+use super::{Arrangement, Shared, Sizes};
 use crate::trace::run::{Entry, FETCHES_AT_ONCE, Run};
 use crate::{ArrangementId, Cut, Key, Store, Trace};
 
@@ -32,11 +33,22 @@ const PAGE_BYTES: usize = 4 << 20;
 pub(super) enum Lane {
     /// All the small ones that are due, together, so that their runs share objects.
     Small,
-    /// One large one at a time.
+    /// One at a time, of those that are over in a second or so.
+    Medium,
+    /// One at a time, in the background. An unfinished view's medium ones are here too, as no epoch reads its runs.
     Large,
-    /// The same, of tiers that have outgrown their fan-in by half. An unfinished view's are never overdue, and nor are
-    /// the largest runs, which come seldom and whose merge would slow the epochs for too long.
-    Overdue,
+}
+
+impl Lane {
+    fn of(rows: u64, sizes: &Sizes, is_unfinished: bool) -> Self {
+        if rows < sizes.small_merge_rows {
+            Self::Small
+        } else if rows < SMALL_FAN_IN * LARGE_ROWS && !is_unfinished {
+            Self::Medium
+        } else {
+            Self::Large
+        }
+    }
 }
 
 pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
@@ -101,21 +113,17 @@ async fn read_through(store: &Store, trace: &Trace) -> Result<()> {
 fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Vec<Arc<Run>>)> {
     let (arrangements, unfinished) = (shared.arrangements.lock().clone(), shared.unfinished.lock().clone());
     let mut live_bytes = BTreeMap::new();
-    for arrangement in arrangements.values().filter(|_| lane != Lane::Overdue) {
+    for arrangement in arrangements.values() {
         for extent in arrangement.runs.lock().stored.iter().flat_map(|run| &run.entries).filter_map(Entry::extent) {
             *live_bytes.entry(extent.object).or_default() += extent.len;
         }
     }
-    let in_lane = |runs: &Vec<Arc<Run>>| (rows(runs) < shared.objects.sizes.small_merge_rows) == (lane == Lane::Small);
     let claim = |(id, arrangement): (ArrangementId, Arc<Arrangement>)| {
         let mut runs = arrangement.runs.lock();
         let free: Vec<_> = runs.stored.iter().filter(|run| !contains(&runs.merging, run)).cloned().collect();
-        let merges = match lane {
-            Lane::Overdue if unfinished.contains(&id.relation) => return None,
-            Lane::Overdue => full_tiers(free.iter().filter(|run| run.size.rows < LARGE_ROWS), 1.5),
-            Lane::Small | Lane::Large => due(&free, runs.merging.is_empty(), &live_bytes),
-        };
-        let inputs = merges.into_iter().find(in_lane)?;
+        let lane_of =
+            |runs: &[Arc<Run>]| Lane::of(rows(runs), &shared.objects.sizes, unfinished.contains(&id.relation));
+        let inputs = due(&free, runs.merging.is_empty(), &live_bytes).into_iter().find(|runs| lane_of(runs) == lane)?;
         runs.merging.extend(inputs.iter().cloned());
         drop(runs);
         Some((arrangement, inputs))
@@ -134,7 +142,7 @@ fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -
         due.push(runs.to_vec());
     }
 
-    due.extend(full_tiers(runs.iter(), 1.0));
+    due.extend(full_tiers(runs));
 
     // A small run can be all that keeps a large shared object alive.
     let strands = |run: &Arc<Run>| {
@@ -146,14 +154,14 @@ fn due(runs: &[Arc<Run>], whole: bool, live_bytes: &BTreeMap<ObjectName, u64>) -
     due
 }
 
-/// The tiers that have `times` their fan-in, the smallest first.
-fn full_tiers<'a>(runs: impl Iterator<Item = &'a Arc<Run>>, times: f64) -> Vec<Vec<Arc<Run>>> {
+/// The tiers that have their fan-in, the smallest first.
+fn full_tiers(runs: &[Arc<Run>]) -> Vec<Vec<Arc<Run>>> {
     let mut tiers = BTreeMap::<_, Vec<_>>::new();
     for run in runs {
         let fan_in = if run.size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
         tiers.entry((fan_in, run.size.rows.max(256).ilog(fan_in))).or_default().push(run.clone());
     }
-    let full = tiers.into_iter().filter(|((fan_in, _), tier)| tier.len() as f64 >= *fan_in as f64 * times);
+    let full = tiers.into_iter().filter(|((fan_in, _), tier)| tier.len() as u64 >= *fan_in);
     full.map(|(_, tier)| tier).collect()
 }
 

@@ -159,7 +159,7 @@ impl State {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(flush::run(shared.clone(), queue), prompt);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), prompt);
-        tasks.spawn_on(compaction::run(shared.clone(), Lane::Overdue), prompt);
+        tasks.spawn_on(compaction::run(shared.clone(), Lane::Medium), prompt);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), background);
         Self {
             shared,
