@@ -15,7 +15,7 @@ Only commits can be read, so nothing needs that.
 - *Leave batches in the inbox.* Chosen. An epoch without writes runs no flow, and a commit without them flushes no
   standing view. The dataflow and its invariants don't change, as a batch has no epoch until it is taken.
 
-**The rule** (`control/leader/pace.rs`). A barrier is an *intake* if twenty times the last one's duration has passed, or nearly half
+**The rule** (`control/leader/cadence.rs`). A barrier is an *intake* if twenty times the last one's duration has passed, or nearly half
 the time between commits. So a lightly loaded cluster takes batches at every barrier, as before. A regular commit, a `FLUSH`
 and the end of a source's transaction always have one; a worker with a waiting statement or a half-full inbox doesn't wait.
 The next regular commit is timed from the last *intake* that was committed, so early commits can't put changes off.

@@ -23,7 +23,7 @@ to 0.33. The price is that most rows cross the network twice.
 ## What only many machines showed
 
 **Among many workers, some backfill always wants a barrier.** Epochs came back to back, and left the scans no time. Such a barrier
-now waits for a rest of twice its length (`control/leader/pace`).
+now waits for a rest of twice its length (`control/leader/cadence`).
 
 **A slow store made itself slower.** Flushes that had piled up were each uploaded by themselves: 65 objects for each worker and
 commit, and commits of 5 s. They now go together.

@@ -48,7 +48,7 @@ const CYCLE: Duration = Duration::from_secs(3);
 
 /// One epoch, as the leader saw it.
 #[derive(Clone, Copy)]
-pub(crate) struct Lap {
+pub(crate) struct EpochTiming {
     /// When the last worker finished it.
     pub(crate) now: Duration,
     /// Since they finished the one before.
@@ -63,8 +63,8 @@ pub(crate) struct Lap {
     pub(crate) was_calm: bool,
 }
 
-impl Lap {
-    /// Moves a moving average of something for each second, of which this lap had `amount`.
+impl EpochTiming {
+    /// Moves a moving average of something for each second, of which this epoch had `amount`.
     fn average(&self, over: Duration, average: &mut f64, amount: f64) {
         let weight = self.elapsed.min(over).div_duration_f64(over);
         *average = *average * (1.0 - weight) + amount / self.elapsed.max(over).as_secs_f64();
@@ -91,13 +91,13 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub(crate) fn observe(&mut self, lap: Lap, reports: &[EpochReport]) {
-        let took = if lap.took >= LONG_EPOCH { lap.took.as_secs_f64() } else { 0.0 };
-        lap.average(MOMENT, &mut self.changes_per_second, lap.changes as f64);
-        lap.average(CYCLE, &mut self.busy, took);
-        lap.average(CYCLE, &mut self.needed, if lap.was_needed { took } else { 0.0 });
+    pub(crate) fn observe(&mut self, timing: EpochTiming, reports: &[EpochReport]) {
+        let took = if timing.took >= LONG_EPOCH { timing.took.as_secs_f64() } else { 0.0 };
+        timing.average(MOMENT, &mut self.changes_per_second, timing.changes as f64);
+        timing.average(CYCLE, &mut self.busy, took);
+        timing.average(CYCLE, &mut self.needed, if timing.was_needed { took } else { 0.0 });
         self.threads = reports.iter().map(|report| report.threads).min().unwrap_or(1);
-        lap.count(&mut self.pushing_back, reports.iter().any(|report| report.pushed_back));
+        timing.count(&mut self.pushing_back, reports.iter().any(|report| report.pushed_back));
         self.pushing_back = self.pushing_back.min(BULK_LOAD + 5 * MOMENT);
     }
 
@@ -144,33 +144,40 @@ impl Admission {
     }
 
     /// Takes every worker's report of the view for one epoch. Returns why it is refused, if it is.
-    pub(crate) fn observe(&mut self, lap: Lap, load: Load, parts: &[&BuildProgress], is_built: bool) -> Option<String> {
+    pub(crate) fn observe(
+        &mut self,
+        timing: EpochTiming,
+        load: Load,
+        parts: &[&BuildProgress],
+        is_built: bool,
+    ) -> Option<String> {
         let upkeeps = || parts.iter().map(|part| part.upkeep);
         // Time is reported when a piece of work ends, and one long piece says little about the rest.
-        let most = lap.elapsed.max(MOMENT / 4) * load.threads as u32;
-        lap.average(MOMENT, &mut self.threads, upkeeps().max().unwrap_or_default().min(most).as_secs_f64());
-        (self.upkeep, self.changes) = (self.upkeep + upkeeps().sum(), self.changes + lap.changes);
+        let most = timing.elapsed.max(MOMENT / 4) * load.threads as u32;
+        timing.average(MOMENT, &mut self.threads, upkeeps().max().unwrap_or_default().min(most).as_secs_f64());
+        (self.upkeep, self.changes) = (self.upkeep + upkeeps().sum(), self.changes + timing.changes);
         let strains = self.is_costly() && self.threads >= HEAVY;
-        lap.count(&mut self.strain, strains);
+        timing.count(&mut self.strain, strains);
         self.doubted =
-            if is_built && !self.strain.is_zero() { self.doubted + lap.elapsed.min(MOMENT) } else { self.doubted };
+            if is_built && !self.strain.is_zero() { self.doubted + timing.elapsed.min(MOMENT) } else { self.doubted };
 
         let is_risky = load.changes_per_second >= MANY_CHANGES_A_SECOND
             && parts.iter().map(|part| part.rows_total).sum::<u64>() >= MANY_ROWS;
         if self.may_fan_out && is_risky && (self.trial_ends.is_zero() || parts[0].stage + 1 < parts[0].stages) {
-            self.trial_ends = lap.now + TRIAL;
+            self.trial_ends = timing.now + TRIAL;
         }
 
         let is_trailing = parts.iter().any(|part| part.is_trailing);
-        self.calm = if is_trailing || !lap.was_calm { Duration::ZERO } else { self.calm + lap.elapsed.min(MOMENT) };
-        lap.count(&mut self.trailed, is_trailing);
+        self.calm =
+            if is_trailing || !timing.was_calm { Duration::ZERO } else { self.calm + timing.elapsed.min(MOMENT) };
+        timing.count(&mut self.trailed, is_trailing);
         let lacks_room = !load.with(self.threads).has_reserve(self.calm >= CALM);
         let is_kept_out = is_built && self.threads >= NEGLIGIBLE && load.pushing_back < BULK_LOAD;
         if lacks_room && (is_trailing || is_kept_out) {
-            self.crowded_until = lap.now + 3 * MOMENT / 2;
+            self.crowded_until = timing.now + 3 * MOMENT / 2;
         }
-        self.is_crowded = lap.now < self.crowded_until;
-        lap.count(&mut self.waited, self.is_crowded);
+        self.is_crowded = timing.now < self.crowded_until;
+        timing.count(&mut self.waited, self.is_crowded);
         let (threads, busy) = (self.threads, load.busy.min(1.0) * 100.0);
         let added = (load.with(threads).busy - load.busy) * 100.0;
         if self.strain >= MAX_STRAIN || self.doubted >= 3 * MAX_STRAIN {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use seamline_core::EpochReport;
 
-use crate::builds::admission::Lap;
+use crate::builds::admission::EpochTiming;
 
 /// With 2.5 s between commits, this leaves as much again for overshoot.
 const LATENCY: Duration = Duration::from_millis(1250);
@@ -106,13 +106,13 @@ impl Governor {
     }
 
     /// Takes every worker's report of one epoch. `waiting` is the age of the commit in flight.
-    pub(crate) fn observe(&mut self, lap: Lap, waiting: Duration, reports: &[EpochReport]) {
+    pub(crate) fn observe(&mut self, timing: EpochTiming, waiting: Duration, reports: &[EpochReport]) {
         self.waiting = waiting;
-        self.queue_closed_for = if self.has_slack() { Duration::ZERO } else { self.queue_closed_for + lap.elapsed };
+        self.queue_closed_for = if self.has_slack() { Duration::ZERO } else { self.queue_closed_for + timing.elapsed };
         let news = if std::mem::take(&mut self.is_news) { self.latency } else { Duration::ZERO };
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
         let is_pushing_back = reports.iter().any(|report| report.pushed_back);
-        self.pushing_back = if is_pushing_back { self.pushing_back + lap.elapsed } else { Duration::ZERO };
+        self.pushing_back = if is_pushing_back { self.pushing_back + timing.elapsed } else { Duration::ZERO };
         if !self.is_building {
             // Whatever is wrong is not the doing of the next backfill, which gets its chance.
             (self.share, self.cut) = ((FEW_WORKERS / reports.len() as f64).clamp(FIRST_SHARE, 1.0), None);
@@ -121,7 +121,7 @@ impl Governor {
         let worst = |symptom: fn(&EpochReport) -> f64| reports.iter().map(symptom).fold(0.0, f64::max);
         let symptoms = [
             ("staleness", news.max(waiting).div_duration_f64(LATENCY)),
-            ("staleness", lap.took.div_duration_f64(EPOCH)),
+            ("staleness", timing.took.div_duration_f64(EPOCH)),
             ("live load", self.pushing_back.div_duration_f64(PUSH_BACK).min(2.0)),
             ("memory", worst(|report| report.memory_used / MEMORY)),
             ("compaction", worst(|report| report.most_runs as f64 / RUNS)),
@@ -129,10 +129,10 @@ impl Governor {
         let (cause, pressure) = symptoms.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).expect("symptoms");
         if pressure <= 1.0 {
             let room = (1.0 - pressure.max(self.latency.div_duration_f64(LATENCY))).max(0.0);
-            self.share = (self.share * 4f64.powf(room * lap.elapsed.as_secs_f64().min(1.0))).min(1.0);
-        } else if self.cut.is_none_or(|(_, at)| lap.now >= at + BETWEEN_CUTS) {
+            self.share = (self.share * 4f64.powf(room * timing.elapsed.as_secs_f64().min(1.0))).min(1.0);
+        } else if self.cut.is_none_or(|(_, at)| timing.now >= at + BETWEEN_CUTS) {
             self.share = (self.share / (1.5 * pressure).min(4.0)).max(LEAST_SHARE);
-            self.cut = Some((cause, lap.now));
+            self.cut = Some((cause, timing.now));
         }
     }
 }

@@ -16,7 +16,7 @@ use seamline_core::catalog::{Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
 use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId};
 
-use self::admission::{Admission, Lap, Load};
+use self::admission::{Admission, EpochTiming, Load};
 use crate::builds::fan_out::may_fan_out;
 use crate::catalog::indexes;
 
@@ -107,7 +107,7 @@ impl Builds {
     /// that are refused.
     pub(crate) fn observe(
         &mut self,
-        lap: Lap,
+        timing: EpochTiming,
         catalog: &Catalog,
         reports: &[EpochReport],
         may_refuse: bool,
@@ -117,23 +117,23 @@ impl Builds {
             by_view.entry(part.view).or_default().push(part);
         }
         let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
-        self.load.observe(lap, reports);
+        self.load.observe(timing, reports);
         let mut steps = Vec::new();
         // The catalog is ahead of the reports: a view may be gone, or at its next stage.
         for (id, parts) in by_view {
             let Some((view, stage)) = backfilling(catalog, id) else { continue };
-            self.show(lap, id, view, stage, &parts);
+            self.show(timing, id, view, stage, &parts);
             let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
             let admission =
                 self.admissions.entry(id).or_insert_with(|| Admission::new(may_fan_out(&view.plan, catalog)));
             let is_last = stage + 1 == parts[0].stages;
             let refusal = admission::hopeless(&parts, store_free_bytes)
-                .or_else(|| may_refuse.then(|| admission.observe(lap, self.load, &parts, is_done && is_last))?);
+                .or_else(|| may_refuse.then(|| admission.observe(timing, self.load, &parts, is_done && is_last))?);
             let state = match refusal {
                 Some(reason) => ViewState::Failed(reason + indexes::advice(view)),
                 None if !is_done => continue,
                 None if !is_last => ViewState::Backfilling { stage: stage + 1 },
-                None if admission.admits(lap.now, &mut self.load) => {
+                None if admission.admits(timing.now, &mut self.load) => {
                     steps.extend(indexes::measure(id, view, &parts));
                     ViewState::Ready { rows_scanned: self.builds[&id].rows_scanned }
                 }
@@ -144,7 +144,7 @@ impl Builds {
         steps
     }
 
-    fn show(&mut self, lap: Lap, id: RelationId, view: &View, stage: u32, parts: &[&BuildProgress]) {
+    fn show(&mut self, timing: EpochTiming, id: RelationId, view: &View, stage: u32, parts: &[&BuildProgress]) {
         let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
         let (rows_scanned, rate_limit) = (sum(|part| part.rows_scanned), view.rate_limit);
         let rows_total = sum(|part| part.rows_total).max(rows_scanned);
@@ -152,8 +152,8 @@ impl Builds {
         let earlier = self.builds.get(&id).filter(|old| old.rate_limit == rate_limit);
         let recent = earlier.map_or((0.0, 0.0), |old| {
             let rows = (rows_scanned + later_rows.0).saturating_sub(old.rows_scanned + old.later_rows.0);
-            let kept = (-lap.elapsed.div_duration_f64(RECENT)).exp();
-            (old.recent.0 * kept + rows as f64, old.recent.1 * kept + lap.elapsed.as_secs_f64())
+            let kept = (-timing.elapsed.div_duration_f64(RECENT)).exp();
+            (old.recent.0 * kept + rows as f64, old.recent.1 * kept + timing.elapsed.as_secs_f64())
         });
         self.builds.insert(id, Build { stage, rows_scanned, rows_total, later_rows, recent, rate_limit });
     }

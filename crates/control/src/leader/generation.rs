@@ -14,12 +14,12 @@ use seamline_core::{
     SqlState, Upload, WorkerIndex,
 };
 
-use crate::builds::admission::Lap;
+use crate::builds::admission::EpochTiming;
 use crate::builds::governor::Governor;
 use crate::builds::traffic::Traffic;
 use crate::builds::{self, Builds};
 use crate::catalog::{commands, indexes};
-use crate::leader::pace::{Beat, Pace};
+use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::roster::Roster;
 use crate::message::{FromLeader, Start, Ticket};
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
@@ -74,14 +74,14 @@ enum Course {
     Closed,
 }
 
-pub(crate) struct Run {
+pub(crate) struct LiveGeneration {
     pub(crate) terms: Start,
     /// The members' links, in the order of `terms.workers`.
     pub(crate) links: Vec<LinkId>,
     /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
     pub(crate) catalog: Catalog,
     definitions: Vec<Definition>,
-    pace: Pace,
+    cadence: Cadence,
     /// Without protection, it hears of nothing and so holds nothing back.
     pub(crate) governor: Governor,
     traffic: Traffic,
@@ -98,14 +98,14 @@ pub(crate) struct Run {
     objects_named: u64,
 }
 
-impl Run {
+impl LiveGeneration {
     pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
         let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
         Self {
             governor: if is_building && settings.protection { Governor::wary() } else { Governor::new() },
             traffic: Traffic::default(),
             protection: settings.protection,
-            pace: Pace::new(settings, terms.epoch(), now),
+            cadence: Cadence::new(settings, terms.epoch(), now),
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
             terms,
             links,
@@ -130,7 +130,7 @@ impl Run {
     }
 
     pub(crate) fn deadline(&self) -> Option<Duration> {
-        self.pace.deadline().filter(|_| self.goes_on())
+        self.cadence.deadline().filter(|_| self.goes_on())
     }
 
     /// Since when the log has had a commit to decide.
@@ -144,14 +144,14 @@ impl Run {
     }
 
     pub(crate) fn holds_commits(&self) -> bool {
-        self.pace.held
+        self.cadence.held
     }
 
     /// Ends the generation with a commit, so that nothing is lost.
     pub(crate) fn close(&mut self) {
         if self.course == Course::Open {
             self.course = Course::Closing;
-            self.pace.force_commit();
+            self.cadence.force_commit();
         }
     }
 
@@ -188,16 +188,16 @@ impl Run {
     pub(crate) fn command(&mut self, asker: Asker, command: Command, out: &mut Vec<Action>) {
         // What was sent before a `FLUSH`, or before the end of a source's transaction, belongs in the next commit.
         if !matches!(command, Command::Create { .. }) {
-            self.pace.call_for_intake();
+            self.cadence.call_for_intake();
         }
         if let Command::HoldCommits(held) | Command::HoldForSource(_, held) = command {
             match command {
                 Command::HoldForSource(generation, _) if generation != self.terms.generation => {
                     return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
                 }
-                Command::HoldForSource(_, true) => self.pace.open_transactions += 1,
-                Command::HoldForSource(_, false) => self.pace.open_transactions -= 1,
-                _ => self.pace.held = held,
+                Command::HoldForSource(_, true) => self.cadence.open_transactions += 1,
+                Command::HoldForSource(_, false) => self.cadence.open_transactions -= 1,
+                _ => self.cadence.held = held,
             }
             return match &mut self.committing {
                 Some(last) if held => last.contents.answers.push((asker, Ok(Outcome::default()))),
@@ -221,7 +221,7 @@ impl Run {
             outcome
         });
         self.uncommitted.answers.push((asker, outcome));
-        self.pace.await_commit(self.pace.sent().next());
+        self.cadence.await_commit(self.cadence.sent().next());
     }
 
     /// Has these views built anew, or failed, as their upkeep has come to an impasse.
@@ -234,7 +234,7 @@ impl Run {
             definitions.iter().for_each(|definition| self.catalog.apply(definition));
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
-            self.pace.hurry(self.pace.sent());
+            self.cadence.hurry(self.cadence.sent());
             definitions = [commands::swaps(&self.catalog), indexes::sweep(&self.catalog)].concat();
             if definitions.is_empty() {
                 definitions = builds::dequeue(&self.catalog, self.governor.has_slack());
@@ -243,15 +243,15 @@ impl Run {
     }
 
     pub(crate) fn nudge(&mut self, after: Epoch) {
-        self.pace.nudge(after);
+        self.cadence.nudge(after);
     }
 
     pub(crate) fn hurry(&mut self, after: Epoch) {
-        self.pace.make_room(after);
+        self.cadence.make_room(after);
     }
 
     pub(crate) fn await_commit(&mut self, epoch: Epoch) {
-        self.pace.await_commit(epoch);
+        self.cadence.await_commit(epoch);
     }
 
     pub(crate) fn ran(
@@ -277,9 +277,9 @@ impl Run {
         }
         let reports = Vec::from_iter(self.reports.remove(&epoch).expect("just added to").into_values());
         self.congested = reports.iter().any(EpochReport::is_congested);
-        let (elapsed, took, was_needed) = self.pace.finish(epoch, now);
+        let (elapsed, took, was_needed) = self.cadence.finish(epoch, now);
         let was_calm = self.governor.share() == 1.0 && reports.iter().all(|report| !report.pushed_back);
-        let lap = Lap {
+        let timing = EpochTiming {
             now,
             elapsed,
             took,
@@ -289,26 +289,26 @@ impl Run {
         };
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
-        contents.row_count += lap.changes;
+        contents.row_count += timing.changes;
         (contents.slowest_epoch, contents.last_epoch) = (contents.slowest_epoch.max(took), took);
 
-        if self.pace.held {
+        if self.cadence.held {
             self.governor.forget_latency();
         }
         if self.protection {
             let waiting = self.committing.as_ref().map(|committing| now - committing.barrier_at.elapsed);
-            self.governor.observe(lap, waiting.unwrap_or_default(), &reports);
+            self.governor.observe(timing, waiting.unwrap_or_default(), &reports);
         }
 
         if self.traffic.observe(epoch, &reports) {
-            self.pace.nudge(epoch);
+            self.cadence.nudge(epoch);
         }
 
-        let steps = builds.observe(lap, &self.catalog, &reports, self.protection);
+        let steps = builds.observe(timing, &self.catalog, &reports, self.protection);
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if steps.iter().any(is_final) {
-            self.pace.await_commit(self.pace.sent().next());
+            self.cadence.await_commit(self.cadence.sent().next());
         }
         let steps = if steps.is_empty() { builds::dequeue(&self.catalog, self.governor.has_slack()) } else { steps };
         self.define(steps);
@@ -359,7 +359,7 @@ impl Run {
             self.uncommitted.answers.extend(put_off);
         }
         out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
-        self.pace.committed();
+        self.cadence.committed();
         if self.protection {
             self.governor.committed(now.elapsed - barrier_at.elapsed, contents.last_epoch);
         }
@@ -376,8 +376,8 @@ impl Run {
         if !self.goes_on() {
             return None;
         }
-        let Beat { epoch, commit, intake } =
-            self.pace.next(now.elapsed, self.governor.lead(self.pace.between_commits()))?;
+        let DueBarrier { epoch, commit, intake } =
+            self.cadence.next(now.elapsed, self.governor.lead(self.cadence.between_commits()))?;
         if commit {
             self.committing = Some(Committing {
                 epoch,

@@ -8,9 +8,9 @@
 //! that. So no two generations share a number, and nobody is told of anything that a crash could undo.
 
 mod balance;
+mod cadence;
 mod generation;
 mod handover;
-mod pace;
 mod roster;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,7 +22,7 @@ use seamline_core::{Catalog, Commit, Error, Generation, RelationId, SqlState};
 
 use crate::builds::Builds;
 use crate::leader::balance::balance;
-use crate::leader::generation::{Asker, Run, answer};
+use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::{DRAIN_PATIENCE, Handover, JOIN_PATIENCE};
 use crate::leader::roster::Roster;
 use crate::message::{FromLeader, Introduction, Progress, Role, Start, ToLeader};
@@ -51,7 +51,7 @@ enum Phase {
     Raising {
         since: Duration,
     },
-    Running(Box<Run>),
+    Running(Box<LiveGeneration>),
 }
 
 /// Decides what the cluster does next, from its taking over until a write to the log loses.
@@ -111,7 +111,7 @@ impl Leader {
 
     /// When the next [`Event::Tick`] is due.
     pub fn deadline(&self) -> Duration {
-        self.run().and_then(Run::deadline).map_or(self.next_tick, |barrier| barrier.min(self.next_tick))
+        self.live().and_then(LiveGeneration::deadline).map_or(self.next_tick, |barrier| barrier.min(self.next_tick))
     }
 
     /// The commits that any worker may read.
@@ -140,25 +140,25 @@ impl Leader {
         out
     }
 
-    fn run(&self) -> Option<&Run> {
-        if let Phase::Running(run) = &self.phase { Some(run) } else { None }
+    fn live(&self) -> Option<&LiveGeneration> {
+        if let Phase::Running(live) = &self.phase { Some(live) } else { None }
     }
 
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
         let stranded = self.roster.exclude_stranded(now);
-        if let Phase::Running(run) = &mut self.phase
-            && stranded.iter().any(|link| run.links.contains(link))
+        if let Phase::Running(live) = &mut self.phase
+            && stranded.iter().any(|link| live.links.contains(link))
         {
-            run.abandon();
+            live.abandon();
         }
         // On a full store, only a drop makes room, and it must commit first. What waits to be flushed ahead of it would
         // use up the reserve, so that is given up, and the drop goes in the next generation's first barrier.
-        if let Phase::Running(run) = &mut self.phase
+        if let Phase::Running(live) = &mut self.phase
             && self.has_reserve
-            && run.holds_up_a_drop(now)
+            && live.holds_up_a_drop(now)
         {
-            self.commands.extend(run.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop)));
+            self.commands.extend(live.abandon_but_for_drops().into_iter().map(|(asker, drop)| (now, asker, drop)));
             self.has_reserve = false;
             out.push(Action::FreeReserve);
         }
@@ -169,7 +169,7 @@ impl Leader {
         for (link, node) in self.roster.nodes.iter().filter(|(_, node)| node.draining) {
             let mut members = self.commit.iter().flat_map(|commit| &commit.members);
             let is_named = !candidates.is_empty() && members.any(|member| member.name == node.introduction.name);
-            if !is_named && self.run().is_none_or(|run| !run.links.contains(link)) {
+            if !is_named && self.live().is_none_or(|live| !live.links.contains(link)) {
                 out.push(Action::Send(vec![*link], FromLeader::Released));
             }
         }
@@ -182,7 +182,7 @@ impl Leader {
         let writing_since = match &self.phase {
             Phase::Gathering { .. } => None,
             Phase::Raising { since } => Some(*since),
-            Phase::Running(run) => run.proposed_at(),
+            Phase::Running(live) => live.proposed_at(),
         };
         if writing_since.is_none_or(|since| now < since + LOG_PATIENCE) && !candidates.is_empty() {
             out.push(Action::Send(self.roster.links(Role::Standby), FromLeader::Leading));
@@ -191,26 +191,26 @@ impl Leader {
 
     /// Ends the generation if others should be its members. One that has been blamed is not kept waiting for them.
     fn change_members(&mut self, now: Duration, candidates: &[LinkId], out: &mut Vec<Action>) {
-        let Phase::Running(run) = &mut self.phase else { return };
-        if run.links == candidates {
+        let Phase::Running(live) = &mut self.phase else { return };
+        if live.links == candidates {
             // If all have been blamed, all are kept, and must not be left out one by one as the blame wears off.
-            self.roster.enlist(candidates, run.terms.generation);
+            self.roster.enlist(candidates, live.terms.generation);
             return self.handover.end();
         }
-        let leaving = Vec::from_iter(run.links.iter().filter(|link| !candidates.contains(link)));
+        let leaving = Vec::from_iter(live.links.iter().filter(|link| !candidates.contains(link)));
         let is_draining = |link: &&LinkId| self.roster.nodes.get(link).is_some_and(|node| node.draining);
         if candidates.is_empty() || !leaving.iter().all(is_draining) {
-            return run.close();
+            return live.close();
         }
         if !self.handover.is_for(candidates) {
-            let before = &run.terms.ownership;
-            let stays = |partition| candidates.iter().position(|link| *link == run.links[before.owner(partition)]);
+            let before = &live.terms.ownership;
+            let stays = |partition| candidates.iter().position(|link| *link == live.links[before.owner(partition)]);
             let after = balance((0..).take(before.partition_count()).map(stays).collect(), candidates.len());
             let patience = if leaving.is_empty() { JOIN_PATIENCE } else { DRAIN_PATIENCE };
-            self.handover.begin((&run.links, before), (candidates, &after), now + patience, out);
+            self.handover.begin((&live.links, before), (candidates, &after), now + patience, out);
         }
         if self.handover.is_due(now) {
-            run.close();
+            live.close();
         }
     }
 
@@ -231,10 +231,10 @@ impl Leader {
     fn lost(&mut self, now: Duration, link: LinkId) {
         self.roster.remove(link, now);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
-        if let Phase::Running(run) = &mut self.phase
-            && run.links.contains(&link)
+        if let Phase::Running(live) = &mut self.phase
+            && live.links.contains(&link)
         {
-            run.abandon();
+            live.abandon();
         }
     }
 
@@ -267,18 +267,18 @@ impl Leader {
                     self.damage_met_at = error.is_damage().then_some(now).or(self.damage_met_at);
                     self.stuck.extend(view.filter(|_| generation == self.generation).zip(Some(error.clone())));
                 }
-                let Phase::Running(run) = &mut self.phase else { return };
-                let worker = run.links.iter().position(|member| *member == link);
-                let Some(worker) = worker.filter(|_| generation == run.terms.generation) else { return };
+                let Phase::Running(live) = &mut self.phase else { return };
+                let worker = live.links.iter().position(|member| *member == link);
+                let Some(worker) = worker.filter(|_| generation == live.terms.generation) else { return };
                 match progress {
-                    Progress::Ran(epoch, report) => run.ran(now, worker, epoch, report, &mut self.builds),
-                    Progress::Uploaded(upload) => out.extend(run.uploaded(now, worker, upload)),
-                    Progress::Hurry(after) => run.hurry(after),
-                    Progress::Nudge(after) => run.nudge(after),
-                    Progress::Awaited(epoch) => run.await_commit(epoch),
-                    Progress::SourceTrouble(table, Some(why)) => drop(run.sources_down.insert((table, worker), why)),
-                    Progress::SourceTrouble(table, None) => drop(run.sources_down.remove(&(table, worker))),
-                    Progress::Unreachable(_) | Progress::Impasse(..) | Progress::Failed(_) => run.abandon(),
+                    Progress::Ran(epoch, report) => live.ran(now, worker, epoch, report, &mut self.builds),
+                    Progress::Uploaded(upload) => out.extend(live.uploaded(now, worker, upload)),
+                    Progress::Hurry(after) => live.hurry(after),
+                    Progress::Nudge(after) => live.nudge(after),
+                    Progress::Awaited(epoch) => live.await_commit(epoch),
+                    Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
+                    Progress::SourceTrouble(table, None) => drop(live.sources_down.remove(&(table, worker))),
+                    Progress::Unreachable(_) | Progress::Impasse(..) | Progress::Failed(_) => live.abandon(),
                 }
             }
         }
@@ -307,20 +307,20 @@ impl Leader {
         self.attempts += 1;
         self.handover.end();
         self.roster.enlist(&links, self.generation);
-        let mut run = Run::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
-        run.mend(&take(&mut self.stuck));
-        self.phase = Phase::Running(Box::new(run));
+        let mut live = LiveGeneration::new(terms, links, self.catalog.clone(), self.settings.clone(), now);
+        live.mend(&take(&mut self.stuck));
+        self.phase = Phase::Running(Box::new(live));
     }
 
     fn published(&mut self, now: Now, commit: Commit, out: &mut Vec<Action>) {
-        let Phase::Running(run) = &mut self.phase else { panic!("a generation outlasts its proposal") };
+        let Phase::Running(live) = &mut self.phase else { panic!("a generation outlasts its proposal") };
         out.push(Action::Send(self.roster.readers(), FromLeader::Committed(commit.generation, commit.epoch)));
-        if run.is_flushing() {
-            let others = self.roster.nodes.iter_mut().filter(|(link, _)| !run.links.contains(link));
+        if live.is_flushing() {
+            let others = self.roster.nodes.iter_mut().filter(|(link, _)| !live.links.contains(link));
             others.for_each(|(_, node)| node.missed_flush = commit.epoch);
         }
-        let (catalog, status) = run.published(now, !self.commands.is_empty(), out);
-        self.builds.retain(&run.catalog);
+        let (catalog, status) = live.published(now, !self.commands.is_empty(), out);
+        self.builds.retain(&live.catalog);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
         if self.recent_commits.len() == RECENT_COMMITS {
             self.recent_commits.pop_front();
@@ -329,17 +329,17 @@ impl Leader {
     }
 
     fn advance(&mut self, now: Now, out: &mut Vec<Action>) {
-        if self.run().is_some_and(Run::is_over) {
+        if self.live().is_some_and(LiveGeneration::is_over) {
             let gathering = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
-            if let Phase::Running(run) = replace(&mut self.phase, gathering) {
-                run.stop(out);
+            if let Phase::Running(live) = replace(&mut self.phase, gathering) {
+                live.stop(out);
             }
             self.builds.retain(&self.catalog);
         }
         match &mut self.phase {
-            Phase::Running(run) if run.goes_on() => {
-                take(&mut self.commands).into_iter().for_each(|(_, asker, command)| run.command(asker, command, out));
-                out.extend(run.barrier(now, &self.roster));
+            Phase::Running(live) if live.goes_on() => {
+                take(&mut self.commands).into_iter().for_each(|(_, asker, command)| live.command(asker, command, out));
+                out.extend(live.barrier(now, &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
             Phase::Gathering { since, wait } => {
@@ -372,9 +372,9 @@ impl Leader {
         };
         let mut nodes = vec![NodeStatus { is_leader: true, ..row(&self.me, "coordinator", "active", 0) }];
         for (link, node) in &self.roster.nodes {
-            let share = self.run().and_then(|run| {
-                let worker = run.links.iter().position(|member| member == link)?;
-                Some(run.terms.ownership.partitions_of(worker).count())
+            let share = self.live().and_then(|live| {
+                let worker = live.links.iter().position(|member| member == link)?;
+                Some(live.terms.ownership.partitions_of(worker).count())
             });
             let (role, state) = match (node.introduction.role, share) {
                 (Role::Standby, _) => ("coordinator", "standby"),
@@ -390,16 +390,16 @@ impl Leader {
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         Status {
             views: self.builds.status(
-                self.run().map_or(&self.catalog, |run| &run.catalog),
+                self.live().map_or(&self.catalog, |live| &live.catalog),
                 &self.catalog,
-                self.run().and_then(|run| run.governor.throttled_by()),
+                self.live().and_then(|live| live.governor.throttled_by()),
             ),
             nodes,
             commits: self.recent_commits.iter().cloned().collect(),
-            sources_down: (self.run().iter().flat_map(|run| &run.sources_down))
+            sources_down: (self.live().iter().flat_map(|live| &live.sources_down))
                 .map(|((table, _), why)| (*table, why.clone()))
                 .collect(),
-            commits_are_held: self.run().is_some_and(Run::holds_commits),
+            commits_are_held: self.live().is_some_and(LiveGeneration::holds_commits),
         }
     }
 }

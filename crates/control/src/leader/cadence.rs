@@ -23,7 +23,7 @@ const INTAKE_SPACING: u32 = 20;
 const REST: u32 = 2;
 
 /// A barrier that is due.
-pub(crate) struct Beat {
+pub(crate) struct DueBarrier {
     pub(crate) epoch: Epoch,
     pub(crate) commit: bool,
     pub(crate) intake: bool,
@@ -37,7 +37,7 @@ struct Sent {
     is_needed: bool,
 }
 
-pub(crate) struct Pace {
+pub(crate) struct Cadence {
     settings: Settings,
     /// The last barrier sent.
     sent: Epoch,
@@ -73,7 +73,7 @@ pub(crate) struct Pace {
     pub(crate) open_transactions: usize,
 }
 
-impl Pace {
+impl Cadence {
     /// The first barrier goes at once and commits, which puts the new ownership on record.
     pub(crate) fn new(settings: Settings, start: Epoch, now: Duration) -> Self {
         Self {
@@ -180,7 +180,7 @@ impl Pace {
 
     /// The barrier to send now, if any. It can't commit while another commit is in flight. The regular commit comes
     /// sooner by `lead`, if early commits are allowed.
-    pub(crate) fn next(&mut self, now: Duration, lead: Duration) -> Option<Beat> {
+    pub(crate) fn next(&mut self, now: Duration, lead: Duration) -> Option<DueBarrier> {
         let Settings { barrier_interval, commit_every, early_commit, .. } = self.settings;
         let (is_time, timed) = (now >= self.deadline()?, now >= self.next_timed);
         let may_commit = !self.is_committing && self.open_transactions == 0 && (self.forced || !self.held);
@@ -216,7 +216,7 @@ impl Pace {
             self.is_committing = true;
         }
         self.in_flight.push_back(Sent { at: now, is_intake: intake, is_needed });
-        Some(Beat { epoch: self.sent, commit, intake })
+        Some(DueBarrier { epoch: self.sent, commit, intake })
     }
 }
 
@@ -225,30 +225,30 @@ mod tests {
     use super::*;
 
     /// Whether the barrier at `milliseconds` commits, if there is one.
-    fn commits_at(pace: &mut Pace, milliseconds: u64) -> Option<bool> {
-        pace.next(Duration::from_millis(milliseconds), Duration::ZERO).map(|beat| beat.commit)
+    fn commits_at(cadence: &mut Cadence, milliseconds: u64) -> Option<bool> {
+        cadence.next(Duration::from_millis(milliseconds), Duration::ZERO).map(|beat| beat.commit)
     }
 
     /// An intake that commits has taken two seconds, and an inbox is full again.
-    fn after_a_long_intake() -> Pace {
-        let mut pace = Pace::new(Settings::default(), Epoch(0), Duration::ZERO);
-        assert_eq!(commits_at(&mut pace, 0), Some(true));
-        pace.finish(Epoch(1), Duration::from_secs(2));
-        pace.make_room(Epoch(1));
-        pace
+    fn after_a_long_intake() -> Cadence {
+        let mut cadence = Cadence::new(Settings::default(), Epoch(0), Duration::ZERO);
+        assert_eq!(commits_at(&mut cadence, 0), Some(true));
+        cadence.finish(Epoch(1), Duration::from_secs(2));
+        cadence.make_room(Epoch(1));
+        cadence
     }
 
     #[test]
     fn the_next_intake_waits_for_the_commit_so_that_it_can_commit_too() {
-        let mut pace = after_a_long_intake();
-        assert_eq!(commits_at(&mut pace, 2000), None);
-        pace.committed();
-        assert_eq!(commits_at(&mut pace, 2100), Some(true));
+        let mut cadence = after_a_long_intake();
+        assert_eq!(commits_at(&mut cadence, 2000), None);
+        cadence.committed();
+        assert_eq!(commits_at(&mut cadence, 2100), Some(true));
     }
 
     #[test]
     fn but_not_for_long() {
-        let mut pace = after_a_long_intake();
-        assert_eq!([2900, 3000].map(|at| commits_at(&mut pace, at)), [None, Some(false)]);
+        let mut cadence = after_a_long_intake();
+        assert_eq!([2900, 3000].map(|at| commits_at(&mut cadence, at)), [None, Some(false)]);
     }
 }
