@@ -33,7 +33,7 @@ pub use read::news::news;
 pub use read::{read, storage, try_put};
 pub use request::{Caller, Request, Response, serve};
 pub use runtime::brake::Brake;
-pub use runtime::view::Scans;
+pub use runtime::scans::Scans;
 pub use runtime::witness::Witness;
 pub use runtime::{Assignment, Dataflow, Sealed};
 pub use write::offsets;

@@ -17,13 +17,25 @@
 //! Then V becomes S, and the position moves past that range, over deleted rows like any others. The changes after V wait
 //! in the input's *backlog*. So no barrier waits for an unfinished view, which may trail as far as the load makes it.
 //!
+//! So each change counts once. In a partition whose scan has come to key 40, and is to end after 90:
+//!
+//! ```text
+//!                 position                 end
+//!   |--- covered ----|------ uncovered -----|--- covered ---|
+//!           25       40         60          90      120
+//! ```
+//!
+//! A step emits an update of 25, as the view has the old row. It emits an insert of 120, which no scan will ever reach.
+//! It leaves out any change to 60, as the scan will find that row as the change has left it.
+//!
 //! A finished step's output goes out with the next epoch, and is committed in the same manifest as its positions and the
 //! backlog. A running step is not stored at all: losing one costs only its work.
 //!
-//! This file decides, and does no I/O. [`step`] does the reading, on this worker or on any other.
+//! This file decides, and does no I/O. [`step`] does the reading, on this worker or on any other. Nothing else bears on
+//! the invariant: [`lag`] and [`limiter`] only say when a step is due, and how much it may scan.
 
 mod lag;
-mod pace;
+mod limiter;
 pub(crate) mod step;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,7 +46,7 @@ use seamline_store::{Key, Trace};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::lag::Lags;
-pub(crate) use self::pace::Pace;
+pub(crate) use self::limiter::RateLimiter;
 use self::step::Stepped;
 use crate::exchange::Piece;
 
@@ -63,6 +75,25 @@ impl Progress {
 pub(crate) struct Stretch {
     pub epoch: Epoch,
     pub uncovered: Vec<(Partition, Range<Key>)>,
+}
+
+/// The partitions of a [`Stretch`], each with its uncovered range.
+type Uncovered = [(Partition, Range<Key>)];
+
+/// From the start of the first partition to the end of the last.
+fn whole(uncovered: &Uncovered) -> Range<Key> {
+    Key::start_of(uncovered[0].0)..Key::start_of(uncovered[uncovered.len() - 1].0 + 1)
+}
+
+/// What lies around and between the ranges, in their partitions.
+fn covered(uncovered: &Uncovered) -> Vec<Range<Key>> {
+    let (mut covered, mut rest) = (Vec::new(), whole(uncovered));
+    for (_, range) in uncovered.iter().filter(|(_, range)| !range.is_empty()) {
+        covered.push(std::mem::replace(&mut rest.start, range.end.clone())..range.start.clone());
+    }
+    covered.push(rest);
+    covered.retain(|range| !range.is_empty());
+    covered
 }
 
 /// Names a step.

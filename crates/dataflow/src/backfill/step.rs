@@ -16,7 +16,7 @@ use seamline_core::{Ownership, Partition, Result, SqlState};
 use seamline_store::{Cut, Key, Sorted, State, Store, Trace};
 use serde::{Deserialize, Serialize};
 
-use super::{Backfill, Stretch};
+use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::Host;
 use crate::exchange::Piece;
 use crate::graph::Flow;
@@ -34,9 +34,6 @@ const ENOUGH_TIME: Duration = Duration::from_millis(500);
 /// By how much a page that was too much is cut.
 const SHRINK: usize = 8;
 const ADVICE: &str = "Filter or aggregate before the join, or join on a more selective key";
-
-/// The partitions of a [`Stretch`], each with its uncovered range.
-type Uncovered = [(Partition, Range<Key>)];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Step {
@@ -274,19 +271,4 @@ impl Step {
         let end = self.legs.iter().map(|leg| whole(&leg.uncovered).end).max();
         start.expect("a leg")..end.expect("a leg")
     }
-}
-
-fn whole(uncovered: &Uncovered) -> Range<Key> {
-    Key::start_of(uncovered[0].0)..Key::start_of(uncovered[uncovered.len() - 1].0 + 1)
-}
-
-/// What lies around and between the ranges, in their partitions.
-fn covered(uncovered: &Uncovered) -> Vec<Range<Key>> {
-    let (mut covered, mut rest) = (Vec::new(), whole(uncovered));
-    for (_, range) in uncovered.iter().filter(|(_, range)| !range.is_empty()) {
-        covered.push(std::mem::replace(&mut rest.start, range.end.clone())..range.start.clone());
-    }
-    covered.push(rest);
-    covered.retain(|range| !range.is_empty());
-    covered
 }

@@ -6,7 +6,7 @@ use seamline_store::ArrangementId;
 
 use super::Dataflow;
 use super::view::{Build, View};
-use crate::backfill::{Backfill, Pace};
+use crate::backfill::{Backfill, RateLimiter};
 use crate::graph::rows_of;
 
 impl Dataflow {
@@ -30,11 +30,11 @@ impl Dataflow {
     }
 
     fn set_rate_limit(&mut self, id: RelationId, limit: Option<u64>) {
-        let pace = self.pace(limit);
+        let limiter = self.limiter(limit);
         if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
             // They were started under the old limit, and would move a paused scan.
             build.backfills.values_mut().for_each(Backfill::abandon_steps);
-            build.pace = pace;
+            build.limiter = limiter;
         }
     }
 
@@ -57,7 +57,7 @@ impl Dataflow {
         };
         if !self.views.contains_key(&id) {
             self.create_arrangements(id);
-            let build = stage.map(|_| Build::new(self.pace(definition.rate_limit), definition.placement));
+            let build = stage.map(|_| Build::new(self.limiter(definition.rate_limit), definition.placement));
             self.views.insert(id, View { graph: self.graphs.get(&self.catalog, id), build });
         }
         let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
@@ -87,7 +87,7 @@ impl Dataflow {
         self.state.remove(id);
     }
 
-    fn pace(&self, rate_limit: Option<u64>) -> Pace {
-        Pace::new(rate_limit, self.partitions.len() as f64 / self.exchange.ownership.partition_count() as f64)
+    fn limiter(&self, rate_limit: Option<u64>) -> RateLimiter {
+        RateLimiter::new(rate_limit, self.partitions.len() as f64 / self.exchange.ownership.partition_count() as f64)
     }
 }

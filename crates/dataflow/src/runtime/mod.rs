@@ -5,7 +5,7 @@
 //! moment, and that is when backfills' steps start, flows attach and checkpoints are taken.
 
 pub mod brake;
-pub mod view;
+pub mod scans;
 pub mod witness;
 
 mod checkpoint;
@@ -13,6 +13,7 @@ mod definitions;
 mod gate;
 mod round;
 mod scheduler;
+mod view;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +23,6 @@ use std::time::{Duration, UNIX_EPOCH};
 use arrow::array::TimestampMicrosecondArray;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
-use seamline_core::catalog::Placement;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
@@ -30,15 +30,14 @@ use seamline_core::{
 };
 use seamline_store::{Block, Milestone, Sorted, State};
 
-use crate::backfill::Progress;
 use crate::exchange::Exchange;
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::read::with_all_upstream;
-use crate::runtime::round::{Cargo, Delta, Rounds};
+use crate::runtime::round::{Carried, Delta, Rounds};
 use crate::runtime::scheduler::Scheduler;
-use crate::runtime::view::{UpstreamScan, View};
+use crate::runtime::view::View;
 use crate::write::{ByTable, Searches, Writer, Written};
-use crate::{Brake, Caller, Host, Peers, Scans, Spending, Witness};
+use crate::{Brake, Caller, Host, Peers, Spending, Witness};
 
 /// How often scans that wait for a flush look again.
 const FLUSH_POLL: Duration = Duration::from_millis(5);
@@ -195,32 +194,6 @@ impl Dataflow {
         self.scheduler.spending.clone()
     }
 
-    /// Where this worker's scans stand, to be turned into rows if anyone asks.
-    pub fn scans(&self) -> Scans {
-        let name = |id| self.catalog.get(id).expect("a relation that is in use").name.clone();
-        let mut scans = Vec::new();
-        for (id, view) in &self.views {
-            let worker = match view.build.as_ref().map(|build| build.placement) {
-                Some(Placement::Other) => next_worker(self.exchange.me, self.exchange.workers),
-                _ => self.exchange.me,
-            };
-            for (index, flow) in view.graph.flows.iter().enumerate() {
-                let (Some(build), Some(upstream)) = (&view.build, flow.upstream()) else { continue };
-                let backfill = build.backfills.get(&index);
-                let unstarted = || self.partitions.iter().map(|&it| (it, Progress::unstarted(it))).collect();
-                scans.push(UpstreamScan {
-                    view: name(*id),
-                    upstream: name(upstream),
-                    worker: self.names[worker].clone(),
-                    scanners: backfill.map(|backfill| backfill.scanners.clone()).unwrap_or_default(),
-                    layout: self.state.trace(flow.inputs[0]).layout().clone(),
-                    progress: backfill.map_or_else(unstarted, |backfill| backfill.progress().clone()),
-                });
-            }
-        }
-        Scans(Arc::new(scans))
-    }
-
     /// What it takes to check the backfills' invariant at this moment.
     pub fn witness(&self) -> Witness {
         Witness::of(self.views.values(), &self.state, &self.exchange)
@@ -244,18 +217,17 @@ impl Dataflow {
     /// Takes the changes through the ready views, and the finished steps' output along with them. Then appends it all.
     async fn run_flows(&mut self, epoch: Epoch, changes: ByTable) -> Result<()> {
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
-        let (mut cargo, surplus) = (Cargo::new(), &Arc::default());
-        let loads =
-            self.views.iter_mut().filter(|(_, view)| view.build.is_some()).map(|(&id, view)| {
-                view.cargo(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error))
-            });
-        let loads = try_join_all(loads).await.inspect_err(|(id, _)| self.failed = Some(*id));
-        for (round, pieces) in loads.map_err(|(_, error)| error)?.into_iter().flatten() {
-            cargo.entry(round).or_default().extend(pieces);
+        let (mut carried, surplus) = (Carried::new(), &Arc::default());
+        let outputs = self.views.iter_mut().filter(|(_, view)| view.build.is_some()).map(|(&id, view)| {
+            view.take_output(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error))
+        });
+        let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
+        for (round, pieces) in outputs.map_err(|(_, error)| error)?.into_iter().flatten() {
+            carried.entry(round).or_default().extend(pieces);
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
         let rounds = Rounds { host, exchange, state, views: &self.views, spending: &self.scheduler.spending, surplus };
-        for (id, block) in rounds.run(delta, cargo, &mut self.failed).await? {
+        for (id, block) in rounds.run(delta, carried, &mut self.failed).await? {
             self.state.append(id, epoch, block);
         }
         Ok(())

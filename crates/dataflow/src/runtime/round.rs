@@ -27,7 +27,7 @@ use crate::{Host, Spending};
 pub(crate) type Delta = BTreeMap<ArrangementId, Vec<Sorted>>;
 
 /// The output of backfills' steps, by the round that is to carry it. All workers have the same rounds.
-pub(crate) type Cargo = BTreeMap<u32, Vec<Piece>>;
+pub(crate) type Carried = BTreeMap<u32, Vec<Piece>>;
 
 pub(crate) struct Rounds<'a> {
     pub host: &'a Host,
@@ -43,10 +43,10 @@ impl Rounds<'_> {
     pub async fn run(
         self,
         mut delta: Delta,
-        mut cargo: Cargo,
+        mut carried: Carried,
         failed: &mut Option<RelationId>,
     ) -> Result<Vec<(ArrangementId, Block)>> {
-        let rounds: BTreeSet<_> = self.flows().map(|flow| flow.round).chain(cargo.keys().copied()).collect();
+        let rounds: BTreeSet<_> = self.flows().map(|flow| flow.round).chain(carried.keys().copied()).collect();
         let read = LazyLock::new(|| BTreeSet::from_iter(self.flows().flat_map(|flow| &flow.inputs).copied()));
         let mut packing = Vec::new();
         for (id, changes) in delta.iter().flat_map(|(id, parts)| parts.iter().map(|part| (*id, part.clone()))) {
@@ -54,13 +54,13 @@ impl Rounds<'_> {
         }
         let mut appends = Vec::new();
         for round in rounds {
-            let mut emitted = cargo.remove(&round).unwrap_or_default();
+            let mut emitted = carried.remove(&round).unwrap_or_default();
             let due = self.flows().filter(|flow| flow.round == round);
             for (flow, update) in Vec::from_iter(due.filter_map(|flow| Some((flow, self.update(flow, &delta)?)))) {
                 emitted.extend(update.await.inspect_err(|_| *failed = Some(flow.errors.id.relation))?);
             }
             let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
-            let goes_on = !cargo.is_empty() || changed.any(|id| read.contains(id));
+            let goes_on = !carried.is_empty() || changed.any(|id| read.contains(id));
             let (pieces, goes_on) = self.exchange.route(emitted, goes_on).await?;
             let mut arrived = BTreeMap::<_, Arrived>::new();
             for piece in pieces {

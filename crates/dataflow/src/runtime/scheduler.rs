@@ -24,7 +24,7 @@ use seamline_core::{
 use seamline_store::{State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
-use crate::backfill::{Backfill, Lags, Pace, Ticket};
+use crate::backfill::{Backfill, Lags, RateLimiter, Ticket};
 use crate::host::run_on;
 use crate::request::step_at;
 use crate::runtime::gate::Gate;
@@ -55,7 +55,7 @@ pub(crate) struct Scheduler {
     pub spending: Spending,
     /// A third of the window.
     flush_bytes: u64,
-    processor: Pace,
+    processor: RateLimiter,
     running: Vec<Running>,
     gate: Gate<(Running, Stepped)>,
     next_ticket: Ticket,
@@ -101,7 +101,7 @@ impl Scheduler {
             ownership,
             allowance: Allowance::default(),
             lags: Lags::new(start),
-            processor: Pace::default(),
+            processor: RateLimiter::default(),
             spending: Spending::default(),
             running: Vec::new(),
             next_ticket: 0,
@@ -112,7 +112,7 @@ impl Scheduler {
     /// Follows the governor, at the end of an epoch.
     pub fn obey(&mut self, barrier: &Barrier, views: &mut Views, state: &mut State) {
         self.lags.seal(barrier.epoch, barrier.at);
-        views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.pace.fill(barrier.at));
+        views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
         self.gate.renew(&barrier.allowance.clearance);
         self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < SHARE_OF_ALL_THREADS));
@@ -240,10 +240,10 @@ impl Scheduler {
 
     /// The next partitions to scan, if the view's rate limit allows any rows.
     fn scan(&self, view: &View, state: &State) -> Option<Choice> {
-        let build = view.build.as_ref().filter(|build| !build.pace.is_paused() && build.hopeless.is_none())?;
+        let build = view.build.as_ref().filter(|build| !build.limiter.is_paused() && build.hopeless.is_none())?;
         build.backfills.iter().find_map(|(&index, backfill)| {
             let flow = &view.graph.flows[index];
-            let allowance = if flow.upstream().is_some() { build.pace.allowance() } else { usize::MAX };
+            let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
             let all_rows = state.trace(flow.inputs[0]).stored_rows();
             let unscanned = || backfill.free().filter(|(_, progress)| !progress.uncovered.is_empty());
             // Large steps add up more rows before they send them. They shrink toward the end, to keep all threads busy.
@@ -267,7 +267,7 @@ impl Scheduler {
         backfill.claim(ticket, self.lags.sealed(), partitions);
 
         let reserved = step.flow.upstream().map(|_| max_rows);
-        build.pace.spend(reserved.unwrap_or(0) as i64);
+        build.limiter.spend(reserved.unwrap_or(0) as i64);
         let max_pairs = tuning.max_pairs.max(MAX_FAN_OUT * step.inputs.iter().map(Trace::stored_rows).sum::<u64>());
         let step = Step {
             max_rows,
@@ -300,7 +300,7 @@ impl Running {
             (Some(_), Err(error)) => return Err(error),
             (Some(backfill), Ok(stepped)) => {
                 let rows: u64 = stepped.reached.iter().map(|(.., rows)| rows).sum();
-                build.pace.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
+                build.limiter.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
                 backfill.finish(self.ticket, stepped);
             }
         }

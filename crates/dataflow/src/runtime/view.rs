@@ -11,13 +11,12 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Placement;
-use seamline_core::cluster::PartitionScan;
 use seamline_core::{BuildProgress, Epoch, Ownership, Partition, RelationId, Result};
-use seamline_store::{ArrangementId, Key, Layout, State, persevere};
+use seamline_store::{ArrangementId, State, persevere};
 
 use crate::Host;
 use crate::backfill::step::Step;
-use crate::backfill::{Backfill, Lags, Pace, Progress};
+use crate::backfill::{Backfill, Lags, RateLimiter};
 use crate::exchange::Piece;
 use crate::graph::{Flow, Graph, rows_of};
 use crate::host::meter::Meter;
@@ -34,7 +33,7 @@ pub(crate) struct Build {
     pub stage: u32,
     /// Those of the attached flows, by the flows' indices.
     pub backfills: BTreeMap<usize, Backfill>,
-    pub pace: Pace,
+    pub limiter: RateLimiter,
     pub placement: Placement,
     /// What catching up has cost since the last report.
     pub upkeep: Arc<Meter>,
@@ -46,9 +45,9 @@ pub(crate) struct Build {
 }
 
 impl Build {
-    pub fn new(pace: Pace, placement: Placement) -> Self {
+    pub fn new(limiter: RateLimiter, placement: Placement) -> Self {
         let (backfills, upkeep) = Default::default();
-        Self { stage: 0, backfills, pace, placement, upkeep, was_done: false, is_joining: false, hopeless: None }
+        Self { stage: 0, backfills, limiter, placement, upkeep, was_done: false, is_joining: false, hopeless: None }
     }
 
     pub fn is_scanned(&self) -> bool {
@@ -96,7 +95,7 @@ impl View {
     ///
     /// A view that is joining takes a last step first, in the foreground. Each of its flows is then at the epoch before
     /// this one, and its output is among the changes that the next flows get in this.
-    pub async fn cargo(
+    pub async fn take_output(
         &mut self,
         host: &Host,
         state: &State,
@@ -178,41 +177,5 @@ impl View {
             }
         }
         (done as u64, all as u64)
-    }
-}
-
-/// The scan positions of one worker at one moment.
-#[derive(Clone, Default)]
-pub struct Scans(pub(crate) Arc<Vec<UpstreamScan>>);
-
-pub(crate) struct UpstreamScan {
-    pub view: String,
-    pub upstream: String,
-    /// Who scans, but for the partitions that have `scanners`.
-    pub worker: String,
-    pub scanners: BTreeMap<Partition, String>,
-    pub layout: Arc<Layout>,
-    pub progress: BTreeMap<Partition, Progress>,
-}
-
-impl Scans {
-    /// One row for each partition of each table or view that is being scanned.
-    pub fn rows(&self) -> Vec<PartitionScan> {
-        let row = |scan: &UpstreamScan, partition: Partition, progress: &Progress| {
-            let (position, done) = (&progress.uncovered.start, progress.uncovered.is_empty());
-            PartitionScan {
-                view: scan.view.clone(),
-                upstream: scan.upstream.clone(),
-                partition,
-                worker: scan.scanners.get(&partition).unwrap_or(&scan.worker).clone(),
-                position: (!done && *position != Key::start_of(partition)).then(|| scan.layout.describe(position)),
-                done,
-                rows_scanned: progress.rows_scanned,
-            }
-        };
-        self.0
-            .iter()
-            .flat_map(|scan| scan.progress.iter().map(|(&partition, progress)| row(scan, partition, progress)))
-            .collect()
     }
 }

@@ -1,4 +1,4 @@
-//! A limit on how fast scans go, as a bucket that the barriers' clock fills. It holds rows for one worker's share of a
+//! A limit on how fast scans go, as a token bucket that the barriers' clock fills. It holds rows for one worker's share of a
 //! view's rate limit, and microseconds of processor time for the governor.
 
 use std::time::SystemTime;
@@ -7,14 +7,14 @@ use std::time::SystemTime;
 const SAVED_SECONDS: f64 = 0.5;
 
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(crate) struct RateLimiter {
     /// For each second, if there is a limit.
     rate: Option<f64>,
     allowance: f64,
     filled_at: Option<SystemTime>,
 }
 
-impl Pace {
+impl RateLimiter {
     /// The fraction `share` of a limit, starting from nothing.
     pub fn new(rate_limit: Option<u64>, share: f64) -> Self {
         Self { rate: rate_limit.map(|limit| limit as f64 * share), ..Self::default() }

@@ -1,0 +1,77 @@
+//! Where a worker's scans stand, for `seamline.backfill_partitions`. It is noted after each epoch, and made into rows
+//! only if anyone asks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use seamline_core::Partition;
+use seamline_core::catalog::Placement;
+use seamline_core::cluster::PartitionScan;
+use seamline_store::{Key, Layout};
+
+use super::{Dataflow, next_worker};
+use crate::backfill::Progress;
+
+/// The scan positions of one worker at one moment.
+#[derive(Clone, Default)]
+pub struct Scans(Arc<Vec<UpstreamScan>>);
+
+struct UpstreamScan {
+    view: String,
+    upstream: String,
+    /// Who scans, but for the partitions that have `scanners`.
+    worker: String,
+    scanners: BTreeMap<Partition, String>,
+    layout: Arc<Layout>,
+    progress: BTreeMap<Partition, Progress>,
+}
+
+impl Scans {
+    /// One row for each partition of each table or view that is being scanned.
+    pub fn rows(&self) -> Vec<PartitionScan> {
+        let row = |scan: &UpstreamScan, partition: Partition, progress: &Progress| {
+            let (position, done) = (&progress.uncovered.start, progress.uncovered.is_empty());
+            PartitionScan {
+                view: scan.view.clone(),
+                upstream: scan.upstream.clone(),
+                partition,
+                worker: scan.scanners.get(&partition).unwrap_or(&scan.worker).clone(),
+                position: (!done && *position != Key::start_of(partition)).then(|| scan.layout.describe(position)),
+                done,
+                rows_scanned: progress.rows_scanned,
+            }
+        };
+        self.0
+            .iter()
+            .flat_map(|scan| scan.progress.iter().map(|(&partition, progress)| row(scan, partition, progress)))
+            .collect()
+    }
+}
+
+impl Dataflow {
+    /// Where this worker's scans stand now.
+    pub fn scans(&self) -> Scans {
+        let name = |id| self.catalog.get(id).expect("a relation that is in use").name.clone();
+        let mut scans = Vec::new();
+        for (id, view) in &self.views {
+            let worker = match view.build.as_ref().map(|build| build.placement) {
+                Some(Placement::Other) => next_worker(self.exchange.me, self.exchange.workers),
+                _ => self.exchange.me,
+            };
+            for (index, flow) in view.graph.flows.iter().enumerate() {
+                let (Some(build), Some(upstream)) = (&view.build, flow.upstream()) else { continue };
+                let backfill = build.backfills.get(&index);
+                let unstarted = || self.partitions.iter().map(|&it| (it, Progress::unstarted(it))).collect();
+                scans.push(UpstreamScan {
+                    view: name(*id),
+                    upstream: name(upstream),
+                    worker: self.names[worker].clone(),
+                    scanners: backfill.map(|backfill| backfill.scanners.clone()).unwrap_or_default(),
+                    layout: self.state.trace(flow.inputs[0]).layout().clone(),
+                    progress: backfill.map_or_else(unstarted, |backfill| backfill.progress().clone()),
+                });
+            }
+        }
+        Scans(Arc::new(scans))
+    }
+}
