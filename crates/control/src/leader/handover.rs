@@ -11,7 +11,8 @@ use seamline_core::{Ownership, Partition};
 use crate::message::{FromLeader, Ticket};
 use crate::{Action, LinkId};
 
-pub(crate) const JOIN_PATIENCE: Duration = Duration::from_secs(30);
+/// However busy the cluster is, a cold worker would only slow it down.
+pub(crate) const JOIN_PATIENCE: Duration = Duration::from_secs(300);
 /// A draining worker leaves after twice this, whatever has happened.
 pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 
