@@ -30,6 +30,8 @@ On 24 idle cores the eight still took 2.5 times as long as with 30 views, under 
 
 It is now 1.6 times; BENCHMARKS.md has the runs, and the highest rates.
 
+Later it became one intake for each commit, and a full inbox: see [near-capacity.md](near-capacity.md).
+
 **The price.** A commit's own epoch is larger. Staleness in the standard run at 20M rows is about 2.75 s, where it was 2.6.
 A new view's barriers wait behind an intake, which with 900 views takes 0.4 s.
 

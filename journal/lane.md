@@ -41,8 +41,7 @@ flushed runs would be free, but flushes would have to be cut at every partition'
 A lane only puts the question off: once ready, a view is in every epoch. So it joins when the share of the time spent
 in epochs, plus its measured upkeep, is under 90%. That alone was too timid. Epochs that come back to back look 100% busy at
 70% of the load, since larger ones would cost less for each change, and views that fitted were refused. Now a view also joins
-once it has kept up for ten seconds with nothing held back. Trying it inside the epochs, with a way back, would be a
-measurement in place of these guesses.
+once it has kept up for ten seconds with nothing held back.
 
 ## Wrong guesses
 
@@ -59,7 +58,9 @@ measurement in place of these guesses.
 - *A second barrier in flight is free.* Behind epochs of a second, it settled a whole epoch too soon whether to commit, and
   each commit came an epoch later for it. Now none queues behind a long intake. The spikes at 70% came later, and didn't go.
 
-## What is still wrong
+## What it left wrong
+
+[near-capacity.md](near-capacity.md) tells how these were mended.
 
 **At 90% the unfinished views are not free.** Shares of four cores, from `perf`, two runs each but for the last rows' three:
 
@@ -70,7 +71,7 @@ measurement in place of these guesses.
 | with `SCHED_IDLE` in place of nice 19 | 62 to 65 | 15 to 17 | 12 to 15 | 8.6, 8.5, 4.3 |
 | and with catching up held to the governor's share too | 63 to 65 | 15 to 16 | 14 to 15 | 6.8, 4.5, 5.0 |
 
-The lowest priority is not low enough, and catching up isn't throttled at all. Neither trial is in the code yet: the second
+The lowest priority is not low enough, and catching up isn't throttled at all. The second trial
 would starve a view for good beside a bulk load. What is left after them is probably the unfinished views' own compactions, and
 writing the backlog, whose large blocks are unpacked and packed again.
 
