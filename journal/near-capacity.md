@@ -42,10 +42,10 @@ the next waits a little for the commit in flight (`d16ebae`).
 
 ## An unfinished view made commits dearer
 
-Storing took 53% more time for each change than with no new view. Commits came every 1.5 s, to keep a second in hand; now that
+Storing took 53% more time for each change than at saturation with no new view. Commits came every 1.5 s, to keep a second in hand; now that
 shrinks with the governor's share. And each epoch's changes were merged twice, once for the table and once for its backlog; now the
 backlog's large blocks are stored as they are. The governor also cut its share whenever a write waited, which happens in every flush.
-It ended at 1/64 with a quarter of the cores idle. Now writes must wait for two seconds on end.
+It stayed near 1/64, with staleness under 4 s. Now writes must wait for two seconds on end.
 
 ## Backfills took the merges' time
 
@@ -54,10 +54,11 @@ behind it or came late. Tables had 17 to 19 runs instead of 11 to 13, epochs slo
 
 | `lane_market` at 70% | |
 | --- | --- |
-| merges wait for idle time, until their tier is half again too large (`d16ebae`) | refused in five runs of five, with 4.1 to 31 s of staleness |
+| merges wait for idle time, until their tier is half again too large (`d16ebae`) | refused in five runs of five, with 6.0 to 31 s of staleness |
 | those of under 8M rows never wait (`18a134a`) | ready in five runs of five, after 8 to 55 s, with 2.8 to 4.0 s |
 
-Those ran on various machines, over 100M to 300M rows. Two of the first five were disturbed by other work.
+Those ran on various machines, over 100M to 300M rows. Two of the first five were disturbed by other work, and three
+of the others had their machine's memory touched beforehand (see below), so the gap is overstated.
 
 ## Considered, and not built
 
