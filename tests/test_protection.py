@@ -2,9 +2,11 @@
 
 import os
 import signal
+import sys
 
+import pytest
 from harness import refused, until
-from harness.cluster import BINARY
+from harness.cluster import BINARY, patiently
 from harness.processes import spawn
 from shop import ORDERS, WITNESSES
 
@@ -64,3 +66,27 @@ def test_a_backfill_only_worker_takes_scans_and_can_be_stopped_in_their_midst(cl
     cluster.set_rate("DEFAULT", "totals")
     cluster.await_ready("totals")
     oracle.check()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="raising a thread's priority takes privileges")
+def test_a_backfill_competes_with_other_programs_that_fill_the_machine(launch):
+    cluster = launch(workers=1, threads=1)
+    # The kernel shares a core among sessions first, so the worker has to be in ours.
+    [worker] = cluster.workers
+    cluster.stop(worker, signal.SIGKILL)
+    cluster.revive(worker)
+    patiently(cluster.sql, "FLUSH")
+    load_hot_key(cluster)
+    threads = [int(thread) for thread in os.listdir(f"/proc/{worker.pid}/task")]
+    background = [thread for thread in threads if os.sched_getscheduler(thread) == os.SCHED_IDLE]
+    hog = spawn([sys.executable, "-c", "while True: pass"], os.devnull)
+    try:
+        for thread in [hog.pid, *background]:
+            os.sched_setaffinity(thread, [max(os.sched_getaffinity(0))])
+        cluster.create_view("v", "SELECT md5(id::text), count(*) FROM hot GROUP BY 1")
+        until(lambda: os.sched_getscheduler(background[0]) == os.SCHED_BATCH, "the background is raised")
+        cluster.await_ready("v")
+    finally:
+        hog.kill()
+        hog.wait()
+    until(lambda: os.sched_getscheduler(background[0]) == os.SCHED_IDLE, "it is lowered again")

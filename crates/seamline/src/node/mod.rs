@@ -4,6 +4,7 @@
 //! is an ordinary way to stop.
 
 pub mod coordinator;
+mod priority;
 mod process;
 pub mod worker;
 

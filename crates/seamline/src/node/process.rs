@@ -11,6 +11,8 @@ use anyhow::Result;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
 
+use super::priority;
+
 /// Planning recurses as deep as a statement nests. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
@@ -43,13 +45,12 @@ impl Pool {
     pub fn start(self, threads: usize) -> Result<&'static Runtime> {
         let mut builder = Builder::new_multi_thread();
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
-        if matches!(self, Self::Background | Self::LongReads) {
-            builder.on_thread_start(|| {
-                // A core that runs a merely nice thread counts as busy, and the kernel then crowds the epochs onto others.
-                // SAFETY: a plain system call, which on Linux affects the calling thread alone.
-                unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }) };
-            });
+        match self {
+            Self::Background | Self::LongReads => builder.on_thread_start(priority::give_way),
+            Self::Foreground | Self::Storing => builder.on_thread_start(priority::take_precedence),
+            Self::Peers | Self::Clients | Self::Sources | Self::Queries => &mut builder,
         }
+        .on_thread_stop(priority::leave);
         Ok(Box::leak(Box::new(builder.build()?)))
     }
 

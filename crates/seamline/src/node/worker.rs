@@ -13,7 +13,7 @@ use seamline_store::Store;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::process::{self, Pool};
-use super::{Footing, Identity};
+use super::{Footing, Identity, priority};
 use crate::flags::Resources;
 use crate::ports;
 
@@ -35,6 +35,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     process::prepare();
     process::release_memory_near(resources.memory)?;
     let threads = resources.threads(1);
+    priority::watch(threads)?;
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
     let queries = Pool::Queries.start(threads + SPARE_QUERY_THREADS)?;
     let long_reads = Pool::LongReads.start(threads + SPARE_QUERY_THREADS)?;
