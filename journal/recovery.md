@@ -24,9 +24,6 @@ connect. Now every dial within a generation reports.
 any commit, so it is tried again for 6 s, and then fails with `57P03`. With one, but no word of the commit, the log is
 asked; only if that doesn't show it is the answer `40003`.
 
-**Streams end with their generation,** at a join or a drain too. A worker could open them again unseen, but an older stream that
-it reopened might then fence a newer one. Producers must be able to resend anyway.
-
 ## Measured
 
 Seconds from the fault until a `FLUSH` sent 0.15 s later returned. Three workers and two coordinators on one machine,

@@ -130,6 +130,11 @@ These too were reviewed by someone who had written none of them.
 One planted mistake still applied, but no longer compiled, which `./test` can't tell. It was refreshed, and all 19 are caught.
 With the tighter checks, at `02d94f1`, none of the seeds `30000..33000` and `1010000..1011000` fails.
 
+A later reader, who had written none of it, found the narrowed excuse for a lasting cut sound, and added DDL and the end of all
+backfills to what must get through. The count of a rate limit is again as it first was, and [the engine](bugs.md#a-pauses-own-epoch-brings-rows) keeps to it.
+Three of chaos's checks were tightened too: a paused scan could catch up on what its limit had allowed before, a replacement in the
+background could be lost unseen, and kills that overlapped other faults weren't judged.
+
 ## What it can't see
 
 Races between threads, as tasks interleave only where they wait. SQL, the gateways, and the real etcd, S3 and folder log.
