@@ -70,9 +70,9 @@ def test_a_backfill_only_worker_takes_scans_and_can_be_stopped_in_their_midst(cl
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="raising a thread's priority takes privileges")
 def test_a_backfill_competes_with_other_programs_that_fill_the_machine(launch):
-    cluster = launch(workers=1, threads=1)
+    cluster = launch(workers=2, threads=1)
     # The kernel shares a core among sessions first, so the worker has to be in ours.
-    [worker] = cluster.workers
+    worker = cluster.workers[0]
     cluster.stop(worker, signal.SIGKILL)
     cluster.revive(worker)
     patiently(cluster.sql, "FLUSH")
