@@ -260,9 +260,31 @@
 - **Found by** seed 301608, while the bucket garbled three reads in ten.
 - **Cause.** Three reads with the same wrong checksum counted as damage, and a block of a few rows has few ways to be garbled.
 - **Fix.** It takes six. Test: `three_reads_that_are_wrong_in_the_same_way_are_not_yet_damage`.
+
 ## A read fails on a row that its filter leaves out
 
 - **Symptom.** `SELECT m, 12 / m FROM (... GROUP BY a, b) WHERE m <> 0` raised a division by zero. The same query as a view was right.
 - **Found by** the SQL fuzzer, with `FUZZ_SEEDS=6..7`.
 - **Cause.** DataFusion moves a projection below a filter if that makes the rows narrower, whatever it computes.
 - **Fix.** Reads run without that rule. Our planner has already dropped the columns that nothing needs. The query is in `cases/queries.txt`.
+
+## An epoch waits for the fetches of a backfill
+
+- **Symptom.** With a cold cache, an epoch's lookup took as long as a scan's reads of the bucket, however slow those were.
+- **Found by** a review of the fetcher.
+- **Cause.** All readers queued for the same 32 turns. One step's prefetch can take them all, and on threads that get only idle time.
+- **Fix.** Work in the background has a fetcher of its own. Test: `the_lookups_of_an_epoch_do_not_queue_behind_the_fetches_of_scans`.
+
+## Without protection, a resumed backfill never ends
+
+- **Symptom.** With `--protection off`, a view stayed unfinished after a recovery whose first barrier came late.
+- **Found by** a review of the gate.
+- **Cause.** Steps started before any barrier had said what they may send, and so waited to be cleared. Without protection nobody clears any.
+- **Fix.** No step starts before the first barrier. Test: `a_backfill_resumes_without_protection_however_late_the_first_barrier_is`.
+
+## `div` and `power` of numerics that are not finite
+
+- **Symptom.** `div('Infinity', 2)` was NaN, and `power(1.00000000000000000001, 'NaN')` was 1.
+- **Found by** comparing random numerics with PostgreSQL.
+- **Cause.** `div` took the remainder off first. `power` went through a float, to which that base is 1.
+- **Fix.** An infinite dividend is divided as it is, and a base keeps its side of 1. The queries are in `cases/numbers.txt`.

@@ -49,7 +49,7 @@ pub async fn serve(host: &Host, request: Request) -> Result<Response> {
         Ask::Read(read) => Reply::Read(read.run(host).await?),
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {
-            let lent = host.clone();
+            let lent = host.in_background();
             Reply::Stepped(run_on(&host.background, async move { step.run(&lent).await }).await?)
         }
     };

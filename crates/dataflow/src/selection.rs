@@ -183,12 +183,11 @@ impl PageRead {
         let Some(trace) = trace else {
             return Ok(Selected { rows: None, next: None });
         };
-        let pool = match &self.selector.keys {
-            Some(keys) if keys.rows() <= FEW_KEYS => None,
-            None if trace.stored_rows() > LARGE_READ_ROWS => Some(&host.background),
-            _ => Some(&host.foreground),
+        let (pool, lent) = match &self.selector.keys {
+            Some(keys) if keys.rows() <= FEW_KEYS => (None, host.clone()),
+            None if trace.stored_rows() > LARGE_READ_ROWS => (Some(&host.background), host.in_background()),
+            _ => (Some(&host.foreground), host.clone()),
         };
-        let lent = host.clone();
         let page = async move { self.selector.page(&lent, &trace, self.from, self.bytes, Some(&self.columns)).await };
         match pool {
             Some(pool) => run_on(pool, page).await,

@@ -20,6 +20,20 @@ fn scans_wait_while_a_commit_is_stuck() {
 }
 
 #[test]
+fn output_waits_while_its_receivers_have_no_room() {
+    let mut story = backfilling(false);
+    story.symptoms(|_, report| report.waiting_bytes = vec![10, 10]).wait(500);
+    assert_eq!((story.clearance.unasked_bytes, story.clearance.senders.len()), (0, 0));
+    story.symptoms(|_, report| report.room_bytes = 1000).wait(500);
+    assert_eq!(story.clearance.unasked_bytes, 250);
+    story.symptoms(|barrier, report| {
+        report.room_bytes = 1000;
+        report.waiting_bytes = if barrier.allowance.clearance.senders.is_empty() { vec![10, 10] } else { Vec::new() };
+    });
+    assert_eq!(story.wait(250).clearance.senders, [0, 1]);
+}
+
+#[test]
 fn many_workers_start_a_backfill_with_a_small_share() {
     let mut story = Story::running(true);
     "c d e f g h".split(' ').for_each(|name| _ = story.connect(name));

@@ -14,7 +14,7 @@ use seamline_core::catalog::{Definition, Kind, Noun, Relation, View, ViewState};
 use seamline_core::cluster::{Command, Status};
 use seamline_core::index::Supply;
 use seamline_core::plan::Plan;
-use seamline_core::{Addresses, Barrier, BuildProgress, EpochReport, ObjectName, RelationId, Upload};
+use seamline_core::{Addresses, Barrier, BuildProgress, Clearance, EpochReport, ObjectName, RelationId, Upload};
 
 use super::message::{Progress, Role};
 use super::*;
@@ -50,6 +50,7 @@ struct Story {
     /// Those of the last barrier.
     share: f64,
     may_scan: bool,
+    clearance: Clearance,
     /// The epochs that were intakes.
     intakes: Vec<u64>,
     reassured_at: Duration,
@@ -77,6 +78,7 @@ impl Story {
             warmed: Vec::new(),
             share: 1.0,
             may_scan: true,
+            clearance: Clearance::UNLIMITED,
             intakes: Vec::new(),
             reassured_at: Duration::ZERO,
         }
@@ -290,6 +292,7 @@ impl Story {
         self.trace.push(line);
         self.intakes.extend(barrier.intake.then_some(barrier.epoch.0));
         (self.share, self.may_scan) = (barrier.allowance.share, barrier.allowance.may_scan);
+        self.clearance = barrier.allowance.clearance.clone();
 
         let mut news = Vec::new();
         for &link in workers {

@@ -41,6 +41,13 @@ pub struct Host {
     pub tuning: Tuning,
 }
 
+impl Host {
+    /// The same, for work on its `background`: see [`Store::in_background`].
+    pub(crate) fn in_background(&self) -> Self {
+        Self { store: self.store.in_background(), ..self.clone() }
+    }
+}
+
 /// The sizes of units of work. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {

@@ -99,7 +99,8 @@ impl Scheduler {
             other,
             owners,
             ownership,
-            allowance: Allowance::default(),
+            // Only a barrier says what steps may send, and whether any that wait will be cleared.
+            allowance: Allowance { may_scan: false, ..Allowance::default() },
             lags: Lags::new(start),
             processor: RateLimiter::default(),
             spending: Spending::default(),
@@ -277,7 +278,8 @@ impl Scheduler {
             ..step
         };
         let other = self.other.clone().filter(|_| is_scan && build.placement == Placement::Other);
-        let (host, other) = (self.host.clone(), scanner.clone().or(other).map(|other| (self.caller.clone(), other)));
+        let (host, other) =
+            (self.host.in_background(), scanner.clone().or(other).map(|other| (self.caller.clone(), other)));
         let result = run_on(&self.host.background, async move { step_at(&host, step, other).await }).boxed();
         let scanner = scanner.map(|scanner| scanner.name);
         self.running.push(Running { view: id, flow, ticket, scanner, reserved, is_scan, result });

@@ -59,7 +59,7 @@ impl Searches {
     ) -> Result<bool> {
         let Some(search) = self.0.iter().find(|search| search.is_for(table, filter)) else {
             let sieve = Sieve { layout: before.layout().clone(), filter: filter.clone(), keys: Arc::default() };
-            let scan = run_on(&host.background, sieve.clone().scan(host.clone(), before)).boxed().shared();
+            let scan = run_on(&host.background, sieve.clone().scan(host.in_background(), before)).boxed().shared();
             self.0.push(Search { table, sieve, scan, awaited_at: now, commits_since: 0 });
             return Ok(false);
         };

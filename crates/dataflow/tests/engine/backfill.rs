@@ -8,7 +8,7 @@ use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement};
 use seamline_core::plan::{Aggregate, Operand, Plan};
 use seamline_model::Op;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{BARRIER_INTERVAL, Cluster, for_seeds};
 
@@ -225,6 +225,50 @@ fn the_brake_stops_a_scan_before_any_barrier_says_so() {
         }
         assert_eq!(cluster.rows_scanned[&view], before);
         cluster.define(Definition::SetRateLimit(view, None));
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn the_lookups_of_an_epoch_do_not_queue_behind_the_fetches_of_scans() {
+    for_seeds(5, |seed| async move {
+        let mut cluster = Cluster::start(seed, 1, 4).await;
+        (cluster.tuning.sizes.block_bytes, cluster.tuning.step_rows, cluster.tuning.batch_rows) = (100, 2_000, 2_000);
+        cluster.restart(1).await;
+        let [scanned, written] = [(); 2].map(|()| cluster.create_table(2, &[0]));
+        write(&mut cluster, scanned, 0..2_000, Some(1));
+        write(&mut cluster, written, 0..10, Some(1));
+        cluster.commit().await;
+        cluster.restart(1).await;
+
+        cluster.slow_reads(Duration::from_secs(3_600));
+        cluster.create_view(totals(scanned), None, Placement::Owner);
+        cluster.epoch().await;
+        sleep(Duration::from_secs(60)).await;
+        cluster.slow_reads(Duration::ZERO);
+        write(&mut cluster, written, 0..10, Some(2));
+        let start = Instant::now();
+        cluster.epoch().await;
+        assert!(start.elapsed() <= BARRIER_INTERVAL, "the epoch took {:?}", start.elapsed());
+        sleep(Duration::from_secs(3_600)).await;
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn a_backfill_resumes_without_protection_however_late_the_first_barrier_is() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 4).await;
+        let rows = Box::new(Plan::Scan { relation: table, columns: vec![0, 1] });
+        let by_value = Plan::Aggregate { input: rows, keys: vec![1], aggregates: vec![Aggregate::Min(0)] };
+        cluster.allowance.may_scan = false;
+        cluster.create_view(by_value, None, Placement::Owner);
+        cluster.commit().await;
+        (cluster.allowance.may_scan, cluster.tuning.sizes.flush_bytes) = (true, 1_000);
+        cluster.restart(2).await;
+        for worker in &mut cluster.workers {
+            let _ = timeout(BARRIER_INTERVAL, worker.idle()).await;
+        }
         cluster.finish_backfills().await;
     });
 }

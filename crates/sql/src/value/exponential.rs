@@ -131,7 +131,10 @@ impl Numeric {
         let whole = if let Self::Finite(whole, 0) = exponent.clone().trim_scale() { Some(whole) } else { None };
         check_power(self.sign(), exponent.sign(), whole.is_some() || exponent.scale().is_none())?;
         let (Self::Finite(base, base_scale), Self::Finite(times, times_scale)) = (self, exponent) else {
-            return Self::from_float(self.roughly().powf(exponent.roughly()), 1);
+            // Only its side of 1 matters, which a float may be too coarse to show.
+            let (base, side) = (self.roughly(), self.multiply(self).add(&Self::new(-1, 0)).sign());
+            let base = if base.abs() == 1.0 { base * side.exp2() } else { base };
+            return Self::from_float(base.powf(exponent.roughly()), 1);
         };
         if let Some(small) = whole.as_ref().and_then(|whole| i16::try_from(whole).ok()) {
             return Self::whole_power(base, *base_scale, small);

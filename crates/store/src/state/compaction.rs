@@ -52,7 +52,8 @@ impl Lane {
 }
 
 pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
-    let mut stored = shared.stored.subscribe();
+    let (mut stored, store) = (shared.stored.subscribe(), &shared.objects.store);
+    let store = if lane == Lane::Large { &store.in_background() } else { store };
     while stored.changed().await.is_ok() {
         let merges = claim(&shared, lane);
         if merges.is_empty() {
@@ -62,10 +63,10 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
             continue;
         }
         let traces = Vec::from_iter(merges.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone())));
-        prefetch(&shared.objects.store, &traces).await;
+        prefetch(store, &traces).await;
         let written = match shared.objects.write(traces, Errand::Merge).await {
             Err(error) if error.is_damage() => {
-                set_damaged_aside(&shared.objects.store, merges).await;
+                set_damaged_aside(store, merges).await;
                 continue;
             }
             written => written?,

@@ -26,6 +26,7 @@ pub struct Store {
     pub(crate) cache: Arc<Cache>,
     manifests: Arc<Mutex<RecentManifests>>,
     fetcher: Arc<Fetcher>,
+    background_fetcher: Arc<Fetcher>,
     fetch_bytes: u64,
 }
 
@@ -44,13 +45,14 @@ impl Store {
         let cache = Cache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
             .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
         let cache = Arc::new(cache);
-        Ok(Self {
-            fetcher: Arc::new(Fetcher::new(bucket.clone(), cache.clone())),
-            bucket,
-            cache,
-            manifests: Arc::default(),
-            fetch_bytes: u64::MAX,
-        })
+        let [fetcher, background_fetcher] = [(); 2].map(|()| Arc::new(Fetcher::new(bucket.clone(), cache.clone())));
+        Ok(Self { bucket, cache, manifests: Arc::default(), fetcher, background_fetcher, fetch_bytes: u64::MAX })
+    }
+
+    /// The same, for work that no epoch may wait for. Its fetches take turns only with each other: they come by the
+    /// hundred, and go on only when their threads get time.
+    pub fn in_background(&self) -> Self {
+        Self { fetcher: self.background_fetcher.clone(), ..self.clone() }
     }
 
     /// Keeps the blocks that one lookup or scan has on their way from the bucket to about `bytes`.

@@ -213,7 +213,7 @@ fn shorthands(name: &str) -> Vec<Signature> {
     let either = |a: Vec<Signature>, b| a.into_iter().chain(b).collect();
     match name {
         "log" | "log10" => of(&[&[Numeric]], "log(10, a)"),
-        "div" => of(&[&[Numeric, Numeric]], "round((a - a % b) / b)"),
+        "div" => of(&[&[Numeric, Numeric]], "round(CASE WHEN abs(a) = 'Infinity' THEN a ELSE a - a % b END / b)"),
         "lcm" => of(&[&[Int, Int], &[BigInt, BigInt]], "abs(a / greatest(gcd(a, b), 1) * b)"),
         "bit_length" => of(&[&[Text], &[Type::Bytea]], "8 * octet_length(a)"),
         "to_hex" => of(&[&[Int]], "to_hex(a & 4294967295)"),
