@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -68,7 +69,13 @@ def test_a_backfill_only_worker_takes_scans_and_can_be_stopped_in_their_midst(cl
     oracle.check()
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="raising a thread's priority takes privileges")
+def may_raise_priorities():
+    """Not even root may, in most containers."""
+    attempt = "import os; [os.sched_setscheduler(0, it, os.sched_param(0)) for it in (os.SCHED_IDLE, os.SCHED_BATCH)]"
+    return subprocess.run([sys.executable, "-c", attempt], capture_output=True).returncode == 0
+
+
+@pytest.mark.skipif(not may_raise_priorities(), reason="raising a thread's priority takes privileges")
 def test_a_backfill_competes_with_other_programs_that_fill_the_machine(launch):
     cluster = launch(workers=2, threads=1)
     # The kernel shares a core among sessions first, so the worker has to be in ours.

@@ -181,6 +181,14 @@ fn a_join_and_a_drain_wait_until_those_who_gain_are_warm_but_not_for_ever() {
 }
 
 #[test]
+fn a_worker_that_never_gets_warm_joins_after_five_minutes() {
+    let mut story = Story::running(true);
+    let first = story.generation;
+    assert_eq!(story.stall(WARMING).connect("c").wait(299_000).generation, first);
+    assert!(story.wait(2_000).generation > first);
+}
+
+#[test]
 fn a_failure_does_not_wait_for_a_worker_that_is_warming() {
     let mut story = Story::running(true);
     story.stall(WARMING).connect("c").wait(200).skip().lose("b").wait(500);
