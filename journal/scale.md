@@ -31,31 +31,60 @@ commit, and commits of 5 s. They now go together.
 **All workers merge in the same second,** as their data grows alike. At 3M changes a second, every flush took 1.5 to 3 s about every
 26 s, and staleness reached 7.56 s. Merges now upload one object at a time and give way to commits: 4.23 s.
 
-**A window holds back the sender, and the receiver is the one that drowns.** The owner of a hot key was sent 207 MB in one burst,
-and the commit waits for its upload. Many workers now start slowly, and all stop while one is swamped. That is a brake and not a
-cure: the first seconds of 64 backfills still cost 6.45 s of staleness on 8 workers.
+**Hundreds of waiting sessions kept their worker busy.** Each asked the leader for the status of all views, every second. That
+worker's scans, at the lowest priority, then came last by half a minute. They now share one answer.
 
-## Why a core scans less among 120 workers
+## The receiver is the one that drowns
 
-It reaches 57% of what it does among 8. Processors are half idle: the governor holds the scans back, because commits are late. A
-commit waits for the slowest of 120 uploads, and a backfill's output is part of them. The governor has one share for all, so one
-slow upload or hot owner slows everybody. After a worker was lost, the governor named compaction as the limit, and the rate fell
-more than tenfold towards the end; that was not profiled.
+A window holds back the sender. The owner of a hot key was sent 207 MB in one burst, and the commit waits for its upload. These
+are 64 views at once on 8 machines, each with copies of its own:
 
-| tried | result | |
-| --- | --- | --- |
-| let large clusters' commits take 1.65 s before the governor cuts | 10.8 billion rows in the first minute, against 12.5; 8.28 s stale | given up |
-| fetch neighbouring small blocks in one request, for recovery (`e1f95fd`) | the first epoch took 7.7 s, against 8.0 | reverted |
+| design | most staleness, s | seconds for all |
+| --- | --: | --: |
+| many workers start slowly, and all stop while one is swamped (`7f00fe9`) | 6.45 | 77 |
+| receivers report room, and the leader clears senders (`f0574ea`, chosen) | 3.99 | 53 |
 
-Not tried: a share for each worker; and a limit, kept by the receiver, on what it may be sent.
+The first was a brake that came on when the harm was done. In the second a finished step waits with its sender, and counts as
+running, so nothing about commits changed. Small output goes unasked. The second run also had other changes: scans at idle
+priority, and a request that is slow only because it shares a full link is no longer made twice.
 
-## Why a lost machine costs 13 s
+We thought through two others, and built neither. Receivers could grant room in their frames; but a step needs all its receivers
+at once. Commits could name an older checkpoint of the unfinished views; but the epochs would still carry the burst.
 
-4.9 s pass until it is missed. The first epoch then takes 8 s, as its partitions' new owners have none of 900 views' state in their
-caches. We guessed that the number of requests was the limit, and were wrong, as the table shows. The remaining suspects are the
-depth of fetches that wait for each other, and the one S3 gateway that a worker was given. Warming the heirs' caches beforehand would remove
-both. On one machine, where a death is seen at once and the store is near, the same recovery takes 2.2 s.
+@@RATIO@@
+## A lost machine
 
+It takes 4 to 5 s to be missed. The first epoch then needs the lost partitions' state for 900 views, and no cache has it. These are
+from 8 machines and 3 for the store, with a worker frozen amid 320 or more backfills:
+
+| design | what happened |
+| --- | --- |
+| each lookup fetches its own blocks, and those that miss the same share a request (`87d0964`) | thousands of requests at once; the store's probes went unanswered, and healthy workers were left out. Four more generations, and 48 s without a commit |
+| 32 requests at a time, each taking in its neighbours while it waits (`5bfcb1d`, chosen) | one generation, and 23 s. Each of 7 heirs fetched about 400 MB, at 35 MB a second |
+
+**We had guessed that the number of requests was the limit,** tried joining them (`e1f95fd`), and given that up as it gained 0.3 s.
+Their number does matter, but to the store's health. The time is that of the bytes: a small view's block spans all its owner's
+partitions, so every heir fetches nearly all of it. Smaller blocks would make manifests several times larger. A standby that keeps a
+copy of one worker's cache, and takes over all its partitions, would remove the wait; it is not built.
+
+**Backfills then stood still for minutes,** held back by `compaction`. A batch of small merges fetched its thousands of cold
+blocks one by one, while new runs piled up. They are now fetched together (`340e0fe`).
+
+## Creating a view beside 900
+
+A profile shows no one cause. A creation is some five epochs and two commits, and each walks all views or arrangements a dozen
+times. Building and comparing manifests was 13% of the processor time, and no other walk over 3%. These are for a creation and a
+drop, on a crowded machine, in three runs each:
+
+| | beside one view | beside 900 | with unchanged arrangements compared by pointer (`8ad13ea`) |
+| --- | --- | --- | --- |
+| processor time, ms | 28 to 33 | 53 to 61 | 50 to 53 |
+| until the view is ready, ms | 27 to 32 | 34 to 41 | 37 to 43 |
+
+The earlier design, of layered catalogs and partial manifests, had removed the bytes. This one gains a tenth of the processor
+time, and nothing that a user would see. Parity would need every walk to be over the changed views alone.
+
+@@READS@@
 ## A thousand workers
 
 1,008 ran, and their answers were exact. The coordinator used a quarter of a core at most, and a worker 3%. So neither is the limit.
@@ -73,8 +102,7 @@ The design that would remove it, none of which is built:
 
 ## What still grows
 
-- Creating a view beside 900 takes about twice as long as beside one. What is left was not profiled.
-- A worker's report lists each object that it holds: one for every 16 MB.
+- A worker's report lists each object that it holds: one for every 16 MB, which is about 60 KB a commit for 160 GB.
 - Streams must reconnect at each join or drain.
 - A manifest grows with the views that change: 0.6 to 0.8 MB for 900.
 

@@ -44,9 +44,7 @@ On an index a view reads all of a key's rows, and then filters. With a seventh o
 that pass 1%, an update of that key's partner took 0.42 s when all four shared, and 0.01 s with private copies. So:
 
 - A private copy is never taken away from a ready view. Admission judged it as it is.
-- A filtered minimum or top N stays private. Its cost is that of a key's head, and a filter on the ordered column would make it
-  that of the key, in every epoch. So does a filtered `EXISTS`, and a side that is summed before its join. This is reasoning, not
-  measurement. Unfiltered minimums and top Ns share, by order as well as key. Distinct counts are no copy of rows, and don't.
+- A filtered `EXISTS` stays private, and so does a side that is summed before its join. Distinct counts are no copy of rows.
 - A refused view is told of `SET share_indexes = off`. We first had it start again by itself (`7bf7080`), but then its
   progress went back, which the simulation forbids, and late reports of the first try could fail the second.
 - An update of a column that a view doesn't use once cancelled in its copy. Read in place, it rejoined a whole key twice. We saw
@@ -65,8 +63,24 @@ Filters that can fail stay private too: behind a lookup they would never meet th
 
 `lane_market` reads `shipments` in place, and the index of `bids` that `best_bid` has left.
 
-**None of the 900 standing views reads an index.** Their gain is all from joins in place. Each has a filter, and sums or takes
-the head of a group: top Ns keep 403 MiB, distinct counts 304, minimums 289, few groups 252, and joins 348. We estimate that 700 MiB of that is in
-groups of a few rows, and could be shared if we knew that those would stay small.
+## Filtered minimums and top Ns
+
+At first these stayed private too, so that none of the 900 standing views read an index, and the store grew with each. Their
+cost is that of a key's head, and we feared that a filter would make it that of the key. Now they share (`72be631`):
+
+- They read a key's rows in growing rounds, until enough have passed. A filter that passes one row in ten costs ten.
+- The bad case is a range on the ordered column, as in `min(price) WHERE price > 100`. A test now tells the engine its bounds,
+  and those are searched for in place. Other filters that go with the order are still bad, and are left to admission.
+- `count(*)` beside such a minimum would need every row, so it gets a sum of its own.
+
+Views that are created together each built the index that they lacked. One now waits in the queue while another builds it at full
+speed. That needs nothing forwarded, as it follows from the catalog: if the builder is paused or fails, the other starts.
+
+| on 8 machines, 80M rows, 900 standing views | before, `7f00fe9` | `share_indexes = off` for the new views | shared |
+| --- | --: | --: | --: |
+| seconds for 64 new views, eight of each kind | 77 | 53 | 11 to 35, in four runs |
+| the store, beyond results, times the tables | 4.69 | 5.82 | 3.96 to 3.99 |
+
+Part of that gain is that the standing views' indexes now serve the new ones, which then build none.
 
 The simulation caught one wrong answer before it landed: an index whose key has a column twice, of which a lens unpacked one.
