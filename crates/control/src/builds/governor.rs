@@ -23,7 +23,7 @@ const MEMORY: f64 = 0.9;
 const LEAST_SHARE: f64 = 1.0 / 64.0;
 /// All workers start a backfill in the same moment. Beyond a few, they start with less, as the store has to take it all.
 const FEW_WORKERS: f64 = 4.0;
-const FIRST_SHARE: f64 = 0.25;
+const FIRST_SHARE: f64 = 1.0 / 16.0;
 /// A cut needs this long to show.
 const BETWEEN_CUTS: Duration = Duration::from_millis(500);
 /// Views are queued while commits take this long. A store may simply be that slow, so now and then they start anyway.
