@@ -51,7 +51,21 @@ priority, and a request that is slow only because it shares a full link is no lo
 We thought through two others, and built neither. Receivers could grant room in their frames; but a step needs all its receivers
 at once. Commits could name an older checkpoint of the unfinished views; but the epochs would still carry the burst.
 
-@@RATIO@@
+**Room is each worker's own, and the store is everybody's.** 120 processes on 24 machines, with two for the store, reached 5.71 s
+in their first commit. We take it that each trusted a speed that it had measured while the others were idle. So many now start with
+a sixteenth of the share, and not a quarter. That change has not been measured.
+
+## Why a core scans less among 120 workers
+
+It reached 57% of what it did among 8. Processors were half idle: the governor held the scans back, because commits were late. A
+commit waits for the slowest of 120 uploads, and a backfill's output is part of them. A sixth of all shipments also go to the owner
+of one lane, which among 120 is twenty times its share.
+
+| tried | result | |
+| --- | --- | --- |
+| let large clusters' commits take 1.65 s before the governor cuts | 10.8 billion rows in the first minute, against 12.5; 8.28 s stale | given up |
+| room, and one index for all views that want it, which sends the hot lane once | 8 machines scan three times as fast | not run on 120 machines |
+
 ## A lost machine
 
 It takes 4 to 5 s to be missed. The first epoch then needs the lost partitions' state for 900 views, and no cache has it. These are
@@ -84,7 +98,18 @@ drop, on a crowded machine, in three runs each:
 The earlier design, of layered catalogs and partial manifests, had removed the bytes. This one gains a tenth of the processor
 time, and nothing that a user would see. Parity would need every walk to be over the changed views alone.
 
-@@READS@@
+## Reads of one key during backfills
+
+Their p99 is 14 ms under the standing load, and about 35 during backfills, on machines of two cores. An intake then takes 0.5 to
+0.9 s in place of 0.25, and keeps both cores busy; a read passes through several threads on two machines, and may wait at each.
+
+| tried | p99 during backfills, ms |
+| --- | --- |
+| scans at the lowest `nice`, on 8 machines | 34.1, 33.5 |
+| scans at idle priority (`d72e455`) | 35.3 |
+| on one crowded machine: the kernel's usual time slices | 18.7, 20.7, 22.1 |
+| the same, with slices of 0.1 ms for the threads that serve reads; not built in | 28.0, 13.0, 18.5 |
+
 ## A thousand workers
 
 1,008 ran, and their answers were exact. The coordinator used a quarter of a core at most, and a worker 3%. So neither is the limit.
