@@ -257,7 +257,9 @@ pub enum Harm {
     LoneKill,
     /// Any other kill.
     Kill,
-    /// A pause, a cut or a restart.
+    /// One node of a healthy cluster was paused.
+    LonePause,
+    /// Any other pause, a cut or a restart.
     Disruption,
     /// A worker joins or drains, which is no failure.
     Resize,

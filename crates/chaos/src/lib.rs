@@ -130,6 +130,9 @@ async fn start_sources(options: &Options, load: &Arc<Load>) -> Result<Option<Arc
 }
 
 async fn finish(load: &Load, sources: Option<Arc<Sources>>, serving: bool) {
+    if serving {
+        load.await_shares(FINISH).await;
+    }
     load.stop().await;
     if serving {
         load.read_everything(FINISH).await;

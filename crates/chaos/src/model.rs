@@ -29,6 +29,8 @@ pub const ACCOUNT_COLUMNS: [&str; 5] = ["id", "producer", "batch", "region", "ti
 pub const SLOTS: i64 = 4;
 pub const SHEETS: i64 = 1000;
 pub const DIGITS: i64 = 30;
+/// Only events with lower ids are paired, so that the cost does not grow with the table.
+const PAIRED: i64 = 9000;
 
 pub const TABLES: [(&str, &str); 4] = [
     ("events", "id bigint PRIMARY KEY, producer bigint, batch bigint, account bigint, kind bigint, amount bigint"),
@@ -72,6 +74,8 @@ pub enum Relation {
     Lookup(Lookup),
     /// The view that keeps being replaced. Each row says which version it is of.
     Replaced,
+    /// A count of pairs of events, which takes the cluster long enough to be treated as a long read.
+    Pairs,
 }
 
 /// A read of some events, which their key or one of the [`INDEXES`] can serve.
@@ -117,6 +121,10 @@ impl Relation {
             Self::View(view) => (&["a", "b", "c"], format!("FROM {view}")),
             Self::Lookup(lookup) => (&["id", "account", "amount"], format!("FROM all_events WHERE {}", lookup.sql())),
             Self::Replaced => (&["a", "b", "c", "version"], "FROM replaced".into()),
+            Self::Pairs => {
+                let some = format!("(SELECT amount FROM events WHERE id < {PAIRED})");
+                (&["count(*)"], format!("FROM {some} x JOIN {some} y ON x.amount % 1000 + y.amount % 1000 > 0"))
+            }
         }
     }
 }
@@ -171,12 +179,33 @@ pub enum Shape {
     },
     Subtotals,
     ExceptAll,
+    /// These three each want an index that no other shape does, whatever their filter.
+    Bounds(Sieve),
+    Lowest(Sieve),
+    Matched(Sieve),
     Rollup {
         of: ViewId,
     },
     Rejoin {
         of: ViewId,
     },
+}
+
+/// A filter that most events pass, so that a view with it would rather share an index than keep a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sieve {
+    pub not_kind: i64,
+    pub from: i64,
+}
+
+impl Sieve {
+    fn sql(self) -> String {
+        format!("WHERE kind <> {} AND amount >= {}", self.not_kind, self.from)
+    }
+
+    fn sift(self, tables: &Tables) -> impl Iterator<Item = &Row> {
+        tables.events.values().filter(move |e| e[KIND] != Some(self.not_kind) && e[AMOUNT] >= Some(self.from))
+    }
 }
 
 /// The contents of the tables at one epoch.
@@ -187,6 +216,16 @@ pub struct Tables {
     pub ledger: Vec<Row>,
     pub notes: Vec<Row>,
     pub second: i64,
+}
+
+impl Tables {
+    /// What [`Relation::Pairs`] must give.
+    pub fn pairs(&self) -> Vec<Row> {
+        let mut amounts = Vec::from_iter(self.events.range(..PAIRED).filter_map(|(_, e)| Some(e[AMOUNT]? % 1000)));
+        amounts.sort_unstable();
+        let partners = |x: &i64| amounts.len() - amounts.partition_point(|y| x + y <= 0);
+        vec![vec![Some(amounts.iter().map(partners).sum::<usize>() as i64)]]
+    }
 }
 
 /// A query failed on a row, as `22012`.
@@ -273,6 +312,17 @@ impl Shape {
             Self::ExceptAll => {
                 let small = "SELECT account, kind, producer FROM events WHERE amount < -700";
                 ("account", "kind", "producer", format!("events WHERE amount > 700 EXCEPT ALL {small}"))
+            }
+            Self::Bounds(sieve) => {
+                ("producer", "min(amount)", "max(amount)", format!("events {} GROUP BY producer", sieve.sql()))
+            }
+            Self::Lowest(sieve) => {
+                let rank = "row_number() OVER (PARTITION BY batch ORDER BY amount, id)";
+                let ranked = format!("SELECT batch, id, amount, {rank} AS place FROM events {}", sieve.sql());
+                ("batch", "id", "amount", format!("({ranked}) ranked WHERE place <= 2"))
+            }
+            Self::Matched(sieve) => {
+                ("e.id", "x.tier", "amount", format!("accounts x JOIN events e ON amount = x.id {}", sieve.sql()))
             }
             Self::Rollup { of } => ("p.a % 7", "count(*)", "sum(p.c)", format!("{of} p GROUP BY p.a % 7")),
             Self::Rejoin { of } => ("p.a", "x.tier", "p.c", format!("{of} p JOIN accounts x ON p.a = x.id")),
@@ -389,6 +439,18 @@ impl Shape {
                     *copies.entry(vec![e[ACCOUNT], e[KIND], e[PRODUCER]]).or_default() += amount.signum();
                 }
                 copies.into_iter().flat_map(|(row, copies)| (0..copies).map(move |_| row.clone())).collect()
+            }
+            Self::Bounds(sieve) => group(sieve.sift(tables).map(|e| (e[PRODUCER], e[AMOUNT])))
+                .map(|(key, all)| vec![key, all.iter().flatten().min().copied(), max(&all)])
+                .collect(),
+            Self::Lowest(sieve) => group(sieve.sift(tables).map(|e| (e[BATCH], (e[AMOUNT], e[ID]))))
+                .flat_map(|(key, mut all)| {
+                    all.sort();
+                    all.into_iter().take(2).map(move |(amount, id)| vec![key, id, amount])
+                })
+                .collect(),
+            Self::Matched(sieve) => {
+                sieve.sift(tables).filter_map(|e| Some(vec![e[ID], account(e[AMOUNT])?[TIER], e[AMOUNT]])).collect()
             }
             Self::Rollup { of } => {
                 totals(shape_of(of).recompute(tables, shape_of)?.iter().map(|p| (p[0].map(|a| a % 7), p[2])))

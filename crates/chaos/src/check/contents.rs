@@ -45,6 +45,10 @@ pub fn check(index: &Index, report: &mut Report) {
                     let evidence = || format!("{lookup:?} in {snapshot}: {differs:?}");
                     report.observe(Promise::LookupsExact, differs.is_none(), evidence);
                 }
+                (Relation::Pairs, Ok(rows)) => {
+                    let differs = difference(rows.parse(), tables.pairs());
+                    report.observe(Promise::LongReadsExact, differs.is_none(), || format!("{snapshot}: {differs:?}"));
+                }
                 (Relation::Replaced, Ok(rows)) => replacements.judge(snapshot, tables, rows.parse(), report),
                 _ => {}
             }

@@ -46,6 +46,8 @@ promises! {
     ReplacedWithoutGap: "a replaced view is always one whole version",
     BlocksAtomic: "a transaction takes effect at COMMIT, or never",
     StaysPaused: "a paused backfill scans nothing",
+    LongReadsExact: "a long read is as exact as a short one",
+    NeverStalls: "commits resume within 10 s of a hang, or of any heal",
 }
 
 #[derive(Default)]

@@ -116,6 +116,7 @@ fn sound() -> Vec<Event> {
         acknowledged(3, 1, 5),
         failed_read(4, "55000"),
         Event::Fault { what: "kill".into(), harm: Harm::LoneKill, at: second(5) },
+        Event::Healed { what: "restart".into(), at: second(9) },
         wrote(6, increment(0), Outcome::Ok),
         wrote(7, increment(1), error("40003")),
         wrote(8, increment(2), error("57P03")),
@@ -136,8 +137,15 @@ fn sound() -> Vec<Event> {
         Event::Read(read(20, 10)),
         Event::Read(read(21, 10)),
         Event::Read(read(22, 20)),
+        pairs(22, 20, 4),
         subscribed(rows(&[[5, 1, 1, 3, 10], [10, -1, 1, 3, 10], [10, 1, 2, 6, 70], [10, 0, 0, 0, 0]]), Outcome::Ok),
     ]
+}
+
+fn pairs(at: u64, epoch: i64, count: i64) -> Event {
+    let mut read = read(at, epoch);
+    read.parts.push((Relation::Pairs, rows(&[[count]])));
+    Event::Read(read)
 }
 
 fn subscribed(rows: Rows, outcome: Outcome) -> Event {
@@ -432,7 +440,21 @@ fn commits_that_are_slow_to_resume_once_overlapping_faults_have_healed() {
         [kill, healed, wrote(at, Statement::Insert { note: 7, copy: false }, Outcome::Ok)]
     };
     assert_breaks(resumed_at(71), &[]);
-    assert_breaks(resumed_at(72), &[ResumesPromptly]);
+    assert_breaks(resumed_at(72), &[ResumesPromptly, NeverStalls]);
+}
+
+#[test]
+fn commits_that_are_slow_to_resume_after_a_hang_or_a_cut() {
+    let pause = || Event::Fault { what: "pause".into(), harm: Harm::LonePause, at: second(50) };
+    for event in [pause(), Event::Healed { what: "reconnect".into(), at: second(50) }] {
+        assert_breaks([event.clone(), wrote(59, Statement::Flush, Outcome::Ok)], &[]);
+        assert_breaks([event, wrote(60, Statement::Flush, Outcome::Ok)], &[NeverStalls]);
+    }
+}
+
+#[test]
+fn a_long_read_that_is_wrong() {
+    assert_breaks([pairs(30, 30, 3)], &[LongReadsExact]);
 }
 
 /// Two steps in each system, with a sound read of each kind; and then a read with one thing changed.

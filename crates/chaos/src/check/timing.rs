@@ -13,7 +13,9 @@ const FRESH: Duration = Duration::from_secs(5);
 pub fn check(index: &Index, report: &mut Report) {
     for event in index.events {
         match event {
-            Event::Start { own_faults: false, .. } => report.excused = vec![Promise::ResumesPromptly, Promise::Fresh],
+            Event::Start { own_faults: false, .. } => {
+                report.excused = vec![Promise::ResumesPromptly, Promise::Fresh, Promise::NeverStalls]
+            }
             Event::Fault { .. } => report.faults += 1,
             Event::Awaited { goal, what, from, to, reached } => {
                 let promise = if *goal == Goal::Backfills { Promise::BackfillsFinish } else { Promise::Recovers };
@@ -42,7 +44,7 @@ fn check_resumption(index: &Index, report: &mut Report) {
                 commits.push((call.ended, call.began.0 as i64));
             }
             Event::Fault { what, harm, at } => faults.push((what, *harm, *at)),
-            Event::Healed { at, .. } => heals.push(*at),
+            Event::Healed { what, at } => heals.push((what, *at)),
             _ => {}
         }
     }
@@ -64,13 +66,27 @@ fn check_resumption(index: &Index, report: &mut Report) {
         }
         // Faults together may leave no coordinator, or no worker. So their time runs from when all are healed.
         let is_last = |healed: &&Time| at < *healed && resumed.min(healed.plus(RESUME)) < fault_after(**healed);
-        let Some(&healed) = heals.iter().filter(|&&healed| healed < resumed).find(is_last) else {
+        let Some(&healed) = heals.iter().map(|(_, at)| at).filter(|&&healed| healed < resumed).find(is_last) else {
             report.remarks.push(remark(" (not alone)"));
             continue;
         };
         let remark = remark(&format!(" (not alone; {:.1} s after the heal)", took(healed)));
         report.observe(Promise::ResumesPromptly, resumed <= healed.plus(RESUME), || remark.clone());
         report.remarks.push(remark);
+    }
+    let pauses = faults.iter().filter(|(_, harm, _)| *harm == Harm::LonePause).map(|(what, _, at)| (*what, *at));
+    let mut worst = 0.0_f64;
+    for (what, at) in pauses.chain(heals.iter().copied()) {
+        let (resumed, deadline) = (commits.reached(at.0 as i64), at.plus(RESUME));
+        if resumed.min(deadline) < fault_after(at) {
+            report.observe(Promise::NeverStalls, resumed <= deadline, || {
+                format!("{what} at {at}, a commit at {resumed}")
+            });
+            worst = worst.max(resumed.seconds_since(at));
+        }
+    }
+    if !faults.is_empty() {
+        report.remarks.push(format!("from a lone pause or a heal to the next commit: at worst {worst:.1} s"));
     }
     judged.sort_by(f64::total_cmp);
     if let Some(worst) = judged.last() {

@@ -116,6 +116,9 @@ impl Load {
             load.tasks.spawn(writer::in_blocks(load.clone(), rng()));
             load.tasks.spawn(reader::look_up(load.clone(), rng()));
         }
+        load.tasks.spawn(tinkerer::share(load.clone(), rng()));
+        load.tasks.spawn(reader::count_pairs(load.clone(), rng()));
+        load.tasks.spawn(subscriber::lag(load.clone(), Relation::Accounts, "accounts", rng()));
         Ok(load)
     }
 
@@ -196,6 +199,30 @@ impl Load {
         };
         let reached = timeout(patience, wait).await.is_ok();
         self.awaited(Goal::Service, "an acknowledgement for every producer".into(), from, reached)
+    }
+
+    /// Waits until every worker owns partitions, as far as there are enough.
+    pub async fn await_shares(&self, patience: Duration) {
+        let (from, deadline, workers) = (self.history.now(), Instant::now() + patience, self.workers());
+        let (mut shares, mut reached) = (Vec::<usize>::new(), false);
+        for worker in workers.iter().cycle().take_while(|_| Instant::now() < deadline) {
+            let mut session = Session::new(self, worker);
+            session.connect().await;
+            let sql = "SELECT partitions FROM seamline.nodes WHERE state = 'active' AND partitions > 0";
+            let rows = session.query(sql).await.unwrap_or_default();
+            shares = rows.iter().filter_map(|row| row.get(0)?.parse().ok()).collect();
+            reached = !shares.is_empty() && shares.len() == workers.len().min(shares.iter().sum());
+            if reached {
+                break;
+            }
+            sleep(RETRY).await;
+        }
+        self.awaited(
+            Goal::Service,
+            format!("a share for each of {} workers: {shares:?}", workers.len()),
+            from,
+            reached,
+        );
     }
 
     /// Records how a wait ended.

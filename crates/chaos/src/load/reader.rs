@@ -70,6 +70,14 @@ pub async fn look_up(load: Arc<Load>, mut rng: StdRng) {
     }
 }
 
+/// Keeps a long read going much of the time, on any worker.
+pub async fn count_pairs(load: Arc<Load>, mut rng: StdRng) {
+    while rest(&load.stop, between(&mut rng, 500, 4000)).await {
+        let mut session = Session::new(&load, &load.any_worker(&mut rng));
+        statement(&mut session, &[Relation::Epoch, Relation::Offsets, Relation::Pairs]).await;
+    }
+}
+
 /// Reads each table and each view, trying again until the deadline.
 pub async fn everything(load: &Load, worker: &Worker, deadline: Instant) -> bool {
     let mut session = Session::new(load, worker);

@@ -20,15 +20,35 @@ pub async fn run(load: Arc<Load>, relation: Relation, name: String, mut rng: Std
     while rest(&load.stop, between(&mut rng, 0, 3000)).await {
         follow(&load, relation, &name, &mut since, &mut rng).await;
     }
-    // A copy is judged only as far as it has come, so one that stood still would pass.
-    let (from, deadline, mut last) = (load.history.now(), Instant::now() + CATCH_UP, None);
-    while (last.is_none() || since < last) && Instant::now() < deadline {
-        last = last.or(current_epoch(&load, &mut rng).await);
-        follow(&load, relation, &name, &mut since, &mut rng).await;
+    catch_up(&load, relation, &name, &mut since, &mut rng).await;
+}
+
+/// Stays away for hundreds of commits and many faults at a time, though well within the retention.
+pub async fn lag(load: Arc<Load>, relation: Relation, name: &str, mut rng: StdRng) {
+    let mut since = None;
+    loop {
+        let is_last = load.stop.is_cancelled();
+        catch_up(&load, relation, name, &mut since, &mut rng).await;
+        if is_last {
+            return;
+        }
+        rest(&load.stop, between(&mut rng, 60_000, 180_000)).await;
+    }
+}
+
+/// A copy is judged only as far as it has come, so one that stood still would pass. Time counts once faults have ended.
+async fn catch_up(load: &Load, relation: Relation, name: &str, since: &mut Option<i64>, rng: &mut StdRng) {
+    let (from, mut deadline, mut last) = (load.history.now(), Instant::now() + CATCH_UP, None);
+    while (last.is_none() || *since < last) && Instant::now() < deadline {
+        if !load.stop.is_cancelled() {
+            deadline = Instant::now() + CATCH_UP * 2;
+        }
+        last = last.or(current_epoch(load, rng).await);
+        follow(load, relation, name, since, rng).await;
         sleep(RETRY).await;
     }
     let what = format!("the subscriber of {name} to reach epoch {last:?}; it is at {since:?}");
-    load.awaited(Goal::Service, what, from, last.is_some() && since >= last);
+    load.awaited(Goal::Service, what, from, last.is_some() && *since >= last);
 }
 
 async fn current_epoch(load: &Load, rng: &mut StdRng) -> Option<i64> {

@@ -1,20 +1,21 @@
-//! Clients that do to views what builders don't: use the rest of SQL, pause them, replace them, and index their table.
+//! Clients that do to views what builders don't: use the rest of SQL, pause, replace and share them, and index their table.
 //!
 //! They rest when the writers do.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
+use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use super::builder::{await_ready, choose_shape, create, drop_family};
 use super::session::Session;
 use super::{Load, RETRY, between};
 use crate::history::{Outcome, Statement};
-use crate::model::{INDEXES, KINDS, Shape};
+use crate::model::{INDEXES, KINDS, Shape, Sieve};
 
 /// Builds each of the rarer shapes in turn, two at a time, and has the cluster verify them.
 pub async fn explore(load: Arc<Load>, mut rng: StdRng) {
@@ -71,6 +72,25 @@ pub async fn replace(load: Arc<Load>, mut rng: StdRng) {
         let (shape, rate_limit) = (any_shape(&load, &mut rng), any_rate_limit(&load, &mut rng));
         let replace = Statement::Replace { version, shape, rate_limit, background: rng.random() };
         Session::new(&load, &load.any_worker(&mut rng)).write(replace).await;
+    }
+}
+
+/// Asks at once for views with different filters that want the same new index, so that they queue behind its builder.
+/// Any of them, that one too, may be dropped straight away. The others go one by one, and are read until they do.
+pub async fn share(load: Arc<Load>, mut rng: StdRng) {
+    while load.await_turn(between(&mut rng, 100, 500)).await {
+        let shape = *[Shape::Bounds, Shape::Lowest, Shape::Matched].choose(&mut rng).expect("there are some");
+        let live = async |mut rng: StdRng| {
+            let sieve = Sieve { not_kind: rng.random_range(0..KINDS), from: rng.random_range(-1100..0) };
+            let view = load.name_view();
+            let exists = create(&load, view, shape(sieve), None, &mut rng).await;
+            if exists && rng.random_bool(0.7) && await_ready(&load, view, &mut rng).await {
+                Session::new(&load, &load.any_worker(&mut rng)).verify(view).await;
+                load.await_turn(between(&mut rng, 1000, 5000)).await;
+            }
+            drop_family(&load, &[view], &mut rng).await;
+        };
+        join_all((0..4).map(|_| live(StdRng::from_rng(&mut rng)))).await;
     }
 }
 

@@ -28,6 +28,7 @@ const STUCK: Duration = Duration::from_secs(60);
 /// The longest that a fault is held. It is above the 10 s in which commits must resume after a kill.
 const LONG: Duration = Duration::from_secs(12);
 const CALM: Duration = Duration::from_secs(9);
+const AFTERMATH: Duration = Duration::from_secs(6);
 const FAULTS_BETWEEN_CALMS: usize = 30;
 
 #[derive(Clone, Copy, Debug)]
@@ -157,7 +158,11 @@ impl Nemesis {
         let resize = async {
             sleep(between(&mut self.rng, 500, 2500)).await;
             self.inject(Fault::Resize).await?;
-            self.heal().await
+            self.heal().await?;
+            // Partitions move only once caches are warm, and the calm must cover the move and what follows it.
+            self.load.await_shares(STUCK).await;
+            sleep(AFTERMATH).await;
+            anyhow::Ok(())
         };
         tokio::join!(resize, sleep(CALM)).0?;
         self.load.history.record(Event::Calm { from, to: self.load.history.now() });
@@ -182,7 +187,8 @@ impl Nemesis {
             Fault::Pause(target) => {
                 let nodes = self.choose(target).await;
                 if !nodes.is_empty() {
-                    self.announce(format!("pause {target:?} {nodes:?}"), Harm::Disruption);
+                    let harm = if self.healthy && nodes.len() == 1 { Harm::LonePause } else { Harm::Disruption };
+                    self.announce(format!("pause {target:?} {nodes:?}"), harm);
                     nodes.iter().for_each(|node| self.cluster.signal(node, libc::SIGSTOP));
                     self.victims.extend(nodes.clone());
                     self.remedies.push(Remedy::Resume(nodes));
