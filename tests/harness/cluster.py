@@ -163,6 +163,9 @@ class Cluster:
         self.clients.callback(process.wait)
         node.pid = process.pid
         try:
+            # A killed process keeps its sockets for a moment, and so may still be listed as active.
+            log = self.folder / f"{node.name}.log"
+            until(lambda: f" pid={node.pid} " in log.read_text(), f"{node.name} has its ports")
             query = f"SELECT * FROM seamline.nodes WHERE name = '{node.name}' AND state IN ('active', 'standby')"
             [row] = until(lambda: patiently(self.sql, query), f"{node.name} is active or stands by")
         finally:
