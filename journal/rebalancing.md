@@ -43,6 +43,7 @@ other work kept busy. The staleness of each drain and join, in seconds:
 
 In the last of these, epochs had become three times as slow, and the worker was let in, still cold, after the 30 s that a join then
 waited. It now waits five minutes. A drain can't, as its worker leaves after 20 s; that one was cut short at 10.
-None of these runs reached its check of the views: the last ended with a failed view, and we stopped the others.
+None of these runs reached its check of the views: the last ended with a failed view, and we stopped the others. One at `0f8dac9`
+with `--rows 60000000 --copies 6 --rate 50000` passed it after two drains and joins. Those and a third pair cost 4.3 s at most.
 
 **Left out.** Unfinished views' state isn't warmed, nor more than half of the cache.
