@@ -9,6 +9,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [job-and-target](job-and-target.md) | what is measured, and the size that shaped the design. Start here |
 | [backfill-rule](backfill-rule.md) | the one backfill, and the known bugs that it rules out |
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
+| [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
 
 | keeping the other views fresh | |

@@ -37,6 +37,7 @@ medians of three, and what the four keep:
 guess:** we thought that sparing the first view was enough. It only moved that cost to the second, and kept 30 times the
 bytes. We have no statistics, but a finished view knows what share of the rows it kept, so the rule is now that of renting or buying
 (`508cb01`, and another binary). A view with no filter always builds an index, as its copy is one anyway.
+The same rule holds for widening an index ([why](everyday-views.md#one-filtered-view-widened-an-index)).
 
 ## Hot keys
 
