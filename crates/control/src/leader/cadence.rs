@@ -62,6 +62,9 @@ pub(crate) struct Cadence {
     timed_since_commit: u32,
     /// Whether that commit has yet to be published.
     is_committing: bool,
+    /// When the last commit's epoch was finished, and how much longer the last published one took.
+    commit_ran_at: Duration,
+    upload_took: Duration,
     /// The time from one regular commit to the next, at present.
     between: Duration,
     /// The latest epoch whose commit somebody waits for.
@@ -92,6 +95,8 @@ impl Cadence {
             last_commit: (start, now),
             timed_since_commit: 0,
             is_committing: false,
+            commit_ran_at: now,
+            upload_took: Duration::ZERO,
             between: settings.barrier_interval * settings.commit_every,
             awaited: start,
             forced: true,
@@ -115,6 +120,9 @@ impl Cadence {
         assert_eq!(epoch, self.finished.next(), "epochs finish in order");
         self.finished = epoch;
         let before = std::mem::replace(&mut self.finished_at, now);
+        if epoch == self.last_commit.0 {
+            self.commit_ran_at = now;
+        }
         let sent = self.in_flight.pop_front().expect("its barrier");
         let took = now - before.max(sent.at);
         *if sent.is_intake { &mut self.intake_took } else { &mut self.bare_took } = took;
@@ -153,20 +161,23 @@ impl Cadence {
         self.forced = true;
     }
 
-    pub(crate) fn committed(&mut self) {
-        self.is_committing = false;
+    pub(crate) fn committed(&mut self, now: Duration) {
+        (self.is_committing, self.upload_took) = (false, now.saturating_sub(self.commit_ran_at));
     }
 
-    /// Until when barriers wait for the commit in flight. Where two intakes take longer than the time between commits,
-    /// each should commit; and one that began a moment too soon for that would double the time.
+    /// Whether the next intake should commit, whatever the time. Writes that wait for a long one are late already; and
+    /// a flush of one intake merges nothing, so it costs little more than its part of a larger one.
+    fn commits_each_intake(&self) -> bool {
+        let is_cheap = self.is_inbox_full && self.upload_took < self.intake_took / 2;
+        self.settings.early_commit
+            && self.intake_took > LONG_INTAKE
+            && (is_cheap || self.intake_took > self.between / 2)
+    }
+
+    /// Until when barriers wait for the commit in flight. An intake that began a moment too soon couldn't commit.
     fn pause(&self) -> Duration {
         let is_next = self.is_committing && self.sent == self.last_commit.0;
-        let is_long = self.intake_took > LONG_INTAKE.max(self.between / 2);
-        if is_next && is_long && self.settings.early_commit {
-            self.finished_at + self.intake_took / 2
-        } else {
-            Duration::ZERO
-        }
+        if is_next && self.commits_each_intake() { self.finished_at + self.intake_took / 2 } else { Duration::ZERO }
     }
 
     /// When the timer or a nudge will call for a barrier, unless that has to wait for the workers anyway.
@@ -200,7 +211,8 @@ impl Cadence {
         let regular = self.last_commit.1 + self.between;
         // No barrier can follow an intake until it has ended.
         let next_chance = now + if early_commit && self.is_inbox_full { self.intake_took } else { Duration::ZERO };
-        let due = self.timed_since_commit >= commit_every || next_chance >= regular;
+        let is_late = self.is_inbox_full && self.commits_each_intake();
+        let due = self.timed_since_commit >= commit_every || next_chance >= regular || is_late;
         let commit = urgent || may_commit && due;
         let spacing = (self.intake_took * INTAKE_SPACING).min(self.between_commits());
         let spaced = self.intake_at + spacing;
@@ -242,7 +254,7 @@ mod tests {
     fn the_next_intake_waits_for_the_commit_so_that_it_can_commit_too() {
         let mut cadence = after_a_long_intake();
         assert_eq!(commits_at(&mut cadence, 2000), None);
-        cadence.committed();
+        cadence.committed(Duration::from_millis(2100));
         assert_eq!(commits_at(&mut cadence, 2100), Some(true));
     }
 

@@ -359,7 +359,7 @@ impl LiveGeneration {
             self.uncommitted.answers.extend(put_off);
         }
         out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
-        self.cadence.committed();
+        self.cadence.committed(now.elapsed);
         if self.protection {
             self.governor.committed(now.elapsed - barrier_at.elapsed, contents.last_epoch);
         }
