@@ -288,3 +288,10 @@
 - **Found by** comparing random numerics with PostgreSQL.
 - **Cause.** `div` took the remainder off first. `power` went through a float, to which that base is 1.
 - **Fix.** An infinite dividend is divided as it is, and a base keeps its side of 1. The queries are in `cases/numbers.txt`.
+
+## Two coordinators took turns
+
+- **Found by** `seamline chaos`, as 15 s without a commit, until its faults healed. No answer was wrong.
+- **Cause.** A new leader waits 3 s for a missing worker, and writes nothing meanwhile. The old one, whom nobody could reach but who
+  still had the log, waited just as long before it took the lead back.
+- **Fix.** A deposed leader gives its successor 5 s for a first entry. Test: `a_leader_that_is_cut_off_lets_its_successor_wait_for_a_missing_worker`.

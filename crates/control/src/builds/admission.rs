@@ -93,7 +93,7 @@ pub(crate) struct Load {
 impl Load {
     pub(crate) fn observe(&mut self, timing: EpochTiming, reports: &[EpochReport]) {
         let took = if timing.took >= LONG_EPOCH { timing.took.as_secs_f64() } else { 0.0 };
-        timing.average(MOMENT, &mut self.changes_per_second, timing.changes as f64);
+        timing.average(CYCLE, &mut self.changes_per_second, timing.changes as f64);
         timing.average(CYCLE, &mut self.busy, took);
         timing.average(CYCLE, &mut self.needed, if timing.was_needed { took } else { 0.0 });
         self.threads = reports.iter().map(|report| report.threads).min().unwrap_or(1);

@@ -22,6 +22,9 @@ use crate::network::{Purpose, unavailable};
 /// How often a standby looks for signs of life, and how many looks in a row must find none.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LOOKS: u32 = 12;
+/// A new leader writes nothing while it waits for a missing worker. One that was deposed because nobody can reach it
+/// must not take the log back in that time, or the two would take turns for ever.
+const LOOKS_AT_A_SUCCESSOR: u32 = 20;
 
 /// A coordinator, in charge or not.
 pub struct Coordinator {
@@ -104,10 +107,11 @@ impl Coordinator {
             let leader = entry.leader.clone();
             let quiet_looks = AtomicU32::new(0);
             let watch = async {
-                while entry.leader == leader && quiet_looks.fetch_add(1, Ordering::Relaxed) < LOOKS {
+                let mut looks = if has_led { LOOKS_AT_A_SUCCESSOR } else { LOOKS };
+                while entry.leader == leader && quiet_looks.fetch_add(1, Ordering::Relaxed) < looks {
                     sleep(LOOK_EVERY).await;
                     if let Some(latest) = self.environment.log.latest().await?.filter(|latest| *latest != entry) {
-                        entry = latest;
+                        (entry, looks) = (latest, LOOKS);
                         quiet_looks.store(0, Ordering::Relaxed);
                     }
                 }

@@ -150,6 +150,22 @@ async fn a_standby_takes_over_from_a_silent_leader_but_not_from_one_that_holds_c
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_lets_its_successor_wait_for_a_missing_worker() {
+    let (rig, a, _b) = Rig::start().await;
+    let standby = rig.coordinator("standby");
+    tokio::spawn(async move { standby.run().await });
+    sleep(MINUTE).await;
+
+    rig.cut_off("leader b");
+    let written = async {
+        while a.write(Write::Put(row(1))).await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(10), written).await.expect("a commit");
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_statement_fails_while_workers_join_and_drain() {
     let (rig, a, b) = Rig::start().await;
     let statements = async {

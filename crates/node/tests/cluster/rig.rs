@@ -29,7 +29,7 @@ pub const TABLE: RelationId = RelationId(2);
 #[derive(Default)]
 struct Switch {
     listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<Box<dyn Connection>>>>,
-    /// The node whose packets are all held up.
+    /// The nodes whose packets are all held up, with spaces between them.
     cut_off: watch::Sender<&'static str>,
 }
 
@@ -48,7 +48,7 @@ impl Network for Port {
         tokio::spawn(async move {
             let mut wire = std::pin::pin!(copy_bidirectional(&mut a, &mut b));
             loop {
-                let is_up = !ends.iter().any(|end| end == *cut_off.borrow_and_update());
+                let is_up = !cut_off.borrow_and_update().split(' ').any(|name| ends.iter().any(|end| end == name));
                 tokio::select! {
                     biased;
                     Ok(()) = cut_off.changed() => {}
@@ -127,9 +127,9 @@ impl Rig {
         }
     }
 
-    /// Cuts one node off from the others, but not from the log or the bucket, and lets the last one back.
-    pub fn cut_off(&self, name: &'static str) {
-        self.switch.cut_off.send_replace(name);
+    /// Cuts some nodes off from all others, but not from the log or the bucket, and lets the last ones back.
+    pub fn cut_off(&self, names: &'static str) {
+        self.switch.cut_off.send_replace(names);
     }
 
     /// Refuses new connections to a node, which can still make its own.
