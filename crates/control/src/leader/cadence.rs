@@ -263,4 +263,17 @@ mod tests {
         let mut cadence = after_a_long_intake();
         assert_eq!([2900, 3000].map(|at| commits_at(&mut cadence, at)), [None, Some(false)]);
     }
+
+    #[test]
+    fn while_inboxes_are_full_each_long_intake_commits_unless_uploads_are_slow() {
+        let second_commits = |upload| {
+            let mut cadence = Cadence::new(Settings::default(), Epoch(0), Duration::ZERO);
+            commits_at(&mut cadence, 0);
+            cadence.finish(Epoch(1), Duration::from_millis(600));
+            cadence.committed(Duration::from_millis(600 + upload));
+            cadence.make_room(Epoch(1));
+            commits_at(&mut cadence, 600 + upload)
+        };
+        assert_eq!([100, 400].map(second_commits), [Some(true), Some(false)]);
+    }
 }
