@@ -266,7 +266,7 @@ mod tests {
 
     #[test]
     fn while_inboxes_are_full_each_long_intake_commits_unless_uploads_are_slow() {
-        let second_commits = |upload| {
+        let second_commits = |upload: u64| {
             let mut cadence = Cadence::new(Settings::default(), Epoch(0), Duration::ZERO);
             commits_at(&mut cadence, 0);
             cadence.finish(Epoch(1), Duration::from_millis(600));
