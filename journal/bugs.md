@@ -295,3 +295,10 @@
 - **Cause.** A new leader waits 3 s for a missing worker, and writes nothing meanwhile. The old one, whom nobody could reach but who
   still had the log, waited just as long before it took the lead back.
 - **Fix.** A deposed leader gives its successor 5 s for a first entry. Test: `a_leader_that_is_cut_off_lets_its_successor_wait_for_a_missing_worker`.
+
+## Long pieces of upkeep went uncounted
+
+- **Found by** the simulation's count of rare branches: no view was refused any more.
+- **Cause.** To forgive one heavy epoch, admission counted no more upkeep in an epoch than its threads could have done. But a slow
+  expression reports seconds at a time, so a view that took a whole thread looked light.
+- **Fix.** Two seconds are forgiven in all. Test: `but_one_heavy_epoch_after_another_does`.

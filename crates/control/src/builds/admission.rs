@@ -30,6 +30,8 @@ const HEAVY: f64 = 0.75;
 const THREADS_FOR_A_VIEW: usize = 2;
 /// Ordinary views take a microsecond or two.
 const COSTLY_CHANGE: Duration = Duration::from_micros(20);
+/// How much of its upkeep in all is not held against a view, if it came in long pieces.
+const MOST_FORGIVEN: Duration = Duration::from_secs(2);
 /// How long a view may go without room: if it is costly, and otherwise.
 const MAX_STRAIN: Duration = Duration::from_secs(8);
 const MAX_WAIT: Duration = Duration::from_secs(60);
@@ -120,6 +122,8 @@ pub(crate) struct Admission {
     trial_ends: Duration,
     /// The threads that its upkeep takes on the worker where that is most.
     threads: f64,
+    /// What has been left out of that.
+    forgiven: Duration,
     /// All its upkeep so far, and all changes to tables meanwhile.
     upkeep: Duration,
     changes: u64,
@@ -152,9 +156,12 @@ impl Admission {
         is_built: bool,
     ) -> Option<String> {
         let upkeeps = || parts.iter().map(|part| part.upkeep);
-        // Time is reported when a piece of work ends, and one long piece says little about the rest.
-        let most = timing.elapsed.max(MOMENT / 4) * load.threads as u32;
-        timing.average(MOMENT, &mut self.threads, upkeeps().max().unwrap_or_default().min(most).as_secs_f64());
+        // Time is reported when a piece of work ends. A long piece or two may be bad luck, but no more.
+        let upkeep = upkeeps().max().unwrap_or_default();
+        let excess = upkeep.saturating_sub(timing.elapsed.max(MOMENT / 4) * load.threads as u32);
+        let forgiven = excess.min(MOST_FORGIVEN - self.forgiven);
+        self.forgiven += forgiven;
+        timing.average(MOMENT, &mut self.threads, (upkeep - forgiven).as_secs_f64());
         (self.upkeep, self.changes) = (self.upkeep + upkeeps().sum(), self.changes + timing.changes);
         let strains = self.is_costly() && self.threads >= HEAVY;
         timing.count(&mut self.strain, strains);
