@@ -302,3 +302,10 @@
 - **Cause.** To forgive one heavy epoch, admission counted no more upkeep in an epoch than its threads could have done. But a slow
   expression reports seconds at a time, so a view that took a whole thread looked light.
 - **Fix.** Two seconds are forgiven in all. Test: `but_one_heavy_epoch_after_another_does`.
+
+## A clock that jumped ended all subscriptions
+
+- **Found by** `seamline chaos` on real machines, when the leader's clock was set an hour ahead for 10 s. Every subscriber got `72000`.
+- **Cause.** Retained changes were aged by the barriers' clock, and so were all forgotten at once.
+- **Fix.** After a jump, nothing is forgotten until the clock has run for a whole retention.
+  Test: `a_clock_that_jumps_is_believed_again_after_a_whole_span`.

@@ -46,5 +46,5 @@ pub use storage::store::Store;
 pub use storage::warmth::Warmth;
 pub use task::{joined, persevere};
 pub use trace::Trace;
-pub use trace::history::{Chapter, History, Milestone};
+pub use trace::history::{Chapter, Clock, History, Milestone};
 pub use trace::manifest::{ArrangementId, Manifest};

@@ -9,6 +9,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use object_store::memory::InMemory;
 use rand::prelude::*;
+use seamline_core::subscription::Retention;
 use seamline_core::{Changes, Epoch, Generation, Partition, RelationId, Result, SqlState, Upload};
 use seamline_store::{
     ArrangementId, Block, Bucket, Cut, Key, Layout, Manifest, Milestone, Sizes, Sorted, State, Store, Trace,
@@ -294,7 +295,7 @@ async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapt
                     state.append(ID, epoch, Block::pack(&rows));
                 }
                 let at = SystemTime::UNIX_EPOCH + Duration::from_secs(epoch.0);
-                let kept = (Milestone { at, is_doubtful: false }, Duration::from_secs(60));
+                let kept = (Milestone { at, is_doubtful: false }, retention(at));
                 state.keep_histories(epoch, &[(ID, kept)].into());
                 let seen = Epoch(epoch.0.saturating_sub(trail).max(start));
                 state.keep_backlogs(&[(ID, seen)].into());
@@ -350,4 +351,22 @@ async fn an_heir_merges_hundreds_of_small_runs_without_a_round_trip_for_each() {
     assert_eq!(heir.most_runs(), 4);
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_eq!(heir.most_runs(), 1);
+}
+
+/// For a minute, as renewed `at`.
+fn retention(at: SystemTime) -> Retention {
+    Retention::renewal(None, Duration::from_secs(60), at).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_history_outlives_a_jump_of_the_clock_but_not_its_lease() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let mut state = State::new(store, (Generation(1), 0), Sizes::default(), &Handle::current(), &Handle::current());
+    state.create(ID, Arc::new(layout()));
+    let is_kept = [0, 10, 3620, 30, 50, 70, 100].map(|seconds| {
+        let milestone = Milestone { at: SystemTime::UNIX_EPOCH + Duration::from_secs(seconds), is_doubtful: false };
+        state.keep_histories(Epoch(1), &[(ID, (milestone, retention(SystemTime::UNIX_EPOCH)))].into());
+        state.has_history(ID)
+    });
+    assert_eq!(is_kept, [true, true, true, true, true, true, false]);
 }

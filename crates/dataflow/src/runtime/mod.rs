@@ -265,9 +265,10 @@ impl Dataflow {
     fn keep_histories(&mut self, barrier: &Barrier) {
         let mut kept = BTreeMap::new();
         for (&id, retention) in self.catalog.retentions() {
-            if barrier.at < retention.until && self.catalog.get(id).is_some_and(|relation| relation.is_ready()) {
+            let is_wanted = barrier.at < retention.until || self.state.has_history(rows_of(id));
+            if is_wanted && self.catalog.get(id).is_some_and(|relation| relation.is_ready()) {
                 let is_doubtful = with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
-                kept.insert(rows_of(id), (Milestone { at: barrier.at, is_doubtful }, retention.span));
+                kept.insert(rows_of(id), (Milestone { at: barrier.at, is_doubtful }, *retention));
             }
         }
         self.state.keep_histories(barrier.epoch, &kept);

@@ -13,12 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use seamline_core::subscription::Retention;
 use seamline_core::{
     Epoch, Error, Generation, ObjectName, Partition, RelationId, Result, SqlState, Upload, WorkerIndex,
 };
@@ -245,18 +245,30 @@ impl State {
         }
     }
 
-    /// Notes a commit in the histories of just these arrangements, each of which goes back for as long as is given. One
-    /// that is new starts here. [`Self::keep_backlogs`] must follow.
-    pub fn keep_histories(&mut self, commit: Epoch, kept: &BTreeMap<ArrangementId, (Milestone, Duration)>) {
+    /// Notes a commit in the histories of just these arrangements, each of which goes back for as long as its retention
+    /// says. One that is new starts here. [`Self::keep_backlogs`] must follow.
+    pub fn keep_histories(&mut self, commit: Epoch, kept: &BTreeMap<ArrangementId, (Milestone, Retention)>) {
         self.histories.retain(|id, _| kept.contains_key(id));
-        for (&id, &(milestone, span)) in kept {
+        for (&id, &(milestone, Retention { span, until, .. })) in kept {
             let history = self.histories.entry(id).or_insert(History { floor: commit, ..History::default() });
+            let is_steady = history.clock.is_steady(milestone.at, span);
+            if is_steady && milestone.at >= until {
+                self.histories.remove(&id);
+                continue;
+            }
             let last_change = self.backlogs.get(&id).and_then(|backlog| backlog.last_through(commit));
             if commit > history.floor && (milestone.is_doubtful || last_change > Some(history.last_through(commit))) {
                 history.commits.insert(commit, milestone);
             }
-            history.trim(milestone.at, span);
+            if is_steady {
+                history.trim(milestone.at, span);
+            }
         }
+    }
+
+    /// Whether an arrangement has a history.
+    pub fn has_history(&self, id: ArrangementId) -> bool {
+        self.histories.contains_key(&id)
     }
 
     /// Forgets an arrangement's history, if it has one.
