@@ -41,26 +41,67 @@ the same 800M rows on the same machines, one run each; that without came second,
 | most staleness while they were built, s | **7.19** | 3.45 |
 
 Wrong guess: *to ask for a page that is there costs nothing.* With no backfill, the epochs' thread went from about 12% of the core
-to 19%, and `perf` showed the kernel looking up pages that it had. Now `mincore` says which pages of a block are there, and is
-believed for 4 s (`1deba96`). That was not timed by itself.
+to 19%, and `perf` showed the kernel looking up pages that it had. So `mincore` says which pages are there.
 
 A thread that has not read from the disk for 10 s asks for nothing, so data that fits pays nothing. At 150M rows on three workers,
 alternately, the eight views took 5.33, 5.45, 5.01 and 5.14 s before these changes, and 5.59, 4.71, 5.06 and 4.59 s after.
 
+## Four more causes
+
+Whole runs still passed 5 s, by up to 35 s while large views were read. So we kept 900M rows and 38 views under load, and switched
+each remedy on in the running workers. The figures are by eye from lines of 5 s, about a minute's worth each, and the machines' own speed wanders.
+
+**A long read ran at the epochs' priority.** Only its scan was in the background. Printing, grouping and sorting were not, and they are most of
+it. No plan says what a query will cost, so a read moves to idle threads once it has taken 0.2 s (`sql/read/effort.rs`, `4ab8bc7`). The checks,
+which read 88M and 70M rows, had cost **8.45 s** of staleness. A `COPY` of the 88M then left it at 3.5 s, as it was with no read.
+
+**`mincore` was believed for 4 s** (`1deba96`), which did harm. A page that every epoch needs is nearly always missed first within those
+seconds, and so by a fault. Asked afresh each time, and only about the span that is wanted, the epochs' thread has 10 to 400 faults
+a second instead of 1,000 to 4,000.
+
+**A search read all the keys near its own.** Each worker has 512 partitions and each arrangement up to twenty runs, so the keys of one epoch
+touched about every page of keys in all of them. Now a block remembers every 512th key that it has had to read (`store/block/fences.rs`,
+`d4136e5`). Nothing is stored, and blocks that are in memory have none. Strings that share their first eight bytes gain nothing.
+
+**Scans pushed out what epochs need.** Wrong guess: *the kernel keeps the pages that are used.* Under `MADV_RANDOM` it disregards use. So while
+lookups miss, a scan gives back the pages that it brought in, with `MADV_PAGEOUT` (`1034462`).
+
+| the epochs' thread, % of the core, on each worker | under the load alone | while two tables are scanned |
+| --- | --: | --: |
+| no fences | 43, 38 | 52, 48 |
+| fences | 33, 26 | 43, 37 |
+| and scans give their pages back | | 36, 33 |
+| fences, and each view's large runs merged into one or two | 33, 28 | |
+
+The last row lost: the merges took 85 s and gained nothing, so runs are merged as before. Filters were not built, as the keys that cost most
+have rows in several runs.
+
+**Data that fits pays little.** Four pairs of standard runs at 100M rows, on a crowded machine, took 284, 310, 318 and 275 s of processor time
+without these changes, and 283, 307, 304 and 257 s with them. A `SELECT *` of 8M rows took 1.3 to 1.5 s of it before, and 1.4 to 1.5 s after. But
+a long read now waits for others: with the machine overloaded, a large `DISTINCT` took 8 to 15 s instead of 3 to 5.
+
 ## What is still wrong
 
-- **The pages that lookups keep coming back to outgrow the page cache.** At 1,200M rows, once `best_bid` and `lane_market` are there,
-  a worker reads 12,000 to 25,000 pages a second, and its epochs take 35 to 65% of the core. The backfill gets next to nothing,
-  and staleness still passes 5 s. Each key is looked for in every run, as there are no filters or fences.
-- **3,000 to 9,000 of those reads are single faults again,** in searches, where 800M rows before `1deba96` had a few hundred. Four seconds
-  may be too long to believe `mincore` when pages go so fast, so that commit may do harm here. The two were not compared at one size.
+- **At 1,200M rows, epochs take 45 to 60% of the one core,** and read 10,000 to 16,000 pages a second. That leaves no reserve: staleness was about 4 s for minutes,
+  and twice passed 5. The 5.79 s came just after `best_bid` became ready, when something at the usual priority took a fifth of one core. We suspect merges
+  of its runs, and didn't prove it. The 5.05 s came as we started a monitor on the workers.
+- **A merge of a whole table's 6 GB takes most of the background's time** for two minutes, so backfills wait. In those runs the standing views took
+  318 and 363 s to build, and in one without such a merge 131 s.
 - **A restarted worker checksums a whole block on its first use.** The seconds after two restarts were 6.3 and 7.9 s stale.
+- Fences take a byte for every 64 rows, which `--memory` doesn't count.
 
 Dirty pages were no trouble: they stayed at about 300 MiB at most, half of where the kernel throttles.
 
-## Runs that went worse
+## Earlier runs, which went worse
 
-These had twice the views (`--copies 2`), and came before `1deba96`.
+| | 800M rows, in turn | 800M, `--together` | 1,200M, in turn |
+| --- | --- | --- | --- |
+| engine | `73b5ab2` + `60184b1` | `0930598` + `1deba96` | `0930598` + `1deba96` |
+| the eight views, s | 175 | 557 | four in 535; stopped during the fifth |
+| most staleness meanwhile, s | 3.45 | **6.92** | **7.06** |
+| and while they were checked | **9.7** | **35** | |
+
+These had twice the views (`--copies 2`), and came before `1deba96`:
 
 | run | what happened |
 | --- | --- |
