@@ -82,9 +82,12 @@ a long read now waits for others: with the machine overloaded, a large `DISTINCT
 
 ## What is still wrong
 
+- **A merge of medium size shares the core evenly with the epochs.** At `4e43d9d` and 900M rows, epochs took half of the one core. During the checks, three of
+  them took 4 s instead of about 2, and staleness reached **7.58 s**. Each time the storing thread had 16 to 21% of one worker's core over 5 s instead of 3%, and
+  the commit had twice its objects, while long reads had 2% at most. A remedy would be for merges to rest while lookups miss. It has not been tried.
 - **At 1,200M rows, epochs take 45 to 60% of the one core,** and read 10,000 to 16,000 pages a second. That leaves no reserve: staleness was about 4 s for minutes,
-  and twice passed 5. The 5.79 s came just after `best_bid` became ready, when something at the usual priority took a fifth of one core. We suspect merges
-  of its runs, and didn't prove it. The 5.05 s came as we started a monitor on the workers.
+  and twice passed 5. The 5.79 s came just after `best_bid` became ready, when something at the usual priority took a fifth of one core. That looks
+  the same, but we weren't watching that thread. The 5.05 s came as we started a monitor on the workers.
 - **A merge of a whole table's 6 GB takes most of the background's time** for two minutes, so backfills wait. In those runs the standing views took
   318 and 363 s to build, and in one without such a merge 131 s.
 - **A restarted worker checksums a whole block on its first use.** The seconds after two restarts were 6.3 and 7.9 s stale.
