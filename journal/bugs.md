@@ -309,3 +309,11 @@
 - **Cause.** Retained changes were aged by the barriers' clock, and so were all forgotten at once.
 - **Fix.** After a jump, nothing is forgotten until the clock has run for a whole retention.
   Test: `a_clock_that_jumps_is_believed_again_after_a_whole_span`.
+
+## A recovery long after its cause
+
+- **Found by** seed 504930.
+- **Cause.** A worker lacked the store for 5 s, while a commit was stuck with the leader. The generation was given up then, but could
+  only end 8 s later, when all was well again.
+- **Fix.** Nobody is left out while the log has a commit to decide.
+  Test: `a_worker_is_not_left_out_for_an_outage_that_ends_while_a_commit_is_with_the_log`.

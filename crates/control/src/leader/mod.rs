@@ -146,7 +146,9 @@ impl Leader {
 
     fn tick(&mut self, now: Duration, out: &mut Vec<Action>) {
         self.next_tick = now + TICK;
-        let stranded = self.roster.exclude_stranded(now);
+        // No generation can start while the log has a commit to decide, and by then the worker may have the store again.
+        let is_deciding = self.live().is_some_and(|live| live.proposed_at().is_some());
+        let stranded = if is_deciding { Vec::new() } else { self.roster.exclude_stranded(now) };
         if let Phase::Running(live) = &mut self.phase
             && stranded.iter().any(|link| live.links.contains(link))
         {

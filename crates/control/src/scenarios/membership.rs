@@ -139,6 +139,15 @@ fn a_worker_that_lacks_the_store_is_left_out_until_it_has_it_unless_all_lack_it(
 }
 
 #[test]
+fn a_worker_is_not_left_out_for_an_outage_that_ends_while_a_commit_is_with_the_log() {
+    let mut story = Story::running(true);
+    let first = story.generation;
+    story.stall(LOG).command(Command::Flush).say("b", ToLeader::Probed(false));
+    story.wait(2000).say("a", ToLeader::Probed(true)).wait(3000).say("b", ToLeader::Probed(true));
+    assert_eq!(story.wait(1000).resume().wait(10_000).generation, first);
+}
+
+#[test]
 fn a_worker_is_not_left_out_for_an_outage_that_the_others_have_yet_to_notice() {
     let mut story = Story::running(true);
     let first = story.generation;
