@@ -16,7 +16,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | --- | --- |
 | [governor](governor.md) | how backfills are slowed, and views refused |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
-| [near-capacity](near-capacity.md) | five reasons why a high load broke the five seconds |
+| [near-capacity](near-capacity.md) | why a high load broke the five seconds |
 | [intakes](intakes.md) | what upkeep cost with 900 views, and why most barriers carry no changes |
 
 | state and failures | |

@@ -4,7 +4,7 @@
 
 With the [lane](lane.md), no barrier waits for an unfinished view. Yet a jump to 90% of capacity amid backfills cost 7 to 14 s of
 staleness, and at 70% `lane_market` was refused every time. We logged each epoch's length and size, each merge, and each pool of threads'
-processor time for every second. That showed five causes, of which we had guessed one.
+processor time for every second. That showed these causes, of which we had guessed one.
 
 Unless stated, figures are single runs of 2 workers of 1 thread on two cores, over 100M rows. [BENCHMARKS.md](../BENCHMARKS.md#freshness)
 has the repeated ones.
@@ -16,7 +16,7 @@ The kernel wakes a thread on an idle core if there is one, and otherwise near it
 One that runs `SCHED_IDLE` is. Epochs of 500,000 changes had taken 900 ms instead of 410.
 
 With that and the next change (`d72e455`), the jump cost 3.8 s instead of 7.3. The price: on a machine that other programs fill,
-a backfill gets a fifth of the little that it got before.
+a backfill would get nothing. So a worker watches for that, and raises its background threads for a while (`ed7475f`).
 
 ## Half-full inboxes filled the time
 
@@ -39,6 +39,10 @@ With 300 standing views an intake takes over a second, mostly whatever its size.
 A flush after one intake has one block for each arrangement and merges nothing, so it took about 50 ms. An intake that began in
 those 50 ms couldn't commit, and then the cluster stayed in the second state. Costly intakes now come once for each commit, and
 the next waits a little for the commit in flight (`d16ebae`).
+
+At 90% there were still three intakes of 0.7 s to a commit, and so 3.8 s of staleness before anything had piled up. That left room for
+the cluster to be 6% too slow for 20 s, and one run in three reached 7.6 s. Now each long intake commits while inboxes are full, if uploads are
+quick. In the first such run, staleness at 90% was 1.3 to 3.0 s; capacity was 623,000 a second, where it had been 447,000 to 631,000. Six runs of six held.
 
 ## An unfinished view made commits dearer
 
@@ -71,7 +75,7 @@ of the others had their machine's memory touched beforehand (see below), so the 
 ## Wrong guesses
 
 - *Catching up has to be paced.* Under `SCHED_IDLE` it takes next to nothing from a full cluster.
-- *Throughput fades because lookups grow.* The profile of the epochs had the same shape early and late.
+- *Throughput fades only because lookups grow.* Over one minute, the profile of the epochs kept its shape.
 - *Two runs can share a machine, on cores of their own.* One's epochs went from 1,000 ns a change to 600 when the other ended.
 - *A virtual machine's memory is free.* Its first touch cost 2 to 3 s for each GB, which showed as ever slower flushes.
 
@@ -80,3 +84,11 @@ of the others had their machine's memory touched beforehand (see below), so the 
 **Capacity is not a constant.** The benchmark measures it for ten seconds, and at a million changes a second its tables then double in
 two minutes. With nothing but a trivial view held to a crawl, 70% of that figure was over 5 s stale after 150 s, and never recovered;
 the largest merges then get no time at all. No governor can help that, and a view that would take so long there is refused.
+
+**Two long runs at 70% fell behind for good** at `f26b46d`, after three at `ed7475f` had held. We suspected the change between
+them, but side by side the two were alike: the epochs' time rose from 90% of a core to over 120% in six minutes, as tables grew and views joined, and
+both then passed 5 s. Why they cost so much more was not profiled. A cluster that is behind also has no way back, as its largest merges never run.
+Letting those come before the epochs at some point, and keeping a larger reserve, are the next things to try.
+
+**Medium merges may be too eager beyond memory,** where one doubles an epoch that reads from the disk ([beyond-memory.md](beyond-memory.md)).
+Letting a merge rest for as long as it works, while lookups miss, is the next thing to try.
