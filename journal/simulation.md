@@ -154,6 +154,8 @@ Types other than integers. Memory, and a full disk.
 | the same, at `afab167` | **1**, the check that was wrong about seed 119472; and none in `1000000..1002000` |
 | `100000..120000` at `e20ad4f`, which changes only that check | **none** |
 | `300000..313000` and `1300000..1304000`, in parts as the code changed, the last at `4d38e92` | **1**, [garbled reads](bugs.md#garbled-reads-are-taken-for-damage) |
+| `500000..507300`, at `d2961d1` | **1**, a recovery long after its cause ([bugs](bugs.md#a-recovery-long-after-its-cause)) |
+| `507000..526000` and `1500000..1501000`, at `ebd734c` | **none** |
 
 The third checked 1.68 million epochs of unfinished views, 1.39 million commits and 607,000 reads, through 86,000 crashes,
 32,000 takeovers and 61,000 recoveries mid-backfill. All 13 mistakes were caught, the most elusive by seed 259.
