@@ -88,6 +88,35 @@ Recovery is slower than it was. In the first run a killed worker cost 0.6 s at f
 again at the end. The cause is not known. Subscribers' retained changes were the guess, but 3,000 retained commits cost nothing
 in a trial of their own (0.55 s either way).
 
+## A fourth checker, after warm caches, shared queues and long reads
+
+A fourth person who had not read the engine added promises 31 and 32, views that queue for one index, a subscriber that lags by minutes,
+and that every worker gets a share. Release builds and fresh seeds, each run once. **None of these had a violation** or an untested promise;
+a run [on real machines](real-machines.md#with-subscribers) did. `ebd734c` has the last fix.
+
+| commit | run | faults | lone kills | to the next commit: median, worst | worst staleness |
+| --- | --- | --- | --- | --- | --- |
+| `686e420` | folder and `--sources`, seed 4279630554 | 120 | 28 | 0.6 s, 3.3 s | 0.5 s |
+| `686e420` | etcd and SeaweedFS, 60,000 keys, 15,000 changes a second, seed 1916956521 | 70 | 12 | 0.9 s, 1.4 s | 3.1 s |
+| `f26b46d` | folder and `--sources`, seed 2913884110 | 200 | 41 | 0.6 s, 3.3 s | 0.8 s |
+| `f26b46d` | etcd and SeaweedFS, seed 1549072259 | 121 | 24 | 0.6 s, 3.4 s | 1.8 s |
+| `d2961d1` | folder and `--sources`, seed 417328689 | 200 | 39 | 0.6 s, 3.4 s | 0.9 s |
+| `d2961d1` | etcd and SeaweedFS, seed 1154148334 | 122 | 25 | 0.6 s, 3.3 s | 1.4 s |
+| `d2961d1` | etcd, SeaweedFS and `--sources`, 30,000 keys, seed 4147555109 | 100 | 24 | 0.8 s, 3.4 s | 1.3 s |
+| `ebd734c` | folder and `--sources`, seed 2366506134 | 160 | 33 | 0.6 s, 3.3 s | 0.8 s |
+| `ebd734c` | etcd and SeaweedFS, seed 1869561574 | 120 | 23 | 0.6 s, 3.4 s | 0.3 s |
+
+Nor had five runs on earlier commits, with 324 faults. After a lone pause or a heal, a commit came within 5.0 s. A script deleted a Kafka topic
+and made it anew amid a kill or a pause, 20 times each on three commits up to `d2961d1`: the table always stopped, and never showed a new message.
+
+Runs have gaps of 13 to 40 s without a commit. Nearly all are the nemesis's, which held down every coordinator, every worker, the log or the
+bucket. Two kinds were the system's, though no numbered promise covers them:
+
+- **[Two coordinators took turns](bugs.md#two-coordinators-took-turns),** twice, for 15 and 16 s. After the fix, seed 4279630554 ran again with no
+  violation. Under the same cuts commits now came in between, but the coordinator that was cut off still took the lead once from the sound one.
+- **A cut between the only two workers** stopped commits until it healed, 12 s later, on `d2961d1` and on `ebd734c`. The leader kept trying both.
+  This is **not fixed**. Among four workers, on real machines, one was left out after 7.7 s.
+
 ## Wrong guesses
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and

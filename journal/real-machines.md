@@ -16,7 +16,34 @@ seamline chaos --connect URL,URL,URL,URL --duration 480 --seed 1 --keys 30000 --
 A loss of power kills a machine's processes and drops what they hadn't synced. A single machine was cut off first, so that it went
 silently. The tenth machine also sent a plain `PUT` twice a second, to tell the bucket's outages from ours.
 
-## The last run
+## With subscribers
+
+The faults are those of the next section, under the checker's later load: subscribers, indexes, replacements, transactions and long reads.
+Promises 1 to 19 and 26 to 31 are judged. No run had a wrong row, a lost write or a crash. The last fix, `ebd734c`, was not run here.
+
+| commit | seed | verdict |
+| --- | --- | --- |
+| `686e420` | 4158637563 | **Broke 15 and 19.** When the leader's clock jumped ahead, [all six subscribers got `72000`](bugs.md#a-clock-that-jumped-ended-all-subscriptions) and could never resume. |
+| `f26b46d` | 4095849752 | Passed, though it has the same bug. |
+| `d2961d1` | 4158637563 | Passed, with the fix: 21,652 reads, 2,359 statements and 353 views. A first start was given up, as no fault had been injected. |
+
+So a pass here says little about that fix; probably the bucket refuses a leader with a wrong clock before it can commit. On one machine with a folder store,
+libfaketime moved all nodes' clocks by +1 hour, -1 hour and +2 days under `chaos --connect`. `f26b46d` broke 15 and 19; `d2961d1` and `ebd734c` passed.
+
+| fault | longest wait for a commit in each run, s |
+| --- | --- |
+| a worker loses power | 4.8; 4.5; 4.4 |
+| the leader is cut off, in three ways | 3.8; 5.4; 4.4 |
+| a worker is cut off, in two ways | 4.8; 6.0; 9.0 |
+| a coordinator, a worker and a storage machine are split from the rest | 32.3; 40.0; 34.6 |
+| a clock is an hour wrong, in four ways | 6.5; 7.3; 6.5 |
+| a worker is destroyed and replaced | 5.8; 6.3; 3.9 |
+| a storage machine loses power | 50.8; 100.1; 71.3 |
+| all nine lose power | 27.4; 26.2; 25.9 |
+
+The loss of a storage machine still costs more than the bucket's own outage: plain `PUT`s were failing for the first 35, 78 and 33 s of those waits.
+
+## Before subscribers
 
 Commit `afab167`: **no violation** of promises 1 to 19, in 17,391 reads, 2,225 statements and 155 views. No node ended unasked.
 From one to four backfills were running at each fault, and none repeated more than 4.9 s of work.
