@@ -114,8 +114,8 @@ bucket. Two kinds were the system's, though no numbered promise covers them:
 
 - **[Two coordinators took turns](bugs.md#two-coordinators-took-turns),** twice, for 15 and 16 s. After the fix, seed 4279630554 ran again with no
   violation. Under the same cuts commits now came in between, but the coordinator that was cut off still took the lead once from the sound one.
-- **A cut between the only two workers** stopped commits until it healed, 12 s later, on `d2961d1` and on `ebd734c`. The leader kept trying both.
-  This is **not fixed**. Among four workers, on real machines, one was left out after 7.7 s.
+- **A cut between the only two workers** held up all streams until it healed, 12 s later, on `d2961d1` and on `ebd734c`. The first time, the leader
+  kept trying both; the second, it left one out after 10 s, and took it back at once. This is **not fixed**. Among four workers, on real machines, one was left out after 7.7 s.
 
 ## Wrong guesses
 
