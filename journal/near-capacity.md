@@ -87,7 +87,7 @@ the largest merges then get no time at all. No governor can help that, and a vie
 
 **Two long runs at 70% fell behind for good** at `f26b46d`, after three at `ed7475f` had held. We suspected the change between
 them, but side by side the two were alike: the epochs' time rose from 90% of a core to over 120% in six minutes, as tables grew and views joined, and
-both then passed 5 s. Why they cost so much more was not profiled. A cluster that is behind also has no way back, as its largest merges never run.
+both then went over 5 s. Why they cost so much more was not profiled. A cluster that is behind also has no way back, as its largest merges never run.
 Letting those come before the epochs at some point, and keeping a larger reserve, are the next things to try.
 
 **Medium merges may be too eager beyond memory,** where one doubles an epoch that reads from the disk ([beyond-memory.md](beyond-memory.md)).
