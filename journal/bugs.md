@@ -301,7 +301,8 @@
 - **Found by** the simulation's count of rare branches: no view was refused any more.
 - **Cause.** To forgive one heavy epoch, admission counted no more upkeep in an epoch than its threads could have done. But a slow
   expression reports seconds at a time, so a view that took a whole thread looked light.
-- **Fix.** Two seconds are forgiven in all. Test: `but_one_heavy_epoch_after_another_does`.
+- **Fix.** Two seconds are forgiven in all, and the rest is spread over the next epochs; counted in one lump, it strained
+  the cluster for only half the time, which never adds up. Test: `but_one_heavy_epoch_after_another_does`.
 
 ## A clock that jumped ended all subscriptions
 

@@ -122,7 +122,8 @@ pub(crate) struct Admission {
     trial_ends: Duration,
     /// The threads that its upkeep takes on the worker where that is most.
     threads: f64,
-    /// What has been left out of that.
+    /// What has yet to be counted in that, and what has been left out.
+    owed: Duration,
     forgiven: Duration,
     /// All its upkeep so far, and all changes to tables meanwhile.
     upkeep: Duration,
@@ -156,12 +157,13 @@ impl Admission {
         is_built: bool,
     ) -> Option<String> {
         let upkeeps = || parts.iter().map(|part| part.upkeep);
-        // Time is reported when a piece of work ends. A long piece or two may be bad luck, but no more.
-        let upkeep = upkeeps().max().unwrap_or_default();
-        let excess = upkeep.saturating_sub(timing.elapsed.max(MOMENT / 4) * load.threads as u32);
-        let forgiven = excess.min(MOST_FORGIVEN - self.forgiven);
-        self.forgiven += forgiven;
-        timing.average(MOMENT, &mut self.threads, (upkeep - forgiven).as_secs_f64());
+        // Time is reported when a piece of work ends, so a long piece is spread over the epochs after it. One or two may
+        // be bad luck, but no more.
+        let upkeep = self.owed + upkeeps().max().unwrap_or_default();
+        let counted = upkeep.min(timing.elapsed.max(MOMENT / 4) * load.threads as u32);
+        let forgiven = (upkeep - counted).min(MOST_FORGIVEN - self.forgiven);
+        (self.owed, self.forgiven) = (upkeep - counted - forgiven, self.forgiven + forgiven);
+        timing.average(MOMENT, &mut self.threads, counted.as_secs_f64());
         (self.upkeep, self.changes) = (self.upkeep + upkeeps().sum(), self.changes + timing.changes);
         let strains = self.is_costly() && self.threads >= HEAVY;
         timing.count(&mut self.strain, strains);

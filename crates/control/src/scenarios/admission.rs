@@ -133,7 +133,7 @@ fn neither_a_slow_machine_nor_one_heavy_epoch_gets_a_view_refused() {
 #[test]
 fn but_one_heavy_epoch_after_another_does() {
     let mut story = backfilling(true);
-    story.symptoms(|barrier, report| upkeep(report, 100, if barrier.epoch.0 % 8 == 0 { 3000 } else { 0 })).wait(60_000);
+    story.symptoms(|barrier, report| upkeep(report, 100, if barrier.epoch.0 % 8 == 0 { 2000 } else { 0 })).wait(60_000);
     assert_eq!(committed_state(&story), "failed");
 }
 
