@@ -318,3 +318,10 @@
   only end 8 s later, when all was well again.
 - **Fix.** Nobody is left out while the log has a commit to decide.
   Test: `a_worker_is_not_left_out_for_an_outage_that_ends_while_a_commit_is_with_the_log`.
+
+## An old commit log was believed
+
+- **Found by** a restore drill: etcd was put back from a snapshot. Acknowledged rows vanished, and their objects were deleted.
+- **Cause.** Nothing in the bucket said how far the log had come.
+- **Why the checks missed it.** The simulation and chaos took the log's durability as given, and the documents listed this as a way to lose data.
+- **Fix.** [A copy of each entry in the bucket.](commit-log.md#when-the-log-loses-entries) Tests: `tests/test_lost_log.py`.

@@ -23,9 +23,30 @@ so it syncs the folder itself, once for each number. These options were reasoned
 
 ## In etcd
 
-One key, whose version is the entry's number. No lease and no election: see [recovery](recovery.md).
+One key, whose value opens with the entry's number. (At first the key's version was the number, but a rebuilt log must skip numbers.)
+No lease and no election: see [recovery](recovery.md).
 
 The plan was the `etcd-client` crate. Its build script runs `protoc`, and finds it only through the environment, which
 one crate can't set for another. So `cargo build` would fail on a fresh machine, and a vendored `protoc` doesn't help
 without a wrapper script. We need two calls, and Flight already brings tonic and prost, so their eight messages are
 declared by hand. The cost: no TLS and no authentication to etcd until we add them.
+
+## When the log loses entries
+
+**Problem.** With etcd restored from a snapshot 2 s old, the cluster started silently, forgot acknowledged rows and deleted their
+objects. With an older one, or none, it never served again, though the bucket was whole.
+
+| option | cost for each commit | why not |
+| --- | --- | --- |
+| compare the log with the names of the bucket's objects | nothing | a crash leaves uncommitted objects that look just the same, and there is no record to rebuild from |
+| find the last complete set of manifests | nothing | needs the catalog and ownership in each manifest, and a read of every object's head; can't tell that a set was called off |
+| copy each entry to the bucket after the swap, before acknowledging | one `PUT` | reads and writes in doubt learn of commits from the log, so they could see one that has no copy yet |
+| **copy each entry before the swap** | one `PUT` | chosen |
+
+A copy made first may never have been decided, so a log that is one entry behind looks like a leader that died between the two steps.
+Both are settled in the same way, as in Paxos: whoever finds such a commit appends it. Two entries behind can only be loss. That stops the
+cluster, since the cause may as well be a wrong `--meta`, and `seamline rebuild-log` is the operator's word that it isn't.
+
+Reads don't pay for this. A worker that hears the leader announce commits compares the log with those; only one without a leader lists
+the copies, of which about twenty are kept. What we gave up: a leader now needs the bucket for every commit and not only for DDL, and a
+worker with neither leader nor bucket no longer serves cached rows. These options were reasoned about; only the chosen one was built.

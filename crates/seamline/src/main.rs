@@ -9,6 +9,7 @@ mod flags;
 mod lock;
 mod node;
 mod ports;
+mod rebuild;
 mod status;
 mod up;
 
@@ -32,6 +33,8 @@ enum Command {
     Worker(node::worker::Options),
     /// Show a running cluster's nodes, views and latest commits
     Status(status::Options),
+    /// Restore a commit log that was lost, or put back from a backup, from its copy in the store
+    RebuildLog(rebuild::Options),
     /// Watch a view being added to live data, and checked
     Demo(demo::Options),
     /// Time new views under load, and check that they are exact
@@ -53,6 +56,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Coordinator(options) => node::coordinator::run(options)?,
         Command::Worker(options) => node::worker::run(options)?,
         Command::Status(options) => status::run(options)?,
+        Command::RebuildLog(options) => rebuild::run(options)?,
         Command::Demo(options) => demo::run(options)?,
         Command::Bench(options) => return seamline_bench::bench(options),
         Command::Chaos(options) => return seamline_chaos::chaos(options),

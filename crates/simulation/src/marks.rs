@@ -20,7 +20,7 @@ marks! {
     WorkerCrashed CoordinatorCrashed PowerLost Paused Joined Drained CommitsHeld CrashAtCue
     FailedAfterLanding LandedAfterFailing ReadGarbled CacheDamaged
 
-    LeaderReplaced DeposedLeaderRefused AppendInDoubt CatalogNotStored WorkerStranded
+    LeaderReplaced DeposedLeaderRefused AppendInDoubt AppendedFromMirror CatalogNotStored WorkerStranded
     GenerationFailed GenerationReplaced DeposedWorkerStepped FailedOver
 
     ViewCreated StageEnded ViewReady ViewQueued ViewOfConstants ViewRaisedError UnfinishedViewRefused

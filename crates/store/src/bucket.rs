@@ -171,25 +171,44 @@ impl Bucket {
 
     /// The names of all objects.
     pub async fn list(&self) -> Result<Vec<ObjectName>> {
-        let objects: Vec<_> = self.objects.list(Some(&FOLDER.into())).try_collect().await.map_err(unavailable)?;
-        Ok(objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect())
+        Ok(self.list_files(FOLDER).await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
     /// Removes an object, if it is there.
     pub async fn delete(&self, object: ObjectName) -> Result<()> {
-        match self.objects.delete(&path(object)).await {
+        self.delete_file(FOLDER, &object.to_string()).await
+    }
+
+    pub(crate) async fn put(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
+        self.put_file(FOLDER, &object.to_string(), bytes).await
+    }
+
+    /// The names of the files in one of the bucket's folders.
+    pub(crate) async fn list_files(&self, folder: &str) -> Result<Vec<String>> {
+        let files: Vec<_> = self.objects.list(Some(&folder.into())).try_collect().await.map_err(unavailable)?;
+        Ok(files.iter().filter_map(|file| Some(file.location.filename()?.to_owned())).collect())
+    }
+
+    pub(crate) async fn delete_file(&self, folder: &str, name: &str) -> Result<()> {
+        match self.objects.delete(&Path::from_iter([folder, name])).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(unavailable(error)),
         }
     }
 
-    pub(crate) async fn put(&self, object: ObjectName, bytes: Bytes) -> Result<()> {
-        let path = path(object);
+    pub(crate) async fn put_file(&self, folder: &str, name: &str, bytes: Bytes) -> Result<()> {
+        let path = Path::from_iter([folder, name]);
         self.writing_since.lock().get_or_insert_with(Instant::now);
         let put = self.hedged(bytes.len() as u64, || self.objects.put(&path, bytes.clone().into())).await;
         put.map_err(|error| self.noted(unavailable(error)))?;
         *self.writing_since.lock() = None;
         Ok(())
+    }
+
+    /// The whole of a small file. The caller must check its contents.
+    pub(crate) async fn get_file(&self, folder: &str, name: &str) -> Result<Bytes> {
+        let path = Path::from_iter([folder, name]);
+        self.hedged(0, || async { self.objects.get(&path).await?.bytes().await }).await.map_err(unavailable)
     }
 
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes> {

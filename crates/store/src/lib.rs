@@ -12,7 +12,7 @@
 //! ```
 //!
 //! Each folder builds on those before it: `packed` columns, the `order` of rows, a sorted `batch`, a `block`, a `trace`
-//! of runs of blocks, their `storage`, the ways to `read` them, and a worker's `state`. The [`log`] stands alone.
+//! of runs of blocks, their `storage`, the ways to `read` them, and a worker's `state`. The [`log`] comes last.
 
 pub mod log;
 

@@ -19,6 +19,7 @@ use super::Coordinator;
 pub(super) type Published = (Commit, Holdings);
 
 const PAUSE: Duration = Duration::from_secs(1);
+const TRIM_MIRROR_EVERY: Duration = Duration::from_secs(10);
 const DELETES_AT_ONCE: usize = 64;
 
 impl Coordinator {
@@ -44,6 +45,18 @@ impl Coordinator {
             };
             if let Err(error) = round.await {
                 tracing::warn!("garbage will be collected later: {error}");
+            }
+        }
+    }
+
+    /// Deletes old copies of the log's entries. The newest are never touched, so even a deposed leader may do this.
+    pub(super) async fn trim_mirror(&self) -> Infallible {
+        loop {
+            sleep(TRIM_MIRROR_EVERY).await;
+            if let Ok(Some(latest)) = self.environment.log.latest().await
+                && let Err(error) = self.mirror.trim(latest.number).await
+            {
+                tracing::warn!("old copies of the commit log will be deleted later: {error}");
             }
         }
     }

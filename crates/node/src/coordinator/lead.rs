@@ -20,6 +20,8 @@ use crate::Environment;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
 
 const RESERVE_EVERY: Duration = Duration::from_secs(1);
+/// The pause after the bucket has refused a catalog, or a copy of an entry.
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 const QUEUED_EVENTS: usize = 1024;
 
 /// An event; an arrival comes with the means to answer it.
@@ -45,6 +47,7 @@ impl Coordinator {
             () = self.environment.succession(&self.me) => {}
             never = self.decide(leader, inputs, to_record, &reads) => match never {},
             never = self.keep_reserve(&events) => match never {},
+            never = self.trim_mirror() => match never {},
             never = self.welcome(&events) => match never {},
             never = self.collect(published.subscribe(), reads.subscribe()) => match never {},
         }
@@ -110,6 +113,10 @@ impl Coordinator {
                     entry.commit = Some(commit.insert(proposal.complete(catalog)).0.clone());
                 }
             }
+            while let Err(error) = self.mirror.copy(&entry).await {
+                tracing::warn!("entry {} can't commit yet: {error}", entry.number);
+                sleep(RETRY_AFTER).await;
+            }
             if !self.environment.log.append(&entry).await {
                 return;
             }
@@ -132,7 +139,7 @@ impl Coordinator {
                 Ok(layers) => return layers,
                 Err(error) => tracing::warn!("epoch {epoch} can't commit yet: {error}"),
             }
-            sleep(Duration::from_millis(500)).await;
+            sleep(RETRY_AFTER).await;
         }
     }
 

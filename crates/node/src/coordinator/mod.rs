@@ -12,7 +12,7 @@ use std::time::Duration;
 use seamline_control::Settings;
 use seamline_control::message::{FromLeader, Introduction, Role};
 use seamline_core::{Addresses, Error, Generation, Result, SqlState};
-use seamline_store::log::{Entry, Incumbent};
+use seamline_store::log::{Entry, Incumbent, Mirror};
 use seamline_store::{Bucket, Catalogs};
 use tokio::time::sleep;
 
@@ -31,6 +31,7 @@ pub struct Coordinator {
     me: Incumbent,
     settings: Settings,
     bucket: Bucket,
+    mirror: Mirror,
     environment: Environment,
     leading: AtomicBool,
 }
@@ -39,7 +40,8 @@ impl Coordinator {
     /// A coordinator whose peers reach it at `address`.
     pub fn new(name: String, address: String, settings: Settings, bucket: Bucket, environment: Environment) -> Self {
         let me = Incumbent { name, address, started_at: (environment.clock)() };
-        Self { me, settings, bucket, environment, leading: AtomicBool::new(false) }
+        let mirror = Mirror::new(environment.log.clone(), bucket.clone());
+        Self { me, settings, bucket, mirror, environment, leading: AtomicBool::new(false) }
     }
 
     /// Whether it is in charge, as far as it knows.
@@ -147,10 +149,19 @@ impl Coordinator {
         }
     }
 
-    /// Tries to write the entry after `last`. Returns it, and its commit's catalog.
+    /// Tries to take the log over from the writer of `last`. Returns the new entry, and its commit's catalog.
     async fn claim(&self, last: Option<Entry>) -> Result<Option<(Entry, Catalogs)>> {
         let (log, leader) = (&self.environment.log, self.me.clone());
-        let entry = match last {
+        // A leader may have died between copying a commit and appending it, in which case that is appended now.
+        let latest = self.mirror.latest().await?;
+        let is_vacant = match (&last, &latest) {
+            (Some(last), Some(latest)) => latest.leader == last.leader && latest.number <= last.number + 1,
+            _ => last == latest,
+        };
+        if !is_vacant {
+            return Ok(None);
+        }
+        let entry = match latest {
             Some(last) => {
                 Entry { number: last.number + 1, generation: Generation(last.generation.0 + 1), leader, ..last }
             }
@@ -172,6 +183,7 @@ impl Coordinator {
             let has_moved_on = log.latest().await?.is_some_and(|latest| latest.number >= entry.number);
             return if has_moved_on { Ok(None) } else { Err(error) };
         }
+        self.mirror.copy(&entry).await?;
         Ok(log.append(&entry).await.then_some((entry, catalogs)))
     }
 }

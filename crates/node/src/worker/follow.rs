@@ -61,6 +61,7 @@ impl Shared {
                 Ok(None) => unavailable("no coordinator has started yet"),
                 Err(trouble) => trouble,
             };
+            self.snapshots.hears_leader.store(false, Ordering::Relaxed);
             self.take_seat(None);
             if let Some(line) = self.leader.send_replace(None) {
                 line.sender.break_off();
@@ -144,6 +145,7 @@ impl Shared {
                 *line.heard_of.lock() = epoch;
                 self.announced.notify_waiters();
                 self.snapshots.hear_of(epoch);
+                self.snapshots.hears_leader.store(true, Ordering::Relaxed);
                 if let Some(seat) = seat_in(generation) {
                     seat.hear_of(epoch);
                 }

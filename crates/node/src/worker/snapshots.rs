@@ -2,9 +2,13 @@
 //!
 //! A snapshot is learnt from a read of the log that began after it was asked for. So it has every acknowledged write,
 //! even on a worker that has been paused or cut off. All who ask during one read of the log share the next.
+//!
+//! The log itself may have been restored from a backup. A worker that hears the leader announce commits would notice
+//! that, and one that doesn't checks the log against its [`Mirror`] in the bucket.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use arrow::array::RecordBatch;
@@ -22,7 +26,7 @@ use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState};
 use seamline_dataflow::{Caller, Host, explain, list_wants};
 use seamline_store::Catalogs;
-use seamline_store::log::{CommitLog, Entry};
+use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
@@ -40,6 +44,8 @@ pub(super) struct Snapshots {
     askers: mpsc::Sender<Asker>,
     /// The latest commit that this worker has heard of.
     heard: watch::Sender<Epoch>,
+    /// Whether it has a link to a leader that has announced a commit on it, so that `heard` is current.
+    pub(super) hears_leader: AtomicBool,
     /// How many pins there are on each.
     pins: Mutex<BTreeMap<Wanted, usize>>,
 }
@@ -54,8 +60,8 @@ enum Wanted {
 impl Snapshots {
     pub(super) fn start(log: CommitLog, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {
         let (askers, asking) = mpsc::channel(QUEUED_ASKERS);
-        let this =
-            Arc::new(Self { log, host, caller, askers, heard: watch::Sender::default(), pins: Mutex::default() });
+        let (heard, hears_leader, pins) = Default::default();
+        let this = Arc::new(Self { log, host, caller, askers, heard, hears_leader, pins });
         tokio::spawn(this.clone().answer(asking));
         this
     }
@@ -124,10 +130,29 @@ impl Snapshots {
         }
     }
 
+    /// The log's latest entry, unless the log has lost commits.
+    async fn latest_entry(&self) -> Result<Option<Entry>> {
+        let heard = *self.heard.borrow();
+        let epoch =
+            |entry: &Option<Entry>| entry.iter().flat_map(|it| &it.commit).next().map_or(Epoch(0), |it| it.epoch);
+        if self.hears_leader.load(Ordering::Relaxed) {
+            let entry = self.log.latest().await?;
+            if epoch(&entry) >= heard {
+                return Ok(entry);
+            }
+        }
+        let mirror = Mirror::new(self.log.clone(), self.host.store.bucket().clone());
+        let entry = mirror.latest().await.map_err(|error| unavailable(error.message))?;
+        if epoch(&entry) < heard {
+            return Err(unavailable(format!("the commit log has gone back from epoch {heard} to {}", epoch(&entry))));
+        }
+        Ok(entry)
+    }
+
     async fn learn(self: &Arc<Self>, catalogs: &mut Catalogs) -> Result<Arc<Pinned>> {
         // Keeps the floor from passing whatever the log is about to say.
         let _meanwhile = self.pin(None);
-        let Some(Entry { commit: Some(commit), generation, .. }) = self.log.latest().await? else {
+        let Some(Entry { commit: Some(commit), generation, .. }) = self.latest_entry().await? else {
             return Err(unavailable("the cluster is still starting"));
         };
         self.hear_of(commit.epoch);

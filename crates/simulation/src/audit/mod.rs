@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use object_store::memory::InMemory;
 use seamline_core::Epoch;
 use seamline_dataflow::{Host, Tuning};
@@ -40,6 +41,8 @@ pub struct Audit {
     entry: Option<Entry>,
     /// Whether the latest generation is only a coordinator's claim to lead, in which nothing runs.
     is_claim: bool,
+    /// Who first put each file that is no object. The copies of the log's entries are among those.
+    authors: BTreeMap<Bytes, Actor>,
     history: BTreeMap<Epoch, Arc<Committed>>,
     steps: steps::Steps,
     objects: objects::Objects,
@@ -68,6 +71,7 @@ impl Audit {
             log: CommitLog::new(register),
             entry,
             is_claim: true,
+            authors: BTreeMap::new(),
             history,
             steps,
             objects,
@@ -86,6 +90,15 @@ impl Audit {
 
     pub fn at(&self, epoch: Epoch) -> Arc<Committed> {
         self.history.get(&epoch).unwrap_or_else(|| panic!("epoch {epoch} was never committed")).clone()
+    }
+
+    pub fn file_put(&mut self, by: Actor, bytes: Bytes) {
+        self.authors.entry(bytes).or_insert(by);
+    }
+
+    /// The node that copied an entry to the bucket, and so answers for it, whoever offers it to the log.
+    pub fn author_of(&self, entry: &[u8]) -> Actor {
+        *self.authors.get(entry).expect("an entry is offered to the log before it is in the bucket")
     }
 
     pub fn log_swapped(&mut self, by: Actor, won: bool) {

@@ -31,11 +31,12 @@ impl Objects {
 #[async_trait]
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        let (world, path) = (self.0.world, path.clone());
+        let (world, actor, path) = (self.0.world, self.0.actor(), path.clone());
         let put = move || {
-            // A probe is no object.
-            if path.as_ref() != "probe" {
-                world.audit().object_put(name(&path), &Bytes::from(payload.clone()));
+            let bytes = Bytes::from(payload.clone());
+            match name(&path) {
+                Some(object) => world.audit().object_put(object, &bytes),
+                None => world.audit().file_put(actor, bytes),
             }
             at_once(world.objects.put_opts(&path, payload, options))
         };
@@ -62,13 +63,18 @@ impl ObjectStore for Objects {
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
         let (this, world) = (*self, self.0.world);
         let delete = move |path: Path| {
-            world.audit().deletion_begun(this.0.actor(), name(&path));
+            name(&path).into_iter().for_each(|object| world.audit().deletion_begun(this.0.actor(), object));
             this.request(move || {
-                world.audit().object_deleted(name(&path));
+                name(&path).into_iter().for_each(|object| world.audit().object_deleted(object));
                 at_once(world.objects.delete(&path)).map(|()| path)
             })
         };
-        paths.and_then(delete).inspect(move |_| world.audit().warrant(this.0.actor())).boxed()
+        let ended = move |deleted: &Result<Path>| {
+            if !deleted.as_ref().is_ok_and(|path| name(path).is_none()) {
+                world.audit().warrant(this.0.actor());
+            }
+        };
+        paths.and_then(delete).inspect(ended).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
@@ -90,8 +96,9 @@ impl ObjectStore for Objects {
     }
 }
 
-fn name(path: &Path) -> ObjectName {
-    path.filename().and_then(|name| name.parse().ok()).expect("an object's name")
+/// The object at `path`, unless that is a probe or a copy of a log entry.
+fn name(path: &Path) -> Option<ObjectName> {
+    Some(path.as_ref().strip_prefix("objects/")?.parse().expect("an object's name"))
 }
 
 impl fmt::Debug for Objects {

@@ -6,6 +6,7 @@ use seamline_store::log::Register;
 
 use super::{Node, Service};
 use crate::audit::{Actor, at_once};
+use crate::marks::Mark;
 
 impl Node {
     pub(super) fn actor(&self) -> Actor {
@@ -25,11 +26,13 @@ impl Register for &'static Node {
         latest
     }
 
-    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool> {
+    async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool> {
         let (node, world) = (*self, self.world);
         let swap = move || {
-            let won = at_once(world.register.swap(number, value))?;
-            world.audit().log_swapped(node.actor(), won);
+            let author = world.audit().author_of(&value);
+            let won = at_once(world.register.swap(last, number, value))?;
+            Mark::AppendedFromMirror.hit_if(won && author != node.actor());
+            world.audit().log_swapped(author, won);
             Ok(won)
         };
         world.request(node, Service::Log, swap).await.ok_or_else(no_answer)?

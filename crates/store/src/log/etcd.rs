@@ -1,4 +1,4 @@
-//! A register in one key of etcd. The key's version, which counts its puts, is the value's number.
+//! A register in one key of etcd. The value opens with its number, big-endian, so that etcd can compare it.
 //!
 //! That takes two calls of etcd's v3 API. Their messages are declared here, with only the fields in use, because the
 //! `etcd-client` crate can't be built on a machine without `protoc`.
@@ -80,12 +80,24 @@ impl Register for Etcd {
     async fn read(&self) -> Result<Option<Vec<u8>>> {
         let mut range: RangeResponse =
             self.call("/etcdserverpb.KV/Range", RangeRequest { key: self.key.clone() }).await?;
-        Ok(range.kvs.pop().map(|found| found.value))
+        Ok(range.kvs.pop().map(|found| found.value.get(size_of::<u64>()..).unwrap_or_default().to_vec()))
     }
 
-    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool> {
+    async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool> {
+        let value_is = |result, number: u64| Compare {
+            result,
+            target: Compare::VALUE,
+            key: self.key.clone(),
+            version: None,
+            value: Some(number.to_be_bytes().into()),
+        };
+        let compare = match last {
+            0 => vec![Compare { key: self.key.clone(), version: Some(0), ..Compare::default() }],
+            _ => vec![value_is(Compare::GREATER, last), value_is(Compare::LESS, last + 1)],
+        };
+        let value = [&number.to_be_bytes()[..], &value].concat();
         let request = TxnRequest {
-            compare: vec![Compare { key: self.key.clone(), version: Some(number - 1) }],
+            compare,
             success: vec![RequestOp { request_put: Some(PutRequest { key: self.key.clone(), value }) }],
         };
         let response: TxnResponse = self.call("/etcdserverpb.KV/Txn", request).await?;
@@ -120,13 +132,25 @@ struct TxnRequest {
     success: Vec<RequestOp>,
 }
 
-/// The fields left out default to "the version is equal". A missing key's version is 0.
+/// By default, "the version is equal". A missing key's version is 0, and any comparison of its value fails.
 #[derive(Message)]
 struct Compare {
+    #[prost(int32, tag = 1)]
+    result: i32,
+    #[prost(int32, tag = 2)]
+    target: i32,
     #[prost(bytes, tag = 3)]
     key: Vec<u8>,
     #[prost(uint64, optional, tag = 4)]
     version: Option<u64>,
+    #[prost(bytes, optional, tag = 7)]
+    value: Option<Vec<u8>>,
+}
+
+impl Compare {
+    const GREATER: i32 = 1;
+    const LESS: i32 = 2;
+    const VALUE: i32 = 3;
 }
 
 #[derive(Message)]

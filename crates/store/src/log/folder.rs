@@ -84,8 +84,8 @@ impl Folder {
         Ok(())
     }
 
-    pub(super) fn prepare(&self, number: u64, value: &[u8]) -> io::Result<TempDir> {
-        let draft = TempDir::new_in(self.folder(number - 1))?;
+    pub(super) fn prepare(&self, last: u64, value: &[u8]) -> io::Result<TempDir> {
+        let draft = TempDir::new_in(self.folder(last))?;
         let mut file = File::create(draft.path().join(VALUE))?;
         file.write_all(value)?;
         file.sync_all()?;
@@ -93,14 +93,22 @@ impl Folder {
         Ok(draft)
     }
 
-    pub(super) fn install(&self, number: u64, draft: io::Result<TempDir>) -> io::Result<bool> {
+    pub(super) fn install(&self, last: u64, number: u64, draft: io::Result<TempDir>) -> io::Result<bool> {
+        // A rebuild, which skips numbers, can't collide with `last + 1`. Looking is enough: nobody appends to a log
+        // that is behind its mirror.
+        let skips = number > last + 1;
+        if skips && self.last_number()? != last {
+            return Ok(false);
+        }
         if let Err(error) = draft.and_then(|draft| fs::rename(draft.path(), self.folder(number))) {
             let lost = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::DirectoryNotEmpty);
-            return if lost && self.last_number()? != number - 1 { Ok(false) } else { Err(error) };
+            return if lost && self.last_number()? != last { Ok(false) } else { Err(error) };
         }
         self.make_durable(number)?;
         // Stopping at the first failure keeps the order. The next writer will try again.
-        let mut old = self.numbers()?.into_iter().take_while(|old| old + KEPT < number);
+        // If numbers were skipped, nothing occupies `last + 1`, so `last` must go for its writers to be fenced.
+        let kept = if skips { 0 } else { KEPT };
+        let mut old = self.numbers()?.into_iter().take_while(|old| old + kept < number);
         let _ = old.try_for_each(|old| fs::remove_dir_all(self.folder(old)));
         Ok(true)
     }
@@ -120,8 +128,8 @@ impl Register for Folder {
         self.blocking(|this| this.latest()).await
     }
 
-    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool> {
-        self.blocking(move |this| this.install(number, this.prepare(number, &value))).await
+    async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool> {
+        self.blocking(move |this| this.install(last, number, this.prepare(last, &value))).await
     }
 }
 

@@ -18,9 +18,9 @@ impl Register for Memory {
         Ok(self.latest.lock().1.clone())
     }
 
-    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool> {
+    async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool> {
         let mut latest = self.latest.lock();
-        let won = latest.0 + 1 == number;
+        let won = latest.0 == last;
         if won {
             *latest = (number, Some(value));
         }

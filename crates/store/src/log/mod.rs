@@ -2,11 +2,12 @@
 //!
 //! Entries are numbered from 1, and only the latest matters. Whoever appends entry `n + 1` must have seen entry `n`,
 //! and at most one succeeds. So a leader that has been replaced can't commit, however long it slept, and no clock is
-//! involved.
+//! involved. A [`Mirror`] in the bucket guards against a log that loses entries, as one restored from a backup has.
 
 mod etcd;
 mod folder;
 mod memory;
+mod mirror;
 #[cfg(test)]
 mod tests;
 
@@ -20,9 +21,10 @@ use seamline_core::{Commit, Error, Generation, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub use memory::Memory;
+pub use mirror::{Mirror, Rebuilt};
 
 /// Opens every entry, ahead of its checksum. The digits are the version of its format.
-const FORMAT: &[u8; 8] = b"SLOG0002";
+const FORMAT: &[u8; 8] = b"SLOG0003";
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -58,9 +60,9 @@ pub trait Register: Send + Sync {
     /// The latest value, which no crash can take back.
     async fn read(&self) -> Result<Option<Vec<u8>>>;
 
-    /// Makes `value` the `number`th, if there have been just `number - 1`. After an error that may have happened, or
-    /// may still.
-    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool>;
+    /// Stores `value` under `number`, if the latest value has the lower number `last`; 0 stands for none. After an
+    /// error that may have happened, or may still.
+    async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool>;
 }
 
 /// A cluster's commit log.
@@ -110,13 +112,19 @@ impl CommitLog {
     /// Appends `entry`, trying until the log answers. False means that somebody else has written since the entry
     /// before it, either instead of this one or after it.
     pub async fn append(&self, entry: &Entry) -> bool {
+        self.append_after(entry.number - 1, entry).await
+    }
+
+    /// The same, if the latest entry is `last`. Only a rebuild skips numbers.
+    async fn append_after(&self, last: u64, entry: &Entry) -> bool {
         let bytes = encode(entry);
         let mut in_doubt = false;
         loop {
-            let error = match self.register.swap(entry.number, bytes.clone()).await {
-                Ok(won) if won || !in_doubt => return won,
-                // The number is taken, perhaps by an attempt of ours whose answer was lost.
-                Ok(_) => match self.register.read().await {
+            let error = match self.register.swap(last, entry.number, bytes.clone()).await {
+                Ok(true) => return true,
+                // The number is taken, perhaps by this very entry: an earlier attempt's answer was lost, or somebody
+                // has appended it from the mirror.
+                Ok(false) => match self.register.read().await {
                     Ok(latest) => return latest == Some(bytes),
                     Err(error) => error,
                 },
@@ -137,7 +145,7 @@ fn encode(entry: &Entry) -> Vec<u8> {
 }
 
 fn decode(bytes: &[u8]) -> Result<Entry> {
-    let damaged = || SqlState::CORRUPT.error("the commit log's latest entry is damaged");
+    let damaged = || SqlState::CORRUPT.error("an entry of the commit log is damaged");
     let (format, rest) = bytes.split_first_chunk().ok_or_else(damaged)?;
     let (checksum, body) = rest.split_first_chunk().ok_or_else(damaged)?;
     if format != FORMAT {

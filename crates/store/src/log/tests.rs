@@ -24,8 +24,8 @@ impl Register for Forgetful {
         self.0.read().await
     }
 
-    async fn swap(&self, number: u64, value: Vec<u8>) -> Result<bool> {
-        let won = self.0.swap(number, value).await;
+    async fn swap(&self, last: u64, number: u64, value: Vec<u8>) -> Result<bool> {
+        let won = self.0.swap(last, number, value).await;
         if self.1.swap(true, Ordering::Relaxed) { won } else { Err(unavailable("the answer was lost")) }
     }
 }
@@ -55,6 +55,12 @@ async fn keeps_the_contract(open: impl Fn() -> CommitLog) {
     assert!(forgetful().append(&entry(21, "first")).await);
     assert!(!forgetful().append(&entry(21, "second")).await);
     assert_eq!(open().latest().await, Ok(Some(entry(21, "first"))));
+
+    // A rebuild skips numbers, and none of those can be won afterwards.
+    assert!(!log.append_after(20, &entry(23, "late rebuild")).await);
+    assert!(log.append_after(21, &entry(23, "rebuild")).await);
+    assert!(!log.append(&entry(22, "sleeper")).await && !log.append(&entry(23, "sleeper")).await);
+    assert!(log.append(&entry(24, "successor")).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -104,12 +110,12 @@ async fn etcd_keeps_the_contract() {
 async fn a_writer_paused_before_its_rename_cannot_win_a_trimmed_number() {
     let meta = TempDir::new().unwrap();
     let folder = Folder::open(meta.path()).unwrap();
-    let draft = folder.prepare(1, b"stale");
+    let draft = folder.prepare(0, b"stale");
     for number in 1..=10 {
-        assert!(folder.swap(number, vec![number as u8]).await.unwrap());
+        assert!(folder.swap(number - 1, number, vec![number as u8]).await.unwrap());
     }
     assert!(!meta.path().join("log/1").exists());
-    assert!(!folder.install(1, draft).unwrap());
+    assert!(!folder.install(0, 1, draft).unwrap());
     assert_eq!(folder.read().await, Ok(Some(vec![10])));
 }
 
@@ -120,5 +126,45 @@ fn no_damaged_entry_is_believed() {
         let mut flipped = bytes.clone();
         flipped[at] ^= 1;
         assert!(decode(&flipped).is_err() && decode(&bytes[..at]).is_err());
+    }
+}
+
+fn committing(number: u64, epoch: u64) -> Entry {
+    let (catalog, ownership, members, scanned) = Default::default();
+    let (generation, epoch, barrier_at) = (Generation(1), seamline_core::Epoch(epoch), SystemTime::UNIX_EPOCH);
+    let commit = Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned };
+    Entry { commit: Some(commit), generation, ..entry(number, "leader") }
+}
+
+/// A log that has the first `kept` of `copied` entries, each a commit.
+async fn mirrored(kept: u64, copied: u64) -> (CommitLog, Mirror) {
+    let log = CommitLog::in_memory();
+    let mirror = Mirror::new(log.clone(), crate::Bucket::new(Arc::new(object_store::memory::InMemory::new())));
+    for number in 1..=copied {
+        mirror.copy(&committing(number, number)).await.unwrap();
+        assert!(number > kept || log.append(&committing(number, number)).await);
+    }
+    (log, mirror)
+}
+
+#[tokio::test]
+async fn a_log_that_lacks_only_its_last_commit_gets_it_from_the_mirror() {
+    let (log, mirror) = mirrored(4, 5).await;
+    mirror.copy(&Entry { number: 5, generation: Generation(2), ..committing(4, 4) }).await.unwrap();
+    assert_eq!(mirror.latest().await, Ok(Some(committing(5, 5))));
+    assert!(log.append(&committing(5, 5)).await, "its author has not lost");
+}
+
+#[tokio::test]
+async fn a_log_that_lacks_more_is_refused_until_it_is_rebuilt() {
+    for kept in [0, 18] {
+        let (log, mirror) = mirrored(kept, 20).await;
+        mirror.trim(20).await.unwrap();
+        assert!(mirror.latest().await.unwrap_err().message.contains("rebuild-log"));
+        let rebuilt = mirror.rebuild().await.unwrap().after.unwrap();
+        assert!(rebuilt.commit == committing(20, 20).commit && rebuilt.generation > Generation(1));
+        assert_eq!(mirror.latest().await, Ok(Some(rebuilt)));
+        assert!(!log.append(&committing(21, 21)).await, "the old leader is fenced");
+        assert_eq!(mirror.rebuild().await.unwrap().after, None);
     }
 }

@@ -1,0 +1,59 @@
+//! `seamline rebuild-log`: restores a commit log that was lost, or put back from a backup, from its copy in the store.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use seamline_store::Bucket;
+use seamline_store::log::{CommitLog, Entry, Mirror, Rebuilt};
+
+use crate::access::Access;
+
+/// How long the store is watched for a cluster that is running on it with another log. Even an idle one commits sooner.
+const WATCH_FOR: Duration = Duration::from_secs(4);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The cluster's store: s3://bucket/prefix, or a folder
+    #[arg(long, value_name = "URL")]
+    store: String,
+    /// Its commit log: etcd://host:port,.../prefix (etcds:// for TLS), or a folder [default: one inside the store's]
+    #[arg(long, value_name = "URL")]
+    meta: Option<String>,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Options { store, meta, access }: Options) -> Result<()> {
+    let tls = access.keys()?.tls;
+    let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref().map(|tls| &*tls.client));
+    let bucket = Bucket::open(&store).with_context(|| format!("can't open the store {store}"))?;
+    let mirror = Mirror::new(log.context("can't open the commit log")?, bucket);
+
+    let highest = mirror.highest().await?;
+    tokio::time::sleep(WATCH_FOR).await;
+    ensure!(
+        mirror.highest().await? == highest,
+        "a cluster is committing to this store, so its log needs no rebuilding; nothing was changed"
+    );
+
+    let Rebuilt { before, after } = mirror.rebuild().await.context("the log was not rebuilt")?;
+    let Some(after) = after else {
+        println!("The log has lost nothing. It is at {}.", describe(before.as_ref()));
+        return Ok(());
+    };
+    println!("The log was at {}.\nIt is now at {}.", describe(before.as_ref()), describe(Some(&after)));
+    println!(
+        "That commit's catalog and manifests are intact, and the objects that they name are present.\n\
+         It has every acknowledged write, unless the store itself has lost its newest files, which nothing in it can show.\n\
+         It may also have writes that were in flight, and were never acknowledged.\n\
+         Start the coordinators again."
+    );
+    Ok(())
+}
+
+fn describe(entry: Option<&Entry>) -> String {
+    let Some(Entry { number, commit, .. }) = entry else { return "its start, with no entry".into() };
+    let Some(commit) = commit else { return format!("entry {number}, before any commit") };
+    format!("entry {number}, epoch {} of {}", commit.epoch, humantime::format_rfc3339_millis(commit.barrier_at))
+}

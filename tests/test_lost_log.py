@@ -1,0 +1,83 @@
+"""A commit log that is emptied, or restored from a backup, is noticed, costs no acknowledged write, and can be rebuilt."""
+
+import base64
+import json
+import shutil
+import signal
+import subprocess
+import urllib.request
+
+import pytest
+
+from harness import Cluster, patiently, refused, until
+from harness.bucket import Bucket
+from harness.cluster import BINARY
+from harness.processes import is_running
+
+
+def rebuild_log(cluster, **flags):
+    flags = {"store": cluster.flags.get("store", cluster.folder / "store"), "meta": cluster.flags.get("meta")} | flags
+    argv = [text for name, value in flags.items() if value for text in (f"--{name}", value)]
+    return subprocess.run([BINARY, "rebuild-log", *argv], env=cluster.environment, capture_output=True, text=True)
+
+
+def etcd(bucket, call, **fields):
+    body = json.dumps({"key": base64.b64encode(b"/cluster/commit").decode(), **fields}).encode()
+    return json.load(urllib.request.urlopen(f"http://127.0.0.1:{bucket.etcd_port}/v3/kv/{call}", body))
+
+
+@pytest.mark.parametrize("emptied", [False, True], ids=["restored", "emptied"])
+def test_etcd_goes_back_under_a_running_cluster(emptied):
+    with Bucket() as bucket, Cluster(**bucket.flags()) as cluster:
+        cluster.sql("CREATE TABLE t (n int)", "CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+        [backup] = etcd(bucket, "range")["kvs"]
+        cluster.sql(*(f"INSERT INTO t VALUES ({n})" for n in range(1, 5)))
+        leader = cluster.leader()
+        etcd(bucket, "deleterange") if emptied else etcd(bucket, "put", value=backup["value"])
+
+        with refused("57P03", "rebuild-log"):
+            cluster.sql("SELECT * FROM v")
+        until(lambda: not is_running(leader.pid, cluster.folder), "the coordinator has given up")
+        assert cluster.logged("error: the commit log")
+
+        assert "every acknowledged write" in rebuild_log(cluster).stdout
+        cluster.nodes.remove(leader)
+        cluster.revive(leader)
+        patiently(cluster.sql, "INSERT INTO t VALUES (5)")
+        assert cluster.value("SELECT * FROM v") == 15
+
+
+def test_a_cluster_does_not_start_from_an_old_log_and_deletes_nothing(launch):
+    cluster = launch()
+    cluster.sql("CREATE TABLE t (n int)")
+    meta, backup = cluster.folder / "store/meta", cluster.folder / "backup"
+    cluster.kill()
+    shutil.copytree(meta, backup)
+    cluster.start()
+    cluster.sql("INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)")
+    cluster.kill()
+    shutil.rmtree(meta)
+    backup.rename(meta)
+
+    objects = set((cluster.folder / "store/objects").iterdir())
+    with pytest.raises(AssertionError, match="has exited"):
+        cluster.start()
+    assert "rebuild-log" in (cluster.folder / "up.log").read_text()
+    assert objects == set((cluster.folder / "store/objects").iterdir())
+
+    assert rebuild_log(cluster).returncode == 0
+    cluster.start()
+    assert cluster.value("SELECT sum(n) FROM t") == 3
+
+
+def test_no_second_log_is_built_for_a_running_cluster_nor_any_log_over_missing_objects(launch):
+    cluster = launch()
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    assert "is committing" in rebuild_log(cluster, meta=cluster.folder / "other").stderr
+
+    cluster.stop(leader := cluster.leader(), signal.SIGKILL)
+    objects = cluster.folder / "store/objects"
+    objects.rename(cluster.folder / "aside")
+    assert "is missing" in rebuild_log(cluster, meta=cluster.folder / "other").stderr
+    (cluster.folder / "aside").rename(objects)
+    cluster.revive(leader)
