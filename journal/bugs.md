@@ -325,3 +325,12 @@
 - **Cause.** Nothing in the bucket said how far the log had come.
 - **Why the checks missed it.** The simulation and chaos took the log's durability as given, and the documents listed this as a way to lose data.
 - **Fix.** [A copy of each entry in the bucket.](commit-log.md#when-the-log-loses-entries) Tests: `tests/test_lost_log.py`.
+
+## Literals and functions that differed from PostgreSQL
+
+- **Found by** other engines' test suites: `interval '2-6 3 4:05:06'`, `'1:02.5'` and `'1:2:3.4.5'`, `interval(0) '1.6 s'`, `date '01/02/03 BC'`,
+  `ntile(NULL)`, `'abc'::"char"`, a `name` of 64 bytes, `right(s, -2147483648)`, and `pow(2::numeric, -2000000)`.
+- **Cause.** Dates and intervals were read by a grammar of the common forms, which also accepted rarer forms with another meaning. `name` and
+  `"char"` were aliases of `text`. The parser drops an interval's precision. Whole exponents above 32,767 took the path of fractional ones.
+- **Fix.** Input is read token by token, by PostgreSQL's rules (`value/datetime`). The two types are real ones. Tests: the ends of `cases/*.txt`.
+- **Missed because** the recorded cases were written by the author of the code, and the fuzzers were thrown away and drew only well-formed literals.

@@ -12,7 +12,7 @@ use arrow::datatypes::{
 };
 use bytes::{Buf, BufMut, BytesMut};
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::{Interval, Lists, Type};
+use seamline_sql::{Interval, Lists, Type, parse_char, print_char};
 
 const BAD_ENCODING: SqlState = SqlState::new("22021");
 const BAD_BINARY: SqlState = SqlState::new("22P03");
@@ -36,7 +36,7 @@ type Located<T> = Result<T, (usize, Error)>;
 pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<ArrayRef> {
     let parse = |texts: Vec<Option<String>>| ty.parse(texts.iter().map(Option::as_deref));
     let array: ArrayRef = match (format, ty) {
-        (Format::Text, _) | (_, Type::Text | Type::Varchar(_) | Type::Json) => {
+        (Format::Text, _) | (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json) => {
             return ty.parse(each::<_, Vec<_>>(values, text)?);
         }
         (_, Type::Jsonb) => {
@@ -53,6 +53,7 @@ pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<Array
         (_, Type::Oid(_)) => fixed::<UInt32Type, _>(values, u32::from_be_bytes)?,
         (_, Type::Numeric | Type::Decimal { .. }) => return parse(each(values, read_numeric)?),
         (_, Type::Interval) => return parse(each(values, |bytes| Ok(read_interval(exactly(bytes)?)))?),
+        (_, Type::Char) => return parse(each(values, |bytes| exactly(bytes).map(|[byte]| print_char(byte)))?),
         (_, Type::Boolean) => Arc::new(each::<_, BooleanArray>(values, |bytes| Ok(exactly(bytes)? != [0]))?),
         (_, Type::Bytea) => Arc::new(each::<_, BinaryArray>(values, Ok)?),
         (_, Type::SmallInt) => fixed::<Int16Type, _>(values, i16::from_be_bytes)?,
@@ -73,7 +74,7 @@ pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<Array
 pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &mut String, out: &mut BytesMut) {
     scratch.clear();
     match (format, ty) {
-        (_, Type::Text | Type::Varchar(_) | Type::Json) => {
+        (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json) => {
             out.put_slice(array.as_string::<i32>().value(row).as_bytes())
         }
         (Format::Text, _) => {
@@ -90,6 +91,7 @@ pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &
             out.put_i32(days);
             out.put_i32(months);
         }
+        (_, Type::Char) => out.put_u8(parse_char(array.as_string::<i32>().value(row))),
         (_, Type::Boolean) => out.put_u8(array.as_boolean().value(row).into()),
         (_, Type::Jsonb) => {
             out.put_u8(JSONB_VERSION);

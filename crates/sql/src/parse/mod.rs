@@ -22,10 +22,9 @@ use seamline_core::{Error, Result, SqlState};
 pub use self::control::{Control, TransactionMode};
 pub use self::quote::quote;
 use crate::error::{locate, too_complex, unsupported};
-use crate::value::parse_boolean;
+use crate::value::{MAX_NAME_BYTES, parse_boolean};
 
 const MAX_RECURSION: usize = 200;
-const MAX_NAME_BYTES: usize = 63;
 
 /// The first words of PostgreSQL's statements. One of these that we can't read is unsupported, not misspelt.
 const VERBS: &str = "alter analyze call checkpoint cluster comment create discard do drop execute explain \

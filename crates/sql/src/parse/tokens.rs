@@ -17,6 +17,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     })?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     check_nesting(&tokens)?;
+    let mut tokens = with_precisions_as_casts(tokens);
     for index in 0..tokens.len() {
         let (own, after) = tokens[index..].split_first_mut().expect("an index in range");
         match (&mut own.token, after.first().map_or(&Token::EOF, |next| &next.token)) {
@@ -38,6 +39,25 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
+/// Rewrites `interval(0) '1.6 s'` as `'1.6 s'::interval(0)`. The parser would drop the precision.
+fn with_precisions_as_casts(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut rewritten: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        let before = rewritten.last_chunk().map(|before: &[_; 4]| before.each_ref().map(|it| &it.token));
+        match (before, &token.token) {
+            (
+                Some([Token::Word(word), Token::LParen, Token::Number(..), Token::RParen]),
+                Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_),
+            ) if word.keyword == Keyword::INTERVAL => {
+                let (at, cast) = (rewritten.len() - 4, TokenWithSpan::new(Token::DoubleColon, token.span));
+                rewritten.splice(at..at, [token, cast]);
+            }
+            _ => rewritten.push(token),
+        }
+    }
+    rewritten
+}
+
 /// Whether a word that is a keyword to `sqlparser`, which serves many dialects, is a mere name before this token.
 fn is_name(keyword: Keyword, next: &Token) -> bool {
     use Keyword::*;
@@ -51,7 +71,13 @@ fn is_name(keyword: Keyword, next: &Token) -> bool {
         ) => true,
         (CUBE | ROLLUP | TRIM | UNNEST, _) => *next != Token::LParen,
         (INTERVAL, Token::Word(next)) => !matches!(next.keyword, YEAR | MONTH | DAY | HOUR | MINUTE | SECOND),
-        (INTERVAL, _) => !matches!(next, Token::SingleQuotedString(_) | Token::LParen),
+        (INTERVAL, _) => !matches!(
+            next,
+            Token::SingleQuotedString(_)
+                | Token::EscapedStringLiteral(_)
+                | Token::DollarQuotedString(_)
+                | Token::LParen
+        ),
         _ => false,
     }
 }

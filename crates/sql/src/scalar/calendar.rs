@@ -1,13 +1,14 @@
 //! Functions of dates, timestamps and intervals.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use chrono::{Datelike, NaiveDate};
+use chrono::Datelike;
 use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{DATETIME_OVERFLOW, division_by_zero, unsupported};
 use crate::value::rows::{Input, Rows, from_natives, natives};
-use crate::value::time::{DAY, HOUR, MINUTE, SECOND, checked_date, checked_timestamp, date_of, midnight};
+use crate::value::time::{self, DAY, HOUR, MINUTE, SECOND, Y2K, checked_date, checked_timestamp, civil_day, date_of};
+use crate::value::zone::Zone;
 use crate::value::{Interval, Numeric, Type};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,6 +36,8 @@ pub enum Calendar {
     },
     /// `AT TIME ZONE`.
     Zone,
+    /// A timestamp or an interval, to this many digits of a second.
+    Round,
 }
 
 impl Calendar {
@@ -58,7 +61,19 @@ impl Calendar {
                 0.0 => Err(division_by_zero()),
                 _ => interval.scale(|part| part / divisor),
             }),
+            (Self::Truncate, _) if rows.1 == Type::Interval => rows.map2(|name, interval: Interval| {
+                match time::Unit::named(name).ok_or_else(|| unknown_unit(name, rows.1))? {
+                    time::Unit::Week => Err(unsupported("unit \"week\" for type interval")),
+                    unit => Ok(interval.truncate(unit)),
+                }
+            }),
             (Self::Truncate, _) => truncate_all(rows),
+            (Self::Round, Type::Interval) => rows.map2(|interval: Interval, digits| {
+                Interval::checked([interval.months.into(), interval.days.into(), round(interval.micros, digits)])
+            }),
+            (Self::Round, _) => {
+                rows.map2(|at: i64, digits| checked_timestamp(round(at - Y2K, digits) + i128::from(Y2K)))
+            }
             (Self::Bin, _) => rows.map3(bin),
             (Self::Extract, Type::Date) => {
                 extract_all(rows, |days: i32, field| extract(first, i64::from(days) * DAY, field))
@@ -66,23 +81,42 @@ impl Calendar {
             (Self::Extract, Type::Interval) => extract_all(rows, extract_from_interval),
             (Self::Extract, _) => extract_all(rows, |at, field| extract(first, at, field)),
             (Self::MakeDate, _) => rows.map3(|year: i32, month: i32, day: i32| {
-                let date =
-                    NaiveDate::from_ymd_opt(year + i32::from(year < 0), month as u32, day as u32).filter(|_| year != 0);
+                let date = civil_day(i64::from(year) + i64::from(year < 0), month as u32, day as u32);
                 let error =
                     || DATETIME_OVERFLOW.error(format!("date field value out of range: {year}-{month:02}-{day:02}"));
-                checked_date(date.ok_or_else(error)?.to_epoch_days().into())
+                checked_date(date.filter(|_| year != 0).ok_or_else(error)?)
             }),
-            (Self::FromEpoch, _) => rows.map(|seconds: f64| {
-                // PostgreSQL counts from the year 2000, and so rounds there.
-                const Y2K: i64 = 946_684_800;
-                let micros = ((seconds - Y2K as f64) * 1e6).round_ties_even();
-                checked_timestamp((micros as i64).checked_add(Y2K * SECOND).filter(|_| micros.is_finite()))
+            (Self::FromEpoch, _) => rows.map(|seconds: f64| match seconds {
+                _ if seconds.is_infinite() => Err(unsupported("an infinite timestamp")),
+                _ if seconds.is_nan() => Err(DATETIME_OVERFLOW.error("timestamp cannot be NaN")),
+                _ => {
+                    let micros = ((seconds - (Y2K / SECOND) as f64) * 1e6).round_ties_even();
+                    checked_timestamp((micros as i128).saturating_add(Y2K.into()))
+                }
             }),
             (Self::Age, _) => rows.map2(age),
             (Self::Justify { hours, days }, _) => rows.map(|interval| justify(interval, hours, days)),
-            (Self::Zone, _) => super::zones::convert(rows),
+            (Self::Zone, _) => convert_zone(rows),
         }
     }
+}
+
+/// Microseconds, rounded away from zero to this many digits of a second.
+fn round(micros: i64, digits: i32) -> i128 {
+    let (micros, unit) = (i128::from(micros), 10i128.pow(6 - digits.min(6) as u32));
+    (micros + micros.signum() * (unit / 2)) / unit * unit
+}
+
+/// Of a zone's name and a time: an instant as that zone's clocks show it, or the reverse.
+fn convert_zone<'a>(rows: Rows<'a>) -> Result<ArrayRef> {
+    let mut last = ("utc", Zone::default());
+    rows.map2(|name: &'a str, at: i64| {
+        if last.0 != name {
+            last = (name, Zone::named(name)?);
+        }
+        let (zone, at) = (last.1, i128::from(at));
+        checked_timestamp(if rows.1 == Type::Timestamp { at + zone.offset(at)? } else { zone.instant(at)? })
+    })
 }
 
 /// The length of a unit, in months or else in microseconds.
@@ -95,11 +129,10 @@ enum Unit {
 const WEEK: i64 = 7 * DAY;
 
 fn unit(name: &str) -> Option<Unit> {
-    match Interval::unit(name) {
-        Some(unit) if unit.months == 0 => Some(Unit::Micros(unit.span() as i64)),
-        Some(unit) => Some(Unit::Months(unit.months)),
-        None => matches!(name, "quarter" | "qtr").then_some(Unit::Months(3)),
-    }
+    time::Unit::named(name).map(|unit| match unit.length() {
+        (0, days, micros) => Unit::Micros(i64::from(days) * DAY + micros),
+        (months, ..) => Unit::Months(months),
+    })
 }
 
 fn unknown_unit(name: &str, ty: Type) -> Error {
@@ -112,28 +145,27 @@ fn truncate_all(rows: Rows) -> Result<ArrayRef> {
         let floors = natives::<i64>(&arguments[1]).iter().map(|at| at.wrapping_sub(at.rem_euclid(UNIT))).collect();
         from_natives::<i64>(ty, floors, arguments[1].nulls().cloned())
     }
-    let parse = |name: &str| unit(&name.to_ascii_lowercase());
     let names = rows.0[0].as_string::<i32>();
-    match (names.len() == 1 && names.is_valid(0)).then(|| parse(names.value(0))).flatten() {
+    match (names.len() == 1 && names.is_valid(0)).then(|| unit(names.value(0))).flatten() {
         Some(Unit::Micros(DAY)) => floor::<DAY>(rows),
         Some(Unit::Micros(HOUR)) => floor::<HOUR>(rows),
         Some(Unit::Micros(MINUTE)) => floor::<MINUTE>(rows),
         Some(unit) => Rows(&rows.0[1..], rows.1).map(|at| truncate(&unit, at)),
-        None => rows.map2(|name, at| truncate(&parse(name).ok_or_else(|| unknown_unit(name, rows.1))?, at)),
+        None => rows.map2(|name, at| truncate(&unit(name).ok_or_else(|| unknown_unit(name, rows.1))?, at)),
     }
 }
 
 fn truncate(unit: &Unit, at: i64) -> Result<i64> {
     checked_timestamp(match *unit {
         // 1970 began on a Thursday.
-        Unit::Micros(WEEK) => Some(at - (at + 3 * DAY).rem_euclid(WEEK)),
-        Unit::Micros(micros) => Some(at - at.rem_euclid(micros)),
+        Unit::Micros(WEEK) => at - (at + 3 * DAY).rem_euclid(WEEK),
+        Unit::Micros(micros) => at - at.rem_euclid(micros),
         Unit::Months(months) => {
             // Centuries and millennia start with their year 1.
             let (date, origin) = (date_of(at), if months > 120 { 12 } else { 0 });
             let month = date.year() * 12 + date.month0() as i32;
             let month = month - (month - origin).rem_euclid(months);
-            NaiveDate::from_ymd_opt(month.div_euclid(12), month.rem_euclid(12) as u32 + 1, 1).map(midnight)
+            civil_day(month.div_euclid(12).into(), month.rem_euclid(12) as u32 + 1, 1).expect("a first day") * DAY
         }
     })
 }
@@ -142,7 +174,7 @@ fn bin(stride: Interval, at: i64, origin: i64) -> Result<i64> {
     match stride.span() {
         _ if stride.months != 0 => Err(unsupported("binning by months or years")),
         ..=0 => Err(DATETIME_OVERFLOW.error("stride must be greater than zero")),
-        span => checked_timestamp((i128::from(at) - i128::from(at - origin).rem_euclid(span)).try_into().ok()),
+        span => checked_timestamp(i128::from(at) - i128::from(at - origin).rem_euclid(span)),
     }
 }
 

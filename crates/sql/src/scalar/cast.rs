@@ -12,7 +12,7 @@ use super::arithmetic::check_float;
 use crate::value::json::{Json, Kind};
 use crate::value::rows::{Input, Output, Rows};
 use crate::value::time::DAY;
-use crate::value::{Lists, Numeric, Type};
+use crate::value::{Lists, Numeric, Type, parse_char, print_char};
 
 /// Whether every value of one type is known to have one of the other.
 pub fn is_safe(from: Type, to: Type) -> bool {
@@ -29,10 +29,13 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
     use Type::*;
     let Rows([array], to) = rows else { unreachable!("a cast has one argument") };
     match (from, to) {
-        (Text | Varchar(_), Text | Varchar(None)) | (Timestamp | TimestampTz, Timestamp | TimestampTz) => {
-            Ok(array.clone())
+        (Char, Int) => rows.map(|text| Ok(parse_char(text) as i8 as i32)),
+        (Int, Char) => {
+            rows.map(|code: i32| i8::try_from(code).map(|it| print_char(it as u8)).map_err(|_| to.overflow()))
         }
-        (Text | Varchar(_), _) | (Json | Jsonb, Json | Jsonb) => {
+        (Text | Varchar(_) | Name | Char, Text | Varchar(None))
+        | (Timestamp | TimestampTz, Timestamp | TimestampTz) => Ok(array.clone()),
+        (Text | Varchar(_) | Name | Char, _) | (Json | Jsonb, Json | Jsonb) => {
             to.parse(array.as_string::<i32>()).map_err(|(_, error)| error)
         }
         (Boolean, Text) => rows.map(|value| Ok(if value { "true" } else { "false" })),
@@ -41,8 +44,12 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         (Array(own) | Vector(own), Array(element) | Vector(element)) => {
             let mut lists = Lists::new(from, array)?;
             if own != element {
-                let by = if element.ty().is_text() { Text } else { element.ty() };
+                let is_direct = !element.ty().is_text() || (own.ty(), element.ty()) == (Int, Char);
+                let by = if is_direct { element.ty() } else { Text };
                 lists.values = cast(own.ty(), Rows(&[lists.values], by))?;
+                if !is_direct {
+                    lists.values = cast(by, Rows(&[lists.values], element.ty()))?;
+                }
             }
             lists.join(to)
         }

@@ -18,7 +18,6 @@ mod strings;
 mod sums;
 mod templates;
 mod window;
-mod zones;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -262,7 +261,7 @@ impl Scalar {
     /// The value as another type. Where nothing about it changes, a column stays a column.
     pub fn cast(self, to: Type) -> Self {
         let alike = self.ty.data_type() == to.data_type()
-            && !matches!(to, Type::Varchar(Some(_)) | Type::Oid(_))
+            && !matches!(to, Type::Varchar(Some(_)) | Type::Name | Type::Char | Type::Oid(_))
             && to.is_ordered();
         if self.ty == to || alike && self.as_var().is_some() {
             Self { ty: to, ..self }
@@ -275,7 +274,7 @@ impl Scalar {
     pub fn key(self) -> Self {
         match self.ty {
             ty @ (Type::Real | Type::Double) => Self::call(Function::Key, vec![self], ty),
-            Type::Numeric | Type::Interval | Type::Jsonb | Type::Array(_) | Type::Vector(_) => {
+            Type::Numeric | Type::Interval | Type::Char | Type::Jsonb | Type::Array(_) | Type::Vector(_) => {
                 Self::call(Function::Key, vec![self], Type::Bytea)
             }
             _ => self,

@@ -95,7 +95,9 @@ impl Strings {
                 Ok(&text[..offset(text, i64::from(count) + if count < 0 { length(text) } else { 0 })])
             }),
             Self::Right => rows.map2(|text: &'a str, count: i32| {
-                Ok(&text[offset(text, if count < 0 { 0 } else { length(text) } - i64::from(count))..])
+                // PostgreSQL's negation of the least integer wraps, so that nothing is skipped.
+                let skipped = if count < 0 { count.wrapping_neg().into() } else { length(text) - i64::from(count) };
+                Ok(&text[offset(text, skipped)..])
             }),
             Self::Trim { start, end } => rows.map2(|text: &'a str, unwanted: &str| {
                 Ok(text

@@ -183,7 +183,7 @@ fn read_time(text: &str, template: &str) -> Result<i64> {
         }
     }
     let day = NaiveDate::from_ymd_opt(date[0] as i32, date[1] as u32, date[2] as u32).ok_or_else(out_of_range)?;
-    checked_timestamp(Some(midnight(day) + half_day.map_or(hours, |half| hours % 12 + 12 * half) * HOUR + micros))
+    checked_timestamp(midnight(day) + half_day.map_or(hours, |half| hours % 12 + 12 * half) * HOUR + micros)
 }
 
 /// A number by a template of `9`, `0`, `,` and `.`, given a way to print it to any number of places.

@@ -21,7 +21,7 @@ impl Type {
                 return self.accept_decimals(array, scale as u8);
             }
             (Utf8 | LargeUtf8 | Utf8View, _)
-                if !self.is_ordered() || matches!(self, Self::Numeric | Self::Interval | Self::Uuid) =>
+                if !self.is_ordered() || matches!(self, Self::Numeric | Self::Interval | Self::Uuid | Self::Char) =>
             {
                 return self.parse(convert(array, &Utf8)?.as_string::<i32>()).map_err(|(_, error)| error);
             }
@@ -57,7 +57,7 @@ impl Type {
             Self::Double if array.as_primitive::<Float64Type>().values().iter().any(|x| x.is_nan()) => {
                 rows.map(Ok::<f64, _>)
             }
-            Self::Varchar(Some(_)) => rows.map(|text| self.fit(text)),
+            Self::Varchar(Some(_)) | Self::Name => rows.map(|text| self.fit(text)),
             Self::Text | Self::Varchar(None) if array.as_string::<i32>().value_data().contains(&0) => {
                 rows.map(|text| self.fit(text))
             }
@@ -68,10 +68,7 @@ impl Type {
             }
             Self::Timestamp | Self::TimestampTz => {
                 let times = array.as_primitive::<TimestampMicrosecondType>();
-                min(times)
-                    .into_iter()
-                    .chain(max(times))
-                    .try_for_each(|at| time::checked_timestamp(Some(at)).map(drop))?;
+                min(times).into_iter().chain(max(times)).try_for_each(|at| time::checked_timestamp(at).map(drop))?;
                 Ok(array)
             }
             _ => Ok(array),

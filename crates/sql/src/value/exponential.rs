@@ -136,7 +136,7 @@ impl Numeric {
             let base = if base.abs() == 1.0 { base * side.exp2() } else { base };
             return Self::from_float(base.powf(exponent.roughly()), 1);
         };
-        if let Some(small) = whole.as_ref().and_then(|whole| i16::try_from(whole).ok()) {
+        if let Some(small) = whole.as_ref().and_then(|whole| i32::try_from(whole).ok()) {
             return Self::whole_power(base, *base_scale, small);
         } else if base.is_zero() {
             return Ok(Self::new(0, inexact_scale(0, 0)));

@@ -5,11 +5,10 @@
 
 use std::fmt::{self, Write};
 
-use chrono::Months;
+use chrono::Datelike;
 use seamline_core::{Error, Result};
 
-use super::Type;
-use super::time::{self, Cursor, DAY, HOUR, MINUTE, SECOND};
+use super::time::{self, DAY, Unit};
 use crate::error::DATETIME_OVERFLOW;
 
 /// A length of time.
@@ -82,85 +81,26 @@ impl Interval {
         }
     }
 
-    /// The timestamp that is this long after another.
+    /// The timestamp that is this long after another. Months, days and the rest are added in turn.
     pub(crate) fn after(self, mut micros: i64) -> Result<i64> {
         if self.months != 0 {
-            let (date, months) = (time::date_of(micros), Months::new(self.months.unsigned_abs()));
-            let date = if self.months > 0 { date.checked_add_months(months) } else { date.checked_sub_months(months) };
-            micros = time::checked_timestamp(date.map(|date| time::midnight(date) + micros.rem_euclid(DAY)))?;
+            let date = time::date_of(micros);
+            let months = i64::from(date.year()) * 12 + i64::from(date.month0()) + i64::from(self.months);
+            let (year, month) = (months.div_euclid(12), months.rem_euclid(12) as u32 + 1);
+            let day = (1..=date.day()).rev().find_map(|day| time::civil_day(year, month, day)).expect("a first day");
+            micros = time::checked_timestamp(i128::from(day) * i128::from(DAY) + i128::from(micros.rem_euclid(DAY)))?;
         }
-        time::checked_timestamp((i128::from(micros) + Self { months: 0, ..self }.span()).try_into().ok())
+        micros = time::checked_timestamp(i128::from(micros) + i128::from(self.days) * i128::from(DAY))?;
+        time::checked_timestamp(i128::from(micros) + i128::from(self.micros))
     }
 
-    /// Reads amounts with units, such as `1 year -2.5 days 03:00:00 ago` or `P1Y2DT3H`.
-    pub(crate) fn parse(text: &str) -> Result<Self> {
-        let parts = Self::parse_parts(Cursor(text.trim_ascii())).ok_or_else(|| time::invalid(Type::Interval, text))?;
-        Self::checked(parts)
-    }
-
-    fn parse_parts(mut text: Cursor) -> Option<[i128; 3]> {
-        let mut parts = [0i128; 3];
-        let mut m_is_months = !text.eat("@") && text.eat("P");
-        loop {
-            text.spaces();
-            m_is_months &= !text.eat("T");
-            let sign = if !text.eat("+") && text.eat("-") { -1 } else { 1 };
-            text.spaces();
-            let whole = if text.0.starts_with('.') { 0 } else { sign * i128::from(text.digits().parse::<u64>().ok()?) };
-            if text.eat(":") {
-                let (minutes, micros) = text.clock().filter(|&(minutes, micros)| minutes < 60 && micros <= MINUTE)?;
-                parts[2] += whole * i128::from(HOUR) + sign * i128::from(minutes * MINUTE + micros);
-            } else {
-                let fraction = sign as f64 * text.fraction();
-                text.spaces();
-                let unit = match m_is_months {
-                    true => text.take(|byte| b"YMWD".contains(&byte)),
-                    false => text.take(|byte| byte.is_ascii_alphabetic()),
-                };
-                let unit = match unit.to_ascii_lowercase().as_str() {
-                    "" if text.0.is_empty() => Self::unit("second"),
-                    "" if text.0.contains(':') => Self::unit("day"),
-                    "m" if m_is_months => Self::unit("month"),
-                    unit => Self::unit(unit),
-                }?;
-                let spilt = match unit.months {
-                    0 | 1 => fraction * unit.span() as f64,
-                    months => {
-                        parts[0] += (fraction * f64::from(months)).round_ties_even() as i128;
-                        0.0
-                    }
-                };
-                let spilt = spilt.round_ties_even() as i128;
-                let spilt = [0, spilt / i128::from(DAY), spilt % i128::from(DAY)];
-                parts = [0, 1, 2].map(|part| parts[part] + whole * unit.parts()[part] + spilt[part]);
-            }
-            text.spaces();
-            if text.eat("ago") {
-                return text.0.is_empty().then(|| parts.map(|part| -part));
-            } else if text.0.is_empty() {
-                return Some(parts);
-            }
+    /// Without the parts that are smaller than `unit`, which is not a week.
+    pub(crate) fn truncate(self, unit: Unit) -> Self {
+        match unit.length() {
+            (0, 0, micros) => Self { micros: self.micros - self.micros % micros, ..self },
+            (0, ..) => Self { micros: 0, ..self },
+            (months, ..) => Self { months: self.months - self.months % months, days: 0, micros: 0 },
         }
-    }
-
-    /// One of the unit with this name, in lower case.
-    pub(crate) fn unit(name: &str) -> Option<Self> {
-        let (months, days, micros) = match name {
-            "microsecond" | "microseconds" | "us" | "usec" | "usecs" => (0, 0, 1),
-            "millisecond" | "milliseconds" | "ms" | "msec" | "msecs" => (0, 0, 1000),
-            "second" | "seconds" | "s" | "sec" | "secs" => (0, 0, SECOND),
-            "minute" | "minutes" | "m" | "min" | "mins" => (0, 0, MINUTE),
-            "hour" | "hours" | "h" | "hr" | "hrs" => (0, 0, HOUR),
-            "day" | "days" | "d" => (0, 1, 0),
-            "week" | "weeks" | "w" => (0, 7, 0),
-            "month" | "months" | "mon" | "mons" => (1, 0, 0),
-            "year" | "years" | "y" | "yr" | "yrs" => (12, 0, 0),
-            "decade" | "decades" => (120, 0, 0),
-            "century" | "centuries" => (1200, 0, 0),
-            "millennium" | "millennia" => (12_000, 0, 0),
-            _ => return None,
-        };
-        Some(Self { months, days, micros })
     }
 }
 

@@ -9,7 +9,7 @@ use seamline_core::Result;
 
 use super::json::Json;
 use super::rows::Rows;
-use super::{Interval, Lists, Numeric, Type};
+use super::{Interval, Lists, Numeric, Type, parse_char};
 
 /// What values of type `ty` are compared by.
 pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
@@ -19,6 +19,7 @@ pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
         Type::Double => Ok(Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + 0.0))),
         Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
         Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
+        Type::Char => rows.map(|text| Ok(vec![parse_char(text)])),
         Type::Jsonb => rows.map(Json::key),
         Type::Array(element) | Type::Vector(element) => {
             let mut lists = Lists::new(ty, array)?;

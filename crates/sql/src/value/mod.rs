@@ -6,6 +6,7 @@
 
 mod accept;
 pub mod array;
+pub mod datetime;
 pub mod exponential;
 mod interval;
 pub mod json;
@@ -14,6 +15,7 @@ mod numeric;
 pub mod rows;
 mod text;
 pub mod time;
+pub mod zone;
 
 use std::fmt;
 
@@ -26,11 +28,14 @@ pub use self::array::{Element, Lists};
 pub use self::interval::Interval;
 pub use self::key::key;
 pub use self::numeric::{Numeric, Rounding, power_of_ten};
-pub use self::text::parse_boolean;
+pub use self::text::{parse_boolean, parse_char, print_char};
 use crate::error::unsupported;
 
 /// The most digits that a [`Type::Decimal`] holds.
 pub const MAX_PRECISION: u8 = 38;
+
+/// The most bytes of an identifier, or of a [`Type::Name`].
+pub const MAX_NAME_BYTES: usize = 63;
 
 /// PostgreSQL's types that we lack. A name that is neither ours nor one of these is a mistake.
 const MISSING_TYPES: &str = "bigserial bit box bpchar char character cidr circle inet interval jsonpath line macaddr \
@@ -104,11 +109,15 @@ pub enum Type {
     Oid(Object),
     /// `int2vector` or `oidvector`: an array as `pg_catalog` has it, with spaces between its elements, counted from 0.
     Vector(Element),
+    /// `name`: text that is cut off after 63 bytes.
+    Name,
+    /// `"char"`: one byte or none, stored as it is printed.
+    Char,
 }
 
 impl Type {
     /// Every type without bounds that is no array.
-    const SCALARS: [Self; 22] = {
+    const SCALARS: [Self; 24] = {
         use Type::*;
         [
             Boolean,
@@ -133,6 +142,8 @@ impl Type {
             Oid(Object::Type),
             Oid(Object::Schema),
             Oid(Object::Function),
+            Name,
+            Char,
         ]
     };
     pub(crate) const OID: Self = Self::Oid(Object::Any);
@@ -151,9 +162,9 @@ impl Type {
     /// The type that takes a parameter declared with this OID.
     pub fn from_oid(oid: u32) -> Option<Self> {
         match oid {
-            // `"char"`, `name` and `character`, and arrays of them.
-            18 | 19 | 1042 => Some(Self::Text),
-            1002 | 1003 | 1014 => Some(Self::TEXTS),
+            // `character`, and an array of it.
+            1042 => Some(Self::Text),
+            1014 => Some(Self::TEXTS),
             _ => Self::all().find(|ty| ty.oid() == oid),
         }
     }
@@ -194,9 +205,8 @@ impl Type {
             Self::Double => DataType::Float64,
             Self::Numeric | Self::Interval => DataType::LargeBinary,
             Self::Decimal { precision, scale, .. } => DataType::Decimal128(precision, scale as i8),
-            Self::Text | Self::Varchar(_) | Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) => {
-                DataType::Utf8
-            }
+            Self::Text | Self::Varchar(_) | Self::Name | Self::Char => DataType::Utf8,
+            Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) => DataType::Utf8,
             Self::Bytea | Self::Uuid => DataType::Binary,
             Self::Date => DataType::Date32,
             Self::Timestamp | Self::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, None),
@@ -215,6 +225,8 @@ impl Type {
             Self::Numeric | Self::Decimal { .. } => (1700, 1231, -1, "numeric", "numeric"),
             Self::Text => (25, 1009, -1, "text", "text"),
             Self::Varchar(_) => (1043, 1015, -1, "varchar", "character varying"),
+            Self::Name => (19, 1003, 64, "name", "name"),
+            Self::Char => (18, 1002, 1, "char", "\"char\""),
             Self::Bytea => (17, 1001, -1, "bytea", "bytea"),
             Self::Date => (1082, 1182, 4, "date", "date"),
             Self::Timestamp => (1114, 1115, 8, "timestamp", "timestamp without time zone"),
@@ -268,7 +280,8 @@ impl Type {
             ("numeric" | "decimal" | "dec", []) => Self::Numeric,
             ("numeric" | "decimal" | "dec", &[precision]) => decimal(precision, 0)?,
             ("numeric" | "decimal" | "dec", &[precision, scale]) => decimal(precision, scale)?,
-            ("text" | "name" | "\"char\"", []) => Self::Text,
+            ("text", []) => Self::Text,
+            ("char", _) => return Err(unsupported(format!("type {written}"))),
             ("varchar" | "character varying" | "char varying", [] | [1..=10_485_760]) => {
                 Self::Varchar(modifiers.first().copied())
             }
@@ -326,12 +339,12 @@ impl Type {
     }
 
     pub(crate) fn is_text(self) -> bool {
-        matches!(self, Self::Text | Self::Varchar(_))
+        matches!(self, Self::Text | Self::Varchar(_) | Self::Name | Self::Char)
     }
 
     /// Whether equal values are always stored alike, as those of a primary key must be.
     pub fn can_be_key(self) -> bool {
-        self.is_ordered() && !matches!(self, Self::Numeric | Self::Interval)
+        self.is_ordered() && !matches!(self, Self::Numeric | Self::Interval | Self::Char)
     }
 
     /// A column of this type, without constraints.

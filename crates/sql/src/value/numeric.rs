@@ -3,6 +3,7 @@
 //! Stored bytes sort as the numbers do: a tag for the sign, the exponent, the significant digits, and last the scale.
 //! Without those last [`Numeric::SCALE_BYTES`], equal numbers have equal bytes.
 
+use std::f64::consts::LOG2_10;
 use std::fmt;
 
 use dashu_int::ops::{BitTest, DivRem, SquareRoot, UnsignedAbs};
@@ -316,16 +317,35 @@ impl Numeric {
         Ok(Self::new(root, scale + 1).round(scale as i32, Rounding::Nearest))
     }
 
-    /// Computed exactly, and then rounded.
-    pub(super) fn whole_power(base: &IBig, base_scale: u32, exponent: i16) -> Result<Self> {
-        let times = u32::from(exponent.unsigned_abs());
-        if (base.bit_len() as u64).max(u64::from(base_scale) * 3) * u64::from(times) > 4 * MAX_WHOLE_DIGITS as u64 {
-            return Err(Type::Numeric.overflow());
-        }
-        let (raised, unit) = (base.pow(times as usize), power_of_ten(base_scale * times));
-        let (dividend, divisor) = if exponent < 0 { (unit, raised) } else { (raised, unit) };
+    /// A whole power, by repeated squaring. Each product keeps only as many digits as can matter to the result.
+    pub(super) fn whole_power(base: &IBig, base_scale: u32, exponent: i32) -> Result<Self> {
+        const GUARD_DIGITS: f64 = 40.0;
         let scale = inexact_scale(0, base_scale);
-        Ok(Self::Finite(divide(&(dividend * power_of_ten(scale)), &divisor, Rounding::Nearest), scale))
+        let log = with_digits(base, |digits| {
+            let leading = &digits[..digits.len().min(16)];
+            leading.parse::<f64>().expect("digits").log10() + (digits.len() - leading.len()) as f64
+        });
+        let whole_digits = if exponent == 0 { 0.0 } else { (log - f64::from(base_scale)) * f64::from(exponent) };
+        if whole_digits > MAX_WHOLE_DIGITS as f64 + 1.0 {
+            return Err(Type::Numeric.overflow());
+        } else if whole_digits < -f64::from(scale) - 2.0 {
+            return Ok(Self::new(0, scale));
+        }
+        let kept_bits = ((whole_digits + f64::from(scale) + GUARD_DIGITS) * LOG2_10) as usize;
+        // An integer, and the power of ten that it is multiplied by.
+        let product = |(a, a_power): &(IBig, i64), (b, b_power): &(IBig, i64)| {
+            let exact = a * b;
+            let dropped = (exact.bit_len().saturating_sub(kept_bits) as f64 / LOG2_10) as u32;
+            (exact / power_of_ten(dropped), a_power + b_power + i64::from(dropped))
+        };
+        let (base, times) = ((base.clone(), -i64::from(base_scale)), exponent.unsigned_abs());
+        let (digits, power) = (0..u32::BITS - times.leading_zeros()).rev().fold((IBig::ONE, 0), |raised, bit| {
+            let squared = product(&raised, &raised);
+            if times >> bit & 1 == 1 { product(&squared, &base) } else { squared }
+        });
+        let (above, below, power) = if exponent < 0 { (IBig::ONE, digits, -power) } else { (digits, IBig::ONE, power) };
+        let [up, down] = [1, -1].map(|side| power_of_ten((side * (power + i64::from(scale))).max(0) as u32));
+        Ok(Self::Finite(divide(&(above * up), &(below * down), Rounding::Nearest), scale))
     }
 }
 

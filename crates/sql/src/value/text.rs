@@ -12,10 +12,11 @@ use dashu_int::IBig;
 use num_traits::Float;
 use seamline_core::{Error, Result, SqlState};
 
+use super::datetime::{Qualifier, parse_interval, parse_timestamp};
 use super::json::Json;
 use super::rows::{Input, Output};
 use super::time::{self, DAY};
-use super::{Interval, Numeric, Type};
+use super::{Interval, MAX_NAME_BYTES, Numeric, Type};
 use crate::error::{INVALID_CHARACTER, INVALID_TEXT, STRING_TOO_LONG};
 
 impl Type {
@@ -32,11 +33,12 @@ impl Type {
             Self::Double => self.column(values, |text| self.parse_float::<f64>(text)),
             Self::Numeric => self.column(values, parse_numeric),
             Self::Decimal { .. } => self.column(values, |text| parse_numeric(text)?.to_scaled(self)),
-            Self::Text | Self::Varchar(_) => self.column(values, |text| self.fit(text)),
+            Self::Text | Self::Varchar(_) | Self::Name => self.column(values, |text| self.fit(text)),
+            Self::Char => self.column(values, |text| Ok(print_char(parse_char(text)))),
             Self::Bytea => self.column(values, parse_bytes),
-            Self::Date => self.column(values, |text| Ok((time::parse(self, text)? / DAY) as i32)),
-            Self::Timestamp | Self::TimestampTz => self.column(values, |text| time::parse(self, text)),
-            Self::Interval => self.column(values, Interval::parse),
+            Self::Date => self.column(values, |text| Ok((parse_timestamp(self, text)? / DAY) as i32)),
+            Self::Timestamp | Self::TimestampTz => self.column(values, |text| parse_timestamp(self, text)),
+            Self::Interval => self.column(values, |text| parse_interval(text, Qualifier::default())),
             Self::Uuid => self.column(values, parse_uuid),
             Self::Json => self.column(values, |text| Json::parse(text).map(|_| text)),
             Self::Jsonb => self.column(values, |text| Json::parse(text)?.normal()),
@@ -63,9 +65,14 @@ impl Type {
                 let (sign, width) = (if value < 0 { "-" } else { "" }, usize::from(scale));
                 show(&format_args!("{sign}{}.{:0width$}", value.abs() / unit, value.abs() % unit));
             }
-            Self::Text | Self::Varchar(_) | Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) => {
-                out.push_str(array.as_string::<i32>().value(row))
-            }
+            Self::Text
+            | Self::Varchar(_)
+            | Self::Name
+            | Self::Char
+            | Self::Json
+            | Self::Jsonb
+            | Self::Array(_)
+            | Self::Vector(_) => out.push_str(array.as_string::<i32>().value(row)),
             Self::Uuid => {
                 let digits = hex::encode(array.as_binary::<i32>().value(row));
                 out.push_str(&[0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"));
@@ -88,12 +95,16 @@ impl Type {
         })
     }
 
-    /// A string as a value of this text type. Only spaces may be cut off.
+    /// A string as a value of this text type. Only spaces may be cut off, unless it is a `name`.
     pub(crate) fn fit(self, text: &str) -> Result<&str> {
         if text.contains('\0') {
             return Err(INVALID_CHARACTER.error("invalid byte sequence for encoding \"UTF8\": 0x00"));
         }
-        let Self::Varchar(Some(length)) = self else { return Ok(text) };
+        let length = match self {
+            Self::Varchar(Some(length)) => length,
+            Self::Name => return Ok(&text[..text.floor_char_boundary(MAX_NAME_BYTES)]),
+            _ => return Ok(text),
+        };
         match text.char_indices().nth(length as usize) {
             None => Ok(text),
             Some((end, _)) if text[end..].bytes().all(|byte| byte == b' ') => Ok(&text[..end]),
@@ -138,6 +149,23 @@ pub fn parse_boolean(text: &str) -> Result<bool> {
         "t" | "tr" | "tru" | "true" | "y" | "ye" | "yes" | "on" | "1" => Ok(true),
         "f" | "fa" | "fal" | "fals" | "false" | "n" | "no" | "of" | "off" | "0" => Ok(false),
         _ => Err(Type::Boolean.invalid(text)),
+    }
+}
+
+/// The byte of a `"char"`: the first of the text, or the one that `\ooo` stands for.
+pub fn parse_char(text: &str) -> u8 {
+    match *text.as_bytes() {
+        [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] => (a & 7) << 6 | (b & 7) << 3 | c & 7,
+        ref bytes => bytes.first().copied().unwrap_or(0),
+    }
+}
+
+/// The reverse of [`parse_char`].
+pub fn print_char(byte: u8) -> String {
+    match byte {
+        0 => String::new(),
+        0x80.. => format!("\\{byte:o}"),
+        _ => char::from(byte).into(),
     }
 }
 

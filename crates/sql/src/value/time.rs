@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use chrono::{Datelike, NaiveDate};
-use seamline_core::{Error, Result};
+use seamline_core::Result;
 
 use super::Type;
-use crate::error::{DATETIME_OVERFLOW, INVALID_DATETIME, unsupported};
+use crate::error::{DATETIME_OVERFLOW, unsupported};
 
 pub const SECOND: i64 = 1_000_000;
 pub const MINUTE: i64 = 60 * SECOND;
@@ -16,7 +16,14 @@ pub const HOUR: i64 = 60 * MINUTE;
 pub const DAY: i64 = 24 * HOUR;
 
 const DAYS: RangeInclusive<i64> = -2_440_588..=NaiveDate::MAX.to_epoch_days() as i64;
-const MONTHS: [&str; 12] = [
+/// Where PostgreSQL's own dates and timestamps end, in days. What lies between there and ours is refused by name.
+const POSTGRES_DATES_END: i64 = 2_145_042_906;
+const POSTGRES_TIMESTAMPS_END: i128 = 106_762_940;
+/// The start of the year 2000, from which PostgreSQL counts and rounds.
+pub const Y2K: i64 = 10_957 * DAY;
+
+pub const WEEKDAYS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
+pub const MONTHS: [&str; 12] = [
     "january",
     "february",
     "march",
@@ -31,15 +38,95 @@ const MONTHS: [&str; 12] = [
     "december",
 ];
 
+/// A unit of time, as in `date_trunc` or an interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd)]
+pub enum Unit {
+    Microsecond,
+    Millisecond,
+    Second,
+    Minute,
+    Hour,
+    Day,
+    Week,
+    Month,
+    Quarter,
+    Year,
+    Decade,
+    Century,
+    Millennium,
+}
+
+impl Unit {
+    /// The unit with this name. Only its first ten letters count.
+    pub fn named(name: &str) -> Option<Self> {
+        Some(match name[..name.floor_char_boundary(10)].to_ascii_lowercase().as_str() {
+            "microsecon" | "us" | "usec" | "usecs" | "usecond" | "useconds" => Self::Microsecond,
+            "millisecon" | "ms" | "msec" | "msecs" | "msecond" | "mseconds" => Self::Millisecond,
+            "second" | "seconds" | "s" | "sec" | "secs" => Self::Second,
+            "minute" | "minutes" | "m" | "min" | "mins" => Self::Minute,
+            "hour" | "hours" | "h" | "hr" | "hrs" => Self::Hour,
+            "day" | "days" | "d" => Self::Day,
+            "week" | "weeks" | "w" => Self::Week,
+            "month" | "months" | "mon" | "mons" => Self::Month,
+            "quarter" | "qtr" => Self::Quarter,
+            "year" | "years" | "y" | "yr" | "yrs" => Self::Year,
+            "decade" | "decades" | "dec" | "decs" => Self::Decade,
+            "century" | "centuries" | "c" | "cent" => Self::Century,
+            "millennium" | "millennia" | "mil" | "mils" => Self::Millennium,
+            _ => return None,
+        })
+    }
+
+    /// Its length as months, days and microseconds, of which two are 0.
+    pub const fn length(self) -> (i32, i32, i64) {
+        match self {
+            Self::Microsecond => (0, 0, 1),
+            Self::Millisecond => (0, 0, 1000),
+            Self::Second => (0, 0, SECOND),
+            Self::Minute => (0, 0, MINUTE),
+            Self::Hour => (0, 0, HOUR),
+            Self::Day => (0, 1, 0),
+            Self::Week => (0, 7, 0),
+            Self::Month => (1, 0, 0),
+            Self::Quarter => (3, 0, 0),
+            Self::Year => (12, 0, 0),
+            Self::Decade => (120, 0, 0),
+            Self::Century => (1200, 0, 0),
+            Self::Millennium => (12_000, 0, 0),
+        }
+    }
+}
+
 /// The result of date arithmetic, if it is a date.
 pub fn checked_date(days: i64) -> Result<i32> {
-    if DAYS.contains(&days) { Ok(days as i32) } else { Err(DATETIME_OVERFLOW.error("date out of range")) }
+    match days {
+        _ if DAYS.contains(&days) => Ok(days as i32),
+        0..POSTGRES_DATES_END => Err(unsupported("a date after the year 262142")),
+        _ => Err(DATETIME_OVERFLOW.error("date out of range")),
+    }
 }
 
 /// The result of timestamp arithmetic, if it is a timestamp.
-pub fn checked_timestamp(micros: Option<i64>) -> Result<i64> {
-    let range = DAYS.start() * DAY..(DAYS.end() + 1) * DAY;
-    micros.filter(|micros| range.contains(micros)).ok_or_else(|| DATETIME_OVERFLOW.error("timestamp out of range"))
+pub fn checked_timestamp(micros: impl Into<i128>) -> Result<i64> {
+    let (micros, day) = (micros.into(), i128::from(DAY));
+    if (i128::from(*DAYS.start()) * day..i128::from(DAYS.end() + 1) * day).contains(&micros) {
+        Ok(micros as i64)
+    } else if (0..POSTGRES_TIMESTAMPS_END * day).contains(&micros) {
+        Err(unsupported("a timestamp after the year 262142"))
+    } else {
+        Err(DATETIME_OVERFLOW.error("timestamp out of range"))
+    }
+}
+
+/// The day, since 1970, that is a multiple of 400 `years` after `date`. It may be out of range.
+pub fn day_of(years: i64, date: NaiveDate) -> i64 {
+    years / 400 * 146_097 + i64::from(date.to_epoch_days())
+}
+
+/// The day, since 1970, of a date in any year, if its month has such a day. It may be out of range.
+pub fn civil_day(year: i64, month: u32, day: u32) -> Option<i64> {
+    let like = year.rem_euclid(400);
+    NaiveDate::from_ymd_opt(like as i32, month, day).map(|date| day_of(year - like, date))
 }
 
 /// The day of a timestamp.
@@ -61,7 +148,7 @@ pub fn month_name(date: NaiveDate) -> &'static str {
 }
 
 pub fn day_name(date: NaiveDate) -> &'static str {
-    ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"][date.weekday() as usize]
+    WEEKDAYS[date.weekday() as usize]
 }
 
 /// Writes a value of `ty`, given as a timestamp.
@@ -84,25 +171,6 @@ pub fn print_clock(micros: u64, out: &mut String) {
         let _ = write!(out, ".{fraction:06}");
         out.truncate(out.trim_end_matches('0').len());
     }
-}
-
-/// Reads a value of `ty`, as a timestamp.
-pub fn parse(ty: Type, text: &str) -> Result<i64> {
-    let Some(fields) = Fields::parse(Cursor(text.trim_ascii())) else {
-        return match text.trim_ascii().to_ascii_lowercase().as_str() {
-            "epoch" => Ok(0),
-            "infinity" | "-infinity" | "now" | "today" | "tomorrow" | "yesterday" => {
-                Err(unsupported(format!("the special {} \"{text}\"", ty.short_name())))
-            }
-            _ => Err(invalid(ty, text)),
-        };
-    };
-    fields.resolve(ty).ok_or_else(|| DATETIME_OVERFLOW.error(format!("date/time field value out of range: \"{text}\"")))
-}
-
-pub fn invalid(ty: Type, text: &str) -> Error {
-    let name = if ty == Type::Timestamp { "timestamp".into() } else { ty.to_string() };
-    INVALID_DATETIME.error(format!("invalid input syntax for type {name}: \"{text}\""))
 }
 
 /// The text that is left to read.
@@ -139,96 +207,16 @@ impl<'a> Cursor<'a> {
         if self.eat(".") { start[..=self.digits().len()].parse().unwrap_or(0.0) } else { 0.0 }
     }
 
-    /// The minutes, and the seconds in microseconds, that follow the hours and their colon.
-    pub fn clock(&mut self) -> Option<(i64, i64)> {
-        let minutes = self.number()?;
-        if !self.eat(":") {
-            return Some((minutes, 0));
-        }
-        Some((minutes, self.number()? * SECOND + (self.fraction() * 1e6).round_ties_even() as i64))
+    pub fn peek(&self) -> Option<u8> {
+        self.0.bytes().next()
     }
 
-    fn month(&mut self) -> Option<i64> {
-        let word = self.take(|byte| byte.is_ascii_alphabetic()).to_ascii_lowercase();
-        MONTHS.iter().position(|month| *month == word || month[..3] == word).map(|index| index as i64 + 1)
-    }
-}
-
-/// A timestamp as written, not yet checked.
-#[derive(Default)]
-struct Fields {
-    date: (i64, i64, i64),
-    hours: i64,
-    minutes: i64,
-    micros: i64,
-    zone: i64,
-    before_christ: bool,
-}
-
-impl Fields {
-    fn parse(mut text: Cursor) -> Option<Self> {
-        let mut fields = Self { date: Self::date(&mut text)?, ..Self::default() };
-        text.spaces();
-        if text.eat("T") || text.0.starts_with(|c: char| c.is_ascii_digit()) {
-            fields.hours = text.number()?;
-            (fields.minutes, fields.micros) = text.eat(":").then(|| text.clock())??;
-            text.spaces();
-            for (word, hours) in [("AM", 0), ("PM", 12)] {
-                if fields.hours <= 12 && text.eat(word) {
-                    fields.hours = fields.hours % 12 + hours;
-                }
-            }
-            text.spaces();
-        }
-        if let Some(sign) = text.eat("+").then_some(1).or_else(|| text.eat("-").then_some(-1)) {
-            let digits = text.digits();
-            let number = i64::from(digits.parse::<u16>().ok()?);
-            let (minutes, micros) = if text.eat(":") { text.clock()? } else { (0, 0) };
-            let (hours, minutes) = if digits.len() > 2 { (number / 100, number % 100) } else { (number, minutes) };
-            fields.zone = (hours < 16 && minutes < 60).then_some(sign * (hours * HOUR + minutes * MINUTE + micros))?;
-        } else {
-            let _ = text.eat("Z") || text.eat("UTC") || text.eat("GMT");
-        }
-        text.spaces();
-        fields.before_christ = !text.eat("AD") && text.eat("BC");
-        text.0.is_empty().then_some(fields)
+    pub fn letters(&mut self) -> &'a str {
+        self.take(|byte| byte.is_ascii_alphabetic())
     }
 
-    /// `2024-01-31`, `20240131`, `1/31/2024`, `Jan 31, 2024` or `31 January 2024`.
-    fn date(text: &mut Cursor) -> Option<(i64, i64, i64)> {
-        let separator = |text: &mut Cursor| (!text.take(|byte| b"-/., ".contains(&byte)).is_empty()).then_some(());
-        let first = text.digits();
-        if first.len() == 8 {
-            let number: i64 = first.parse().ok()?;
-            return Some((number / 10_000, number / 100 % 100, number % 100));
-        }
-        let a = if first.is_empty() { text.month()? } else { first.parse::<i32>().ok()?.into() };
-        separator(text)?;
-        let (b, named) = text.number().map(|b| (b, false)).or_else(|| Some((text.month()?, true)))?;
-        separator(text)?;
-        let last = text.digits();
-        let c = last.parse::<i32>().ok()?.into();
-        let year = if last.len() > 2 { c } else { c + if c < 70 { 2000 } else { 1900 } };
-        Some(match (first.len() > 2, named) {
-            (true, _) => (a, b, c),
-            (false, true) => (year, b, a),
-            (false, false) => (year, a, b),
-        })
-    }
-
-    fn resolve(self, ty: Type) -> Option<i64> {
-        let (year, month, day) = self.date;
-        let clock = self.hours.min(25) * HOUR + self.minutes * MINUTE + self.micros;
-        if year == 0 || self.minutes > 59 || self.micros > MINUTE || clock > DAY {
-            return None;
-        }
-        let year = if self.before_christ { 1 - year } else { year };
-        let start = midnight(NaiveDate::from_ymd_opt(year as i32, month as u32, day as u32)?);
-        let micros = match ty {
-            Type::Date => start,
-            Type::Timestamp => start + clock,
-            _ => start + clock - self.zone,
-        };
-        checked_timestamp(Some(micros)).ok()
+    /// Takes a sign if one is next, and returns 1 or -1.
+    pub fn sign(&mut self) -> i64 {
+        if !self.eat("+") && self.eat("-") { -1 } else { 1 }
     }
 }

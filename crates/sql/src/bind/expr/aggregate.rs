@@ -298,7 +298,7 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
         ("min" | "max", _) if ty.is_ordered() && !matches!(ty, Type::Boolean | Type::Bytea | Type::Uuid) => {
             let plain = match ty {
                 Type::Decimal { precision, scale, .. } => Type::inferred(precision, scale),
-                Type::Varchar(_) => Type::Text,
+                Type::Varchar(_) | Type::Name | Type::Char => Type::Text,
                 _ => ty,
             };
             Aggregate::extreme(if name == "min" { Fold::Min } else { Fold::Max }, value.cast(plain), folds.column)

@@ -3,8 +3,8 @@
 use datafusion::sql::sqlparser::ast::DataType;
 use seamline_core::{Catalog, Error, Result, SqlState};
 
+use super::coerce::sql_type;
 use super::signature::Signature;
-use super::sql_type;
 use crate::bind::Binder;
 use crate::bind::Table;
 use crate::error::{UNDEFINED_SCHEMA, unmaintainable};

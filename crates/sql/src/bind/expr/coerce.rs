@@ -1,6 +1,6 @@
 //! Which types convert to which, and what type an expression of several gets.
 
-use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::ast::{DataType, Expr};
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::Result;
 
@@ -46,6 +46,10 @@ impl Value {
     }
 }
 
+pub fn sql_type(written: &DataType) -> Result<Type> {
+    Type::named(&written.to_string().to_ascii_lowercase())
+}
+
 /// Types convert within their family; unasked, only to one of a higher rank.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Family {
@@ -64,7 +68,8 @@ pub fn rank(ty: Type) -> (Family, u8) {
         Type::Numeric | Type::Decimal { .. } => (Family::Number, 3),
         Type::Real => (Family::Number, 4),
         Type::Double => (Family::Number, 5),
-        Type::Text | Type::Varchar(_) => (Family::Text, 0),
+        Type::Char => (Family::Text, 0),
+        Type::Text | Type::Varchar(_) | Type::Name => (Family::Text, 1),
         Type::Date => (Family::Time, 0),
         Type::Timestamp => (Family::Time, 1),
         Type::TimestampTz => (Family::Time, 2),
@@ -142,7 +147,7 @@ impl Binder<'_> {
     /// Converts to a type that the caller has found fit.
     pub(in crate::bind) fn convert(&mut self, value: Value, to: Type) -> Result<Scalar> {
         match (value.ty(), to) {
-            (None | Some(Type::Text | Type::Varchar(_)), Type::Oid(kind)) if kind != Object::Any => {
+            (None | Some(Type::Text | Type::Varchar(_) | Type::Name), Type::Oid(kind)) if kind != Object::Any => {
                 let name = self.convert(value, Type::Text)?;
                 return self.object(kind, name);
             }
@@ -195,7 +200,9 @@ impl Binder<'_> {
             )
             .cast(to));
         }
-        if value.ty().is_some_and(|from| !is_castable(from, to)) {
+        if (value.ty(), to) == (Some(Type::Int), Type::Char) {
+            return Ok(value.settle().cast(to));
+        } else if value.ty().is_some_and(|from| !is_castable(from, to)) {
             return Err(CANNOT_COERCE.error(format!("cannot cast type {} to {}", value.type_name(), to.unbounded())));
         }
         self.convert(value, to)

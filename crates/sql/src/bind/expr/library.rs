@@ -103,10 +103,7 @@ fn scalars(name: &str) -> Vec<Signature> {
         "replace" => vec![text(&[Text, Text, Text], Text, Strings::Replace)],
         "translate" => vec![text(&[Text, Text, Text], Text, Strings::Translate)],
         "split_part" => vec![text(&[Text, Text, Int], Text, Strings::SplitPart)],
-        "date_trunc" => {
-            let missing = [Signature::missing(&[Text, Interval])];
-            stamps.map(|ty| time(&[Text, ty], ty, Calendar::Truncate)).into_iter().chain(missing).collect()
-        }
+        "date_trunc" => [Timestamp, TimestampTz, Interval].map(|ty| time(&[Text, ty], ty, Calendar::Truncate)).into(),
         "date_bin" => stamps.map(|ty| time(&[Interval, ty, ty], ty, Calendar::Bin)).into(),
         "extract" => {
             [Date, Timestamp, TimestampTz, Interval].map(|ty| time(&[ty, Text], Numeric, Calendar::Extract)).into()

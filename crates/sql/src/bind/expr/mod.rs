@@ -11,16 +11,17 @@ pub mod operator;
 pub mod resolve;
 pub mod signature;
 pub mod subquery;
+pub mod time;
 pub mod window;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Ident, TrimWhereField,
-    UnaryOperator,
+    self, BinaryOperator, CaseWhen, CastKind, CeilFloorKind, DateTimeField, Expr, Ident, TrimWhereField, UnaryOperator,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Result, SqlState};
 
 use self::coerce::Value;
+pub use self::coerce::sql_type;
 use self::operator::as_comparison;
 use self::signature::undefined;
 use super::{Binder, Parameter, bounded_value};
@@ -28,10 +29,6 @@ use crate::error::{AMBIGUOUS_COLUMN, UNDEFINED_PARAMETER, unsupported};
 use crate::parse::{fold, is_reserved};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::{Numeric, Type};
-
-pub fn sql_type(written: &DataType) -> Result<Type> {
-    Type::named(&written.to_string().to_ascii_lowercase())
-}
 
 pub fn unnest(mut expr: &Expr) -> &Expr {
     while let Expr::Nested(inner) = expr {
@@ -171,13 +168,13 @@ impl Binder<'_> {
                     }
                     _ => self.expr(expr)?,
                 };
-                self.cast(value, sql_type(data_type)?)
+                self.cast_as_written(value, data_type)
             }
             Expr::Array(array) if array.named => self.array(&array.elem, None),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             Expr::TypedString(typed) => {
                 let value = self.literal(&typed.value.value, typed.value.span.start)?;
-                self.cast(value, sql_type(&typed.data_type)?)
+                self.cast_as_written(value, &typed.data_type)
             }
             Expr::Interval(interval) => self.interval(interval),
             Expr::AtTimeZone { timestamp, time_zone } => self.named("timezone", [&**time_zone, timestamp]),
@@ -391,17 +388,6 @@ impl Binder<'_> {
         let is_possible = |(test, _): &(Scalar, Scalar)| test.as_literal().is_none() || *test == Scalar::boolean(true);
         let (ty, branches) = (otherwise.ty, tests.into_iter().zip(results).filter(is_possible));
         Ok(Scalar::call(Function::Case, branches.flat_map(<[Scalar; 2]>::from).chain([otherwise]).collect(), ty))
-    }
-
-    fn interval(&mut self, interval: &ast::Interval) -> Result<Scalar> {
-        let text = match (self.expr(&interval.value)?, &interval.leading_field, &interval.last_field) {
-            (text @ Value::Quoted(..), None, None) => text,
-            (Value::Quoted(text, at), Some(unit), None) if text.parse::<i32>().is_ok() => {
-                Value::Quoted(format!("{text} {unit}"), at)
-            }
-            _ => return Err(unsupported("this form of interval literal")),
-        };
-        self.convert(text, Type::Interval)
     }
 }
 

@@ -30,7 +30,7 @@ pub fn as_comparison(operator: &BinaryOperator) -> Option<Comparison> {
 fn meeting(a: Type, b: Type) -> Option<Type> {
     Some(match (wider(a, b)?, a.digits(), b.digits()) {
         (Type::Real, ..) if a != b => Type::Double,
-        (Type::Varchar(_), ..) => Type::Text,
+        (Type::Varchar(_) | Type::Name, ..) => Type::Text,
         (ty, Some(a), Some(b)) if !ty.is_integer() => {
             Type::inferred((a.0 - a.1).max(b.0 - b.1) + a.1.max(b.1), a.1.max(b.1))
         }
@@ -143,7 +143,8 @@ impl Binder<'_> {
         left: Value,
         right: Value,
     ) -> Result<(Scalar, Scalar)> {
-        let known = left.ty().or(right.ty()).filter(|ty| !ty.is_text()).map_or(Type::Text, Type::unbounded);
+        let known = left.ty().or(right.ty()).filter(|ty| !matches!(ty, Type::Varchar(_)));
+        let known = known.map_or(Type::Text, Type::unbounded);
         let Some(ty) = meeting(left.ty().unwrap_or(known), right.ty().unwrap_or(known)).filter(|&ty| ty != Type::Json)
         else {
             let symbol = COMPARISONS.iter().find(|entry| entry.1 == comparison).map_or("=", |entry| entry.0);

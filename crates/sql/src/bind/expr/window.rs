@@ -60,9 +60,10 @@ impl Binder<'_> {
             (_, []) if let Some(ranking) = ranking(name) => (WindowFunction::Rank(ranking), Type::BigInt),
             ("percent_rank", []) => (WindowFunction::PercentRank, Type::Double),
             ("cume_dist", []) => (WindowFunction::CumeDist, Type::Double),
-            ("ntile", [buckets]) => match self.count_of(buckets.clone(), Type::Int, name)?.unwrap_or(1) {
-                ..=0 => return Err(INVALID_NTILE.error("argument of ntile must be greater than zero")),
-                buckets => (WindowFunction::Ntile(buckets), Type::Int),
+            ("ntile", [buckets]) => match self.count_of(buckets.clone(), Type::Int, name)? {
+                None => return Ok(Scalar::null(Type::Int)),
+                Some(..=0) => return Err(INVALID_NTILE.error("argument of ntile must be greater than zero")),
+                Some(buckets) => (WindowFunction::Ntile(buckets), Type::Int),
             },
             _ => return self.value_of_row(name, arguments, &over),
         };

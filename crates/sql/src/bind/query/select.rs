@@ -12,7 +12,8 @@ use seamline_core::{Result, SqlState};
 use super::{Table, sorted_by};
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
-use crate::bind::expr::{sql_type, trim_function, unnest};
+use crate::bind::expr::time::type_name;
+use crate::bind::expr::{trim_function, unnest};
 use crate::bind::{Binder, Clause, bounded};
 use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::parse::fold;
@@ -225,8 +226,8 @@ fn column_name(expr: &Expr) -> Option<(String, bool)> {
         Expr::Identifier(name) => firm(&fold(name)),
         Expr::CompoundIdentifier(parts) => firm(&fold(parts.last()?)),
         Expr::Function(function) => firm(&fold(function.name.0.last()?.as_ident()?)),
-        Expr::Cast { expr, data_type, .. } => weak(Some(expr), sql_type(data_type).ok()?.short_name()),
-        Expr::TypedString(typed) => weak(None, sql_type(&typed.data_type).ok()?.short_name()),
+        Expr::Cast { expr, data_type, .. } => weak(Some(expr), type_name(data_type)?),
+        Expr::TypedString(typed) => weak(None, type_name(&typed.data_type)?),
         Expr::Array(_) => firm("array"),
         Expr::CompoundFieldAccess { root, access_chain } => {
             let field = access_chain
