@@ -334,3 +334,19 @@
   `"char"` were aliases of `text`. The parser drops an interval's precision. Whole exponents above 32,767 took the path of fractional ones.
 - **Fix.** Input is read token by token, by PostgreSQL's rules (`value/datetime`). The two types are real ones. Tests: the ends of `cases/*.txt`.
 - **Missed because** the recorded cases were written by the author of the code, and the fuzzers were thrown away and drew only well-formed literals.
+
+## Objects that were missing for a while failed views for good
+
+- **Found by** moving the bucket's objects away for 5 s. No answer was wrong, but the views stayed `failed`, and only dropping them, with all
+  the views on them, helped.
+- **Cause.** A failure kept only its text, so nothing could tell the view's fault from the store's.
+- **Fix.** A failure keeps its SQLSTATE. After damage a view is built again in 5 s, then 10 s, and so on; one that failed with its upstream
+  follows that; and `REFRESH` rebuilds any. Test: `test_views_recover_by_themselves_from_objects_that_were_missing_for_a_while`.
+- **Missed because** every test of damage made it permanent.
+
+## A panic in one view's flow ended every worker, again after each restart
+
+- **Found by** a join whose output overflowed a column's offsets.
+- **Cause.** Any panic on an epoch's or a backfill's thread ended the process, and the same rows met the same bug after the recovery.
+- **Fix.** A flow's panic is caught, and fails its view (`dataflow/host/panics.rs`). Test: `a_panic_in_a_backfill_fails_its_view_alone`.
+- **Missed because** no expression in the tests could panic. The model now has one that does.

@@ -177,6 +177,23 @@ def test_the_readers_of_a_damaged_index_are_built_anew(cluster):
     assert cluster.logged("is damaged")
 
 
+def test_views_recover_by_themselves_from_objects_that_were_missing_for_a_while(cluster):
+    cluster.sql("CREATE TABLE secrets (id int PRIMARY KEY, word text)", "CREATE TABLE asked (id int PRIMARY KEY)")
+    hidden = {}
+    with harming_what_is_stored(cluster, lambda path: (hidden.update({path: path.read_bytes()}), path.unlink())):
+        insert_secrets(cluster, 0)
+        cluster.sql(
+            "CREATE MATERIALIZED VIEW told AS SELECT id, word FROM asked JOIN secrets USING (id)",
+            "CREATE MATERIALIZED VIEW counted AS SELECT count(word) FROM told",
+        )
+    patiently(cluster.sql, "INSERT INTO asked SELECT generate_series(0, 99)")
+    until(lambda: cluster.view("counted").state == "failed", "the views have failed")
+    for path, content in hidden.items():
+        path.write_bytes(content)
+    until(lambda: cluster.view("counted").state == "ready", "they have been built again")
+    assert cluster.value("SELECT * FROM counted") == 100
+
+
 @pytest.fixture
 def small_disk():
     """A folder with room for 32 MiB."""

@@ -44,6 +44,22 @@ def test_in_the_background_it_fails_with_the_views_queued_behind_it_and_stays_so
     cluster.sql("DROP MATERIALIZED VIEW v CASCADE")
 
 
+def test_refresh_builds_a_failed_view_again_and_the_views_on_it_follow(cluster):
+    load_hot_key(cluster)
+    cluster.create_view("v", HOSTILE, rate=0)
+    cluster.create_view("w", "SELECT count(*) FROM v")
+    cluster.set_rate("DEFAULT", "v")
+    until(lambda: cluster.view("w").state == "failed", "the views have failed")
+    with refused("53000", "billions"):
+        cluster.sql("REFRESH MATERIALIZED VIEW v")
+    cluster.sql("DELETE FROM hot WHERE id >= 10", "REFRESH MATERIALIZED VIEW v")
+    assert cluster.value("SELECT count(*) FROM v") == 100
+    cluster.await_ready("w")
+    assert cluster.value("SELECT * FROM w") == 100
+    listed = cluster.sql("SELECT trailing, staleness_seconds < 60 FROM seamline.views WHERE NOT trailing")
+    assert listed == [(False, True)] * 2
+
+
 def test_a_sort_that_is_larger_than_memory_spills(launch):
     cluster = launch(workers=1, memory="128MiB")
     load_hot_key(cluster, rows=2000)

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Definition;
-use crate::{Epoch, RelationId, WorkerIndex};
+use crate::{Epoch, Error, RelationId, WorkerIndex};
 
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,5 +128,5 @@ pub struct BuildProgress {
     /// What it takes up in the store.
     pub stored_bytes: u64,
     /// Why its scan can't come to an end, if so.
-    pub hopeless: Option<String>,
+    pub hopeless: Option<Error>,
 }

@@ -27,6 +27,7 @@ mod write;
 pub use exchange::{Frame, Peers};
 pub use graph::list_wants;
 pub use host::pages::Pages;
+pub use host::panics::is_panic_contained;
 pub use host::spending::Spending;
 pub use host::{Host, Tuning};
 pub use read::news::news;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Host;
 use crate::backfill::step::{Step, Stepped};
+use crate::host::panics::contain;
 use crate::host::run_on;
 use crate::selection::{HistoryRead, PageRead, Selected};
 
@@ -50,7 +51,7 @@ pub async fn serve(host: &Host, request: Request) -> Result<Response> {
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {
             let lent = host.in_background();
-            Reply::Stepped(run_on(&host.background, async move { step.run(&lent).await }).await?)
+            Reply::Stepped(run_on(&host.background, async move { contain(step.run(&lent)).await }).await?)
         }
     };
     Ok(Response(reply))
@@ -66,7 +67,7 @@ pub(crate) async fn step_at(host: &Host, step: Step, scanner: Option<(Arc<dyn Ca
             Err(error) => tracing::warn!(address, %error, "a scan failed there, and is run here instead"),
         }
     }
-    persevere(|| step.run(host)).await
+    contain(persevere(|| step.run(host))).await
 }
 
 impl fmt::Debug for Request {

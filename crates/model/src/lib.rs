@@ -40,6 +40,8 @@ pub enum Op {
     Between(i64, i64),
     /// Its argument, after this many milliseconds of work.
     Slow(u32),
+    /// Its argument, but a panic if that is this number.
+    Panic(i64),
     /// A small number that goes round as its argument, a time, goes on.
     Phase,
     /// For a window, of a group, a peer and a value: see `running_sums`.
@@ -67,7 +69,8 @@ impl Op {
         let Some(arguments) = arguments.iter().copied().collect::<Option<Vec<_>>>() else { return Ok(None) };
         Ok(Some(match self {
             Self::Constant(value) => value,
-            Self::Integer | Self::Slow(_) => arguments[0],
+            Self::Panic(value) if value == arguments[0] => panic!("a planted bug"),
+            Self::Integer | Self::Slow(_) | Self::Panic(_) => arguments[0],
             Self::Phase => arguments[0] / 700_000 % 8 - 2,
             Self::RunningSum => unreachable!("a function of groups"),
             Self::Add => arguments[0] + arguments[1],

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use seamline_core::{BuildProgress, EpochReport};
+use seamline_core::{BuildProgress, EpochReport, Error, SqlState};
 
 /// The share of the time that epochs may take, with the view in them. What is left is the reserve.
 const MOST_BUSY: f64 = 0.9;
@@ -232,7 +232,7 @@ impl Admission {
 }
 
 /// Why a view's backfill should not go on, whatever its upkeep.
-pub(crate) fn hopeless(parts: &[&BuildProgress], store_free_bytes: Option<u64>) -> Option<String> {
+pub(crate) fn hopeless(parts: &[&BuildProgress], store_free_bytes: Option<u64>) -> Option<Error> {
     if let Some(reason) = parts.iter().find_map(|part| part.hopeless.as_ref()) {
         return Some(reason.clone());
     }
@@ -240,6 +240,8 @@ pub(crate) fn hopeless(parts: &[&BuildProgress], store_free_bytes: Option<u64>) 
     let stored: u64 = parts.iter().map(|part| part.stored_bytes).sum();
     store_free_bytes.filter(|&free| stored > free).map(|free| {
         let (stored, free) = (stored >> 20, free >> 20);
-        format!("it has taken {stored} MiB of the store, and only {free} MiB are left. Make room, or keep fewer rows")
+        SqlState::REFUSED.error(format!(
+            "it has taken {stored} MiB of the store, and only {free} MiB are left. Make room, or keep fewer rows"
+        ))
     })
 }

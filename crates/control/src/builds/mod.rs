@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use seamline_core::catalog::{Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
-use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId};
+use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, SqlState};
 
 use self::admission::{Admission, EpochTiming, Load};
 use crate::builds::fan_out::may_fan_out;
@@ -23,21 +23,28 @@ use crate::catalog::indexes;
 /// How far back a backfill's speed is measured.
 const RECENT: Duration = Duration::from_secs(5);
 
-/// Starts the first queued view that has all it waits for, if there is slack, or fails it if its upstream has failed.
-/// One at a time, as the next may share what it builds.
+/// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
+const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(300));
+
+/// Starts the first queued view that has all it waits for, if there is slack. One at a time, as the next may share what it
+/// builds. A queued view whose upstream has failed fails too, and is queued again when that does.
 pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
     let next = |(id, view): (RelationId, &View)| {
-        let upstream: Vec<_> = view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).collect();
-        match upstream.iter().find(|upstream| upstream.failure().is_some()) {
-            Some(failed) => {
-                let reason = format!("it reads \"{}\", which has failed", failed.name);
-                Some(vec![Definition::SetState(id, ViewState::Failed(reason))])
-            }
-            None if has_slack && !must_wait(catalog, view) => Some(indexes::start(catalog, id, view)),
-            None => None,
-        }
+        let failed =
+            || view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).find(|it| it.failure().is_some());
+        let state = match &view.state {
+            ViewState::Queued => match failed() {
+                Some(failed) => ViewState::Failed(
+                    SqlState::NOT_READY.error(format!("it reads \"{}\", which has failed", failed.name)),
+                ),
+                None => return (has_slack && !must_wait(catalog, view)).then(|| indexes::start(catalog, id, view)),
+            },
+            ViewState::Failed(error) if error.state == SqlState::NOT_READY && failed().is_none() => ViewState::Queued,
+            _ => return None,
+        };
+        Some(vec![Definition::SetState(id, state)])
     };
-    catalog.views().filter(|(_, view)| view.state == ViewState::Queued).find_map(next).unwrap_or_default()
+    catalog.views().find_map(next).unwrap_or_default()
 }
 
 /// Whether a queued view waits for a relation or an index that it is to read.
@@ -57,7 +64,7 @@ pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Ve
         let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
             || view.shared().chain([id]).any(|index| suspects.contains(&index));
         match (stuck.get(&id), &view.state) {
-            (Some(error), ViewState::Backfilling { .. }) => states.insert(id, ViewState::Failed(error.message.clone())),
+            (Some(error), ViewState::Backfilling { .. }) => states.insert(id, ViewState::Failed(error.clone())),
             (None, _) if !is_reached => None,
             _ => states.insert(id, ViewState::Queued),
         };
@@ -77,6 +84,15 @@ pub(crate) struct Builds {
     builds: BTreeMap<RelationId, Build>,
     admissions: BTreeMap<RelationId, Admission>,
     load: Load,
+    /// The views that damage has failed since they were last ready.
+    retries: BTreeMap<RelationId, Retry>,
+}
+
+/// When a view that damage has failed is next built.
+struct Retry {
+    /// When it was first seen to have failed, unless it is being tried now.
+    failed_at: Option<Duration>,
+    pause: Duration,
 }
 
 struct Build {
@@ -118,7 +134,7 @@ impl Builds {
         }
         let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
         self.load.observe(timing, reports);
-        let mut steps = Vec::new();
+        let mut steps = self.retry(timing.now, catalog);
         // The catalog is ahead of the reports: a view may be gone, or at its next stage.
         for (id, parts) in by_view {
             let Some((view, stage)) = backfilling(catalog, id) else { continue };
@@ -127,10 +143,12 @@ impl Builds {
             let admission =
                 self.admissions.entry(id).or_insert_with(|| Admission::new(may_fan_out(&view.plan, catalog)));
             let is_last = stage + 1 == parts[0].stages;
-            let refusal = admission::hopeless(&parts, store_free_bytes)
-                .or_else(|| may_refuse.then(|| admission.observe(timing, self.load, &parts, is_done && is_last))?);
+            let refusal = admission::hopeless(&parts, store_free_bytes).or_else(|| {
+                let reason = may_refuse.then(|| admission.observe(timing, self.load, &parts, is_done && is_last))??;
+                Some(SqlState::REFUSED.error(reason))
+            });
             let state = match refusal {
-                Some(reason) => ViewState::Failed(reason + indexes::advice(view)),
+                Some(error) => ViewState::Failed(error.state.error(error.message + indexes::advice(view))),
                 None if !is_done => continue,
                 None if !is_last => ViewState::Backfilling { stage: stage + 1 },
                 None if admission.admits(timing.now, &mut self.load) => {
@@ -142,6 +160,21 @@ impl Builds {
             steps.push(Definition::SetState(id, state));
         }
         steps
+    }
+
+    /// Queues the views that damage has failed, once their pause is over. An object that was missing may be back.
+    fn retry(&mut self, now: Duration, catalog: &Catalog) -> Vec<Definition> {
+        let mut due = Vec::new();
+        for (id, _) in
+            catalog.views().filter(|(_, it)| matches!(&it.state, ViewState::Failed(error) if error.is_damage()))
+        {
+            let retry = self.retries.entry(id).or_insert(Retry { failed_at: None, pause: RETRY_PAUSES.0 });
+            if now >= *retry.failed_at.get_or_insert(now) + retry.pause {
+                *retry = Retry { failed_at: None, pause: (2 * retry.pause).min(RETRY_PAUSES.1) };
+                due.push(Definition::SetState(id, ViewState::Queued));
+            }
+        }
+        due
     }
 
     fn show(&mut self, timing: EpochTiming, id: RelationId, view: &View, stage: u32, parts: &[&BuildProgress]) {
@@ -161,6 +194,7 @@ impl Builds {
     /// Forgets the views that `catalog` doesn't have.
     pub(crate) fn retain(&mut self, catalog: &Catalog) {
         self.builds.retain(|id, _| catalog.get(*id).is_some());
+        self.retries.retain(|id, _| catalog.get(*id).is_some_and(|view| !view.is_ready()));
         self.admissions.retain(|id, _| backfilling(catalog, *id).is_some());
     }
 
@@ -193,7 +227,17 @@ impl Builds {
                 }
             };
             let (name, throttled_by) = (name.clone(), throttled_by.map(String::from));
-            ViewStatus { id, name, state, rows_scanned, rows_total, eta_seconds, throttled_by }
+            ViewStatus {
+                id,
+                name,
+                state,
+                rows_scanned,
+                rows_total,
+                eta_seconds,
+                throttled_by,
+                is_trailing: false,
+                staleness: None,
+            }
         };
         present
             .iter()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use seamline_core::catalog::{Definition, Kind, Noun, Relation};
+use seamline_core::catalog::{Definition, Kind, Noun, Relation, ViewState};
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::source::{Slot, SourceState, rejects_of};
 use seamline_core::user::{Role, User, UserChange};
@@ -48,6 +48,7 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let unfinished = catalog.get(id).is_some_and(|view| !view.is_ready());
             remove(catalog, unfinished.then_some(id).into_iter().collect(), true, Vec::new())
         }
+        Command::Refresh(id) => Ok((refresh(catalog, id), Outcome::default())),
         Command::SetRateLimit(name, limit) => {
             let id = find(catalog, &name, Noun::Index).or_else(|_| find(catalog, &name, Noun::MaterializedView))?;
             Ok((vec![Definition::SetRateLimit(id, limit)], Outcome::default()))
@@ -71,6 +72,18 @@ pub(crate) fn swaps(catalog: &Catalog) -> Vec<Definition> {
         [Definition::Drop(old), Definition::Rename(new, name)]
     };
     pairs.flat_map(swap).collect()
+}
+
+/// Queues a failed view again, with the failed views that it is built on. Those that failed with them follow by themselves.
+fn refresh(catalog: &Catalog, id: RelationId) -> Vec<Definition> {
+    let (mut needed, mut definitions) = (BTreeSet::from([id]), Vec::new());
+    for (id, view) in catalog.iter().rev().filter(|(_, view)| view.view().is_some() && view.failure().is_some()) {
+        if needed.contains(&id) {
+            needed.extend(view.upstream());
+            definitions.push(Definition::SetState(id, ViewState::Queued));
+        }
+    }
+    definitions
 }
 
 /// The view that is being built to replace this one.

@@ -128,7 +128,7 @@ impl Leader {
             Event::Tick if now.elapsed < self.next_tick => {}
             Event::Tick => self.tick(now.elapsed, &mut out),
             Event::Arrived(link, introduction) => self.arrived(now.elapsed, link, introduction, &mut out),
-            Event::Heard(link, message) => self.heard(now.elapsed, link, message, &mut out),
+            Event::Heard(link, message) => self.heard(now, link, message, &mut out),
             Event::Lost(link) => self.lost(now.elapsed, link),
             Event::Reserve(has_reserve) => self.has_reserve = has_reserve,
             Event::Raised => self.raised(now.elapsed, &mut out),
@@ -240,7 +240,8 @@ impl Leader {
         }
     }
 
-    fn heard(&mut self, now: Duration, link: LinkId, message: ToLeader, out: &mut Vec<Action>) {
+    fn heard(&mut self, clock: Now, link: LinkId, message: ToLeader, out: &mut Vec<Action>) {
+        let now = clock.elapsed;
         let Some(node) = self.roster.nodes.get_mut(&link) else { return };
         match message {
             ToLeader::Reads(reads) => node.reads = reads,
@@ -257,7 +258,7 @@ impl Leader {
             }
             ToLeader::Command(ticket, command, _) => self.commands.push((now, (link, ticket), command)),
             ToLeader::Status(ticket) => {
-                out.push(Action::Send(vec![link], FromLeader::Status(ticket, self.status(now))))
+                out.push(Action::Send(vec![link], FromLeader::Status(ticket, self.status(clock))))
             }
             ToLeader::Progress(generation, progress) => {
                 // The reporter has reached us, so the fault is more likely the other's. This counts even once the
@@ -362,7 +363,7 @@ impl Leader {
         }
     }
 
-    fn status(&self, now: Duration) -> Status {
+    fn status(&self, Now { elapsed: now, wall }: Now) -> Status {
         let row = |node: &Introduction, role: &str, state: &str, partitions| NodeStatus {
             name: node.name.clone(),
             role: role.into(),
@@ -391,6 +392,7 @@ impl Leader {
         }
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         Status {
+            at: Some(wall),
             views: self.builds.status(
                 self.live().map_or(&self.catalog, |live| &live.catalog),
                 &self.catalog,

@@ -18,7 +18,9 @@ fn committed_state(story: &Story) -> String {
 fn a_hopeless_view_fails_with_those_queued_behind_it() {
     let mut story = backfilling(true);
     story.create("w", Some(3)).skip();
-    story.symptoms(|_, report| report.builds.iter_mut().for_each(|build| build.hopeless = Some("too much".into())));
+    story.symptoms(|_, report| {
+        report.builds.iter_mut().for_each(|build| build.hopeless = Some(SqlState::REFUSED.error("too much")))
+    });
     story.wait(250).expect("9; 10! v:failed w:failed; committed 10");
 }
 

@@ -88,9 +88,11 @@ fn one_filtered_view_does_not_widen_an_index() {
 fn a_view_that_is_refused_on_a_shared_index_is_told_how_to_do_without() {
     let mut story = with_table();
     story.want("u", 1, false);
-    story.symptoms(|_, report| report.builds.iter_mut().for_each(|build| build.hopeless = Some("too much".into())));
+    story.symptoms(|_, report| {
+        report.builds.iter_mut().for_each(|build| build.hopeless = Some(SqlState::REFUSED.error("too much")))
+    });
     let state = &story.want("v", 1, true).committed.find("v").unwrap().1.view().unwrap().state;
-    assert!(matches!(state, ViewState::Failed(reason) if reason.contains("share_indexes")), "{state:?}");
+    assert!(matches!(state, ViewState::Failed(reason) if reason.message.contains("share_indexes")), "{state:?}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod admission;
 mod barriers;
+mod failures;
 mod governor;
 mod indexes;
 mod membership;
@@ -14,7 +15,9 @@ use seamline_core::catalog::{Definition, Kind, Noun, Relation, View, ViewState};
 use seamline_core::cluster::{Command, Status};
 use seamline_core::index::Supply;
 use seamline_core::plan::Plan;
-use seamline_core::{Addresses, Barrier, BuildProgress, Clearance, EpochReport, ObjectName, RelationId, Upload};
+use seamline_core::{
+    Addresses, Barrier, BuildProgress, Clearance, EpochReport, ObjectName, RelationId, SqlState, Upload,
+};
 
 use super::message::{Progress, Role};
 use super::*;

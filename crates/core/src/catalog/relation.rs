@@ -164,11 +164,11 @@ impl Relation {
             && self.source.as_ref().is_none_or(|source| source.state.is_ready())
     }
 
-    /// Why it will never be ready, if that is so.
+    /// Why it has failed or stopped, if it has.
     pub fn failure(&self) -> Option<&str> {
         match (&self.kind, self.source.as_deref()) {
-            (Kind::View(View { state: ViewState::Failed(reason), .. }), _)
-            | (_, Some(Source { state: SourceState::Stopped(reason), .. })) => Some(reason),
+            (Kind::View(View { state: ViewState::Failed(error), .. }), _) => Some(&error.message),
+            (_, Some(Source { state: SourceState::Stopped(reason), .. })) => Some(reason),
             _ => None,
         }
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::RelationId;
 use crate::index::{Index, Supply, Want};
 use crate::plan::Plan;
+use crate::{Error, RelationId};
 
 /// A query as the user wrote it. Its names stand for the relations that had them then, whatever is renamed since.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -94,8 +94,9 @@ pub enum ViewState {
         /// The upstream rows that its backfill scanned.
         rows_scanned: u64,
     },
-    /// Given up, for this reason. It holds no state.
-    Failed(String),
+    /// Given up, and holding no state. The error is `REFUSED` if the view itself is at fault, `NOT_READY` if a relation
+    /// that it reads has failed, and else [damage](Error::is_damage) in the store. Only the first lasts until a `REFRESH`.
+    Failed(Error),
 }
 
 impl ViewState {

@@ -62,6 +62,8 @@ pub enum Command {
     },
     /// Removes a relation that is not yet ready, with the views queued behind it. One that is ready or gone is skipped.
     Cancel(RelationId),
+    /// Builds a failed view again, with the failed views that it reads. Any other is skipped.
+    Refresh(RelationId),
     /// Sets or lifts the rate limit of the view with this name.
     SetRateLimit(String, Option<u64>),
     /// Begins or renews the keeping of a relation's changes. One that is gone is skipped.
@@ -88,6 +90,7 @@ impl Command {
             Self::Drop { .. } | Self::Rename { .. } | Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => {
                 Role::Writer
             }
+            Self::Refresh(_) => Role::Writer,
             Self::Create { .. } | Self::HoldCommits(_) | Self::User(..) => Role::Admin,
             Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) | Self::HoldForSource(..) => {
                 Role::Admin

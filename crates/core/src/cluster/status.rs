@@ -11,6 +11,8 @@ use crate::{Addresses, Epoch, Partition, RelationId};
 /// The state of the cluster, for people to read.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
+    /// The leader's clock, by which barriers are dated too.
+    pub at: Option<SystemTime>,
     /// All views, by their ids. One is `Ready` only once that is committed.
     pub views: Vec<ViewStatus>,
     /// All nodes that it knows.
@@ -40,6 +42,10 @@ pub struct ViewStatus {
     pub eta_seconds: Option<f64>,
     /// What holds it back, if anything does.
     pub throttled_by: Option<String>,
+    /// Whether it is ready, but has been left out of the latest commit for being too costly.
+    pub is_trailing: bool,
+    /// The age of its latest result, if it is ready: the time since the barrier of the last commit that had it whole.
+    pub staleness: Option<Duration>,
 }
 
 /// For each view, its [`Cost`].

@@ -2,6 +2,7 @@
 
 pub mod meter;
 pub mod pages;
+pub mod panics;
 pub mod spending;
 pub mod surplus;
 

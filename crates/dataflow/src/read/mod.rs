@@ -97,7 +97,7 @@ fn check_ready(catalog: &Catalog, id: RelationId) -> Result<()> {
     let relation = catalog.get(id).ok_or_else(|| SqlState::UNDEFINED_RELATION.error("the relation does not exist"))?;
     let why = match relation.view().map(|view| &view.state) {
         None | Some(ViewState::Ready { .. }) => return Ok(()),
-        Some(ViewState::Failed(reason)) => format!("has failed: {reason}"),
+        Some(ViewState::Failed(error)) => format!("has failed: {}", error.message),
         Some(_) => "is not ready; seamline.views shows its progress".to_owned(),
     };
     Err(SqlState::NOT_READY.error(format!("materialized view \"{}\" {why}", relation.name)))

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use seamline_core::{Ownership, RelationId, Result};
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
@@ -16,6 +17,7 @@ use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 use crate::exchange::{Arrived, Exchange, Piece};
 use crate::graph::Flow;
 use crate::host::meter::Meter;
+use crate::host::panics::contain;
 use crate::host::run_on;
 use crate::host::surplus::Surplus;
 use crate::operator::{Region, Update};
@@ -72,9 +74,10 @@ impl Rounds<'_> {
                     appends.extend(blocks.drain(..).map(|block| (id, block)));
                 }
             }
-            let merging =
-                arrived.into_iter().filter(|(_, pieces)| !pieces.is_empty()).map(|(id, pieces)| self.merge(id, pieces));
-            for (id, changes, block) in try_join_all(merging).await? {
+            let merging = arrived.into_iter().filter(|(_, pieces)| !pieces.is_empty());
+            let merging = merging.map(|(id, pieces)| self.merge(id, pieces).map_err(move |error| (id, error)));
+            let merged = try_join_all(merging).await.inspect_err(|(id, _)| *failed = Some(id.relation));
+            for (id, changes, block) in merged.map_err(|(_, error)| error)? {
                 delta.entry(id).or_default().push(changes);
                 appends.push((id, block));
             }
@@ -101,7 +104,7 @@ impl Rounds<'_> {
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
         let (view, spending, surplus) = (flow.errors.id.relation, self.spending.clone(), self.surplus.clone());
         Some(run_on(&self.host.foreground, async move {
-            spending.charge(&host, view, persevere(|| emit(&host, &flow, &update, &ownership, &surplus))).await
+            spending.charge(&host, view, contain(persevere(|| emit(&host, &flow, &update, &ownership, &surplus)))).await
         }))
     }
 
@@ -110,7 +113,8 @@ impl Rounds<'_> {
         let layout = self.views[&id.relation].graph.layouts[id.index as usize].clone();
         let (host, spending) = (self.host.clone(), self.spending.clone());
         let merge = async move {
-            let (changes, block) = spending.charge(&host, id.relation, async { pieces.merge(&layout) }).await;
+            let (changes, block) =
+                spending.charge(&host, id.relation, contain(async { Ok(pieces.merge(&layout)) })).await?;
             Ok((id, changes, block))
         };
         run_on(&self.host.foreground, merge).await

@@ -297,7 +297,7 @@ impl Running {
         match (backfill, stepped) {
             (None, _) => {}
             (Some(_), Err(error)) if error.state == SqlState::REFUSED || error.is_damage() => {
-                build.hopeless = Some(error.message)
+                build.hopeless = Some(error)
             }
             (Some(_), Err(error)) => return Err(error),
             (Some(backfill), Ok(stepped)) => {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Placement;
-use seamline_core::{BuildProgress, Epoch, Ownership, Partition, RelationId, Result};
+use seamline_core::{BuildProgress, Epoch, Error, Ownership, Partition, RelationId, Result};
 use seamline_store::{ArrangementId, State, persevere};
 
 use crate::Host;
@@ -20,6 +20,7 @@ use crate::backfill::{Backfill, Lags, RateLimiter};
 use crate::exchange::Piece;
 use crate::graph::{Flow, Graph, rows_of};
 use crate::host::meter::Meter;
+use crate::host::panics::contain;
 use crate::host::run_on;
 use crate::host::surplus::Surplus;
 
@@ -41,7 +42,7 @@ pub(crate) struct Build {
     pub was_done: bool,
     /// Whether the catalog calls it ready.
     pub is_joining: bool,
-    pub hopeless: Option<String>,
+    pub hopeless: Option<Error>,
 }
 
 impl Build {
@@ -110,7 +111,7 @@ impl View {
             let step = Step::new(self.graph.flows[index].clone(), &backfill, |_| true, state, ownership.clone());
             let (host, surplus, mut pieces) = (host.clone(), surplus.clone(), backfill.take_output());
             run_on(&host.foreground.clone(), async move {
-                pieces.extend(persevere(|| step.run_whole(&host, &surplus)).await?.pieces);
+                pieces.extend(contain(persevere(|| step.run_whole(&host, &surplus))).await?.pieces);
                 Ok((step.flow.round, pieces))
             })
         });

@@ -47,7 +47,7 @@ async fn expect_failure(cluster: &mut Cluster, table: RelationId, view: Relation
     for _ in 0..100 {
         cluster.commit().await;
         if let ViewState::Failed(given) = state(cluster, view) {
-            assert!(given.contains(reason), "{given}");
+            assert!(given.message.contains(reason), "{given}");
             cluster.restart(2).await;
             write(cluster, table, 2000..2010);
             return drop(cluster.commit().await);
@@ -117,6 +117,16 @@ fn live_changes_with_too_much_output_fail_the_view() {
         let view = pause_at_the_join(&mut cluster, table).await;
         write(&mut cluster, table, 1000..1060);
         expect_failure(&mut cluster, table, view, "one partition's live changes").await;
+    });
+}
+
+#[test]
+fn a_panic_in_a_backfill_fails_its_view_alone() {
+    for_seeds(4, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 100, 1 << 30, 1 << 30).await;
+        let placement = [Placement::Owner, Placement::Other][seed as usize % 2];
+        let view = cluster.create_view(Plan::Project(scan(table), vec![Op::Panic(50).of(&[0])]), None, placement);
+        expect_failure(&mut cluster, table, view, "a planted bug").await;
     });
 }
 

@@ -29,20 +29,12 @@ impl Session {
         // This can't be interrupted: until it returns, there is no id to drop.
         let created = self.command(command, &Interrupt::default()).await?;
         let Some(&view) = created.first() else { return Ok(()) };
-        let wait = async {
-            if self.settings.background_ddl() {
-                return Ok(());
+        let result = match interrupt.guard(self.await_backfill(view, &name)).await {
+            // The client hears the reason here, so nothing needs to stay behind to show it.
+            Err(cause) if [SqlState::CANCELLED, SqlState::REFUSED].contains(&cause.state) => {
+                self.cancel_view(view, &name, cause).await
             }
-            self.notice(format!("{name} is defined; waiting for its backfill"));
-            tokio::select! {
-                result = self.until_ready(view, &name) => result,
-                never = self.report_progress(view) => match never {},
-            }
-        };
-        let result = tokio::select! {
-            biased;
-            cause = interrupt.raised() => self.cancel_view(view, &name, cause).await,
-            result = wait => result,
+            result => result,
         };
         if result.as_ref().is_err_and(|error| [SqlState::CANCELLED, SqlState::REFUSED].contains(&error.state)) {
             self.transaction().applied -= 1;
@@ -58,6 +50,18 @@ impl Session {
         }
     }
 
+    /// Waits until the view is ready, with notices of its progress, unless the session has `background_ddl`.
+    pub(super) async fn await_backfill(&self, view: RelationId, name: &str) -> Result<()> {
+        if self.settings.background_ddl() {
+            return Ok(());
+        }
+        self.notice(format!("{name} is defined; waiting for its backfill"));
+        tokio::select! {
+            result = self.until_ready(view, name) => result,
+            never = self.report_progress(view) => match never {},
+        }
+    }
+
     async fn until_ready(&self, view: RelationId, name: &str) -> Result<()> {
         loop {
             let (epoch, state) = self.committed_state(view).await?;
@@ -70,10 +74,8 @@ impl Session {
                     self.notice(format!("{name} is ready: {rows_scanned} rows scanned"));
                     return Ok(());
                 }
-                Some(ViewState::Failed(reason)) => {
-                    // The client hears the reason here, so nothing needs to stay behind to show it.
-                    let refusal = SqlState::REFUSED.error(format!("{name} is refused: {reason}"));
-                    return self.cancel_view(view, name, refusal).await;
+                Some(ViewState::Failed(error)) => {
+                    return Err(SqlState::REFUSED.error(format!("{name} is refused: {}", error.message)));
                 }
                 None => {
                     let message = format!("{name} was dropped before it was ready");

@@ -170,6 +170,12 @@ impl Session {
             {
                 self.transaction().held.add(Change::Command(command)).await?;
             }
+            Statement::Command(Command::Refresh(view)) => {
+                let name = format!("materialized view \"{}\"", snapshot.catalog().get(view).expect("bound here").name);
+                drop(snapshot);
+                self.command(Command::Refresh(view), interrupt).await?;
+                interrupt.guard(self.await_backfill(view, &name)).await?;
+            }
             Statement::Command(command) => {
                 drop(snapshot);
                 self.command(command, interrupt).await?;

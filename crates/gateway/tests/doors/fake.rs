@@ -153,6 +153,8 @@ impl Cluster for Fake {
             rows_total: 100,
             eta_seconds: None,
             throttled_by: None,
+            is_trailing: false,
+            staleness: None,
         });
         Ok(Status { views: views.collect(), ..Status::default() })
     }

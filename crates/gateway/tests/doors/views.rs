@@ -22,8 +22,10 @@ async fn create_reports_progress_and_outlasts_a_recovery() {
 
 #[tokio::test]
 async fn create_says_when_its_view_fails_or_is_dropped() {
-    let ends: [(fn(_) -> _, _); 2] =
-        [(Definition::Drop, "57014"), (|id| Definition::SetState(id, ViewState::Failed("no".into())), "53000")];
+    let ends: [(fn(_) -> _, _); 2] = [
+        (Definition::Drop, "57014"),
+        (|id| Definition::SetState(id, ViewState::Failed(seamline_core::SqlState::REFUSED.error("no"))), "53000"),
+    ];
     for (end, state) in ends {
         let (fake, client) = Fake::start(TABLE).await;
         let (error, ()) = tokio::join!(client.error(CREATE), async {

@@ -26,6 +26,9 @@ impl Shared {
         let committed = latest.catalog.iter().filter_map(|(id, _)| committed_view(&latest, id, &status.views));
         let uncommitted = status.views.iter().filter(|view| view.id >= latest.catalog.next_id());
         status.views = committed.chain(uncommitted.filter(|_| status.commits_are_held).cloned()).collect();
+        for view in status.views.iter_mut().filter(|view| matches!(view.state, ViewState::Ready { .. })) {
+            view.staleness = status.at.map(|now| now.duration_since(latest.commit.barrier_at).unwrap_or_default());
+        }
         Ok(status)
     }
 
@@ -54,7 +57,9 @@ fn committed_view(latest: &Pinned, id: RelationId, present: &[ViewStatus]) -> Op
         _ => latest.commit.scanned.get(&id).copied().unwrap_or_default(),
     };
     let (rows_scanned, rows_total) = (scanned.so_far, scanned.total.max(scanned.so_far));
-    let view = ViewStatus { id, name, state, rows_scanned, rows_total, eta_seconds: None, throttled_by: None };
+    let (eta_seconds, throttled_by, is_trailing, staleness) = Default::default();
+    let view =
+        ViewStatus { id, name, state, rows_scanned, rows_total, eta_seconds, throttled_by, is_trailing, staleness };
 
     let news = present.binary_search_by_key(&id, |news| news.id).ok().map(|at| &present[at]);
     let Some(news) = news.filter(|news| news.name == view.name) else { return Some(view) };

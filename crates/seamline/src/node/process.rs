@@ -1,8 +1,8 @@
 //! A node's threads, and what a panic on each of them means.
 //!
-//! A panic is a broken invariant, and ends the process: the cluster then recovers from its last commit. The exception
-//! is the pools that serve clients and sources, where it costs one of them its statement or session. Otherwise any input
-//! that found a bug could take down one worker after another.
+//! A panic is a broken invariant, and ends the process: the cluster then recovers from its last commit. The exceptions
+//! are the pools that serve clients and sources, where it costs one of them its statement or session, and a view's flows,
+//! where it fails that view. Otherwise any input that found a bug could take down one worker after another.
 
 use std::io::IsTerminal;
 use std::time::Duration;
@@ -112,6 +112,7 @@ pub fn prepare() {
         if ![Pool::Clients, Pool::Sources, Pool::Queries, Pool::LongReads]
             .map(|it| Some(it.name()))
             .contains(&std::thread::current().name())
+            && !seamline_dataflow::is_panic_contained()
         {
             // SAFETY: it only ends the process, and runs nothing that the broken invariant could reach.
             unsafe { libc::_exit(101) };

@@ -137,7 +137,7 @@ impl Audit {
 
 /// A view's own upkeep has to take three quarters of a thread for eight seconds.
 fn is_too_costly(view: &View, upkeep: Option<&Duration>) -> bool {
-    matches!(&view.state, ViewState::Failed(reason) if reason.contains("threads on one worker"))
+    matches!(&view.state, ViewState::Failed(error) if error.message.contains("threads on one worker"))
         && upkeep >= Some(&Duration::from_secs(6))
 }
 

@@ -81,6 +81,8 @@ impl SystemView {
                 ("eta_seconds", Double),
                 ("throttled_by", Text),
                 ("error", Text),
+                ("trailing", Boolean),
+                ("staleness_seconds", Double),
                 ("cpu_seconds", Double),
                 ("cpu_cores", Double),
                 ("stored_bytes", BigInt),
@@ -175,7 +177,9 @@ fn view(view: ViewStatus, costs: &Costs) -> Row {
         text(view.rows_total),
         view.eta_seconds.and_then(text),
         view.throttled_by,
-        if let ViewState::Failed(reason) = view.state { text(reason) } else { None },
+        if let ViewState::Failed(error) = view.state { text(error.message) } else { None },
+        text(view.is_trailing),
+        view.staleness.and_then(|age| text(age.as_secs_f64())),
     ];
     row.into_iter().chain(cost(costs, view.id)).collect()
 }

@@ -195,9 +195,10 @@ impl Binder<'_> {
         Ok(self.finish(table))
     }
 
-    /// A view is never stale, so all that is left to do is to commit what has arrived.
+    /// A failed view is built again. Any other keeps itself up to date, so all that is left is to commit what has arrived.
     pub(in crate::bind) fn refresh(&self, name: &ObjectName) -> Result<Command> {
-        self.materialized(name).map(|_| Command::Flush)
+        let has_failed = self.materialized(name)?.failure().is_some();
+        Ok(if has_failed { Command::Refresh(self.existing(name)?.0) } else { Command::Flush })
     }
 
     pub(in crate::bind) fn materialized(&self, name: &ObjectName) -> Result<&Relation> {

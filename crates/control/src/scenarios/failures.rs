@@ -1,0 +1,38 @@
+use super::views::backfilling;
+use super::*;
+
+/// The view `v` has just failed for what its workers report, and `w`, which reads it, has failed with it.
+fn failed(symptoms: fn(&Barrier, &mut EpochReport)) -> Story {
+    let mut story = backfilling(true);
+    story.create("w", Some(3)).symptoms(symptoms).wait(250).expect_views("v failed 10/16 -; w failed 0/0 -");
+    story
+}
+
+fn meet(report: &mut EpochReport, state: SqlState) {
+    report.builds.iter_mut().for_each(|build| build.hopeless = Some(state.error("trouble")));
+}
+
+#[test]
+fn a_view_that_met_a_missing_object_is_built_again_with_the_views_on_it() {
+    let mut story = failed(|_, report| meet(report, SqlState::MISSING));
+    story.symptoms(|_, _| {}).finish_stages("a", 2).finish_stages("b", 2);
+    story.wait(6000).expect_views("v ready 10/10 -; w ready 10/10 -");
+}
+
+#[test]
+fn lasting_damage_is_tried_ever_more_seldom() {
+    let mut story = failed(|_, report| meet(report, SqlState::CORRUPT));
+    let tries = story.skip().wait(100_000).trace.iter().filter(|line| line.contains("v:stage0")).count();
+    assert_eq!(tries, 4, "after 5, 15, 35 and 75 s");
+}
+
+#[test]
+fn a_view_that_is_at_fault_stays_failed_until_it_or_a_view_on_it_is_refreshed() {
+    for refreshed in [3, 4] {
+        let mut story = failed(|_, report| meet(report, SqlState::REFUSED));
+        story.symptoms(|_, _| {}).finish_stages("a", 2).finish_stages("b", 2);
+        story.wait(600_000).expect_views("v failed 10/16 -; w failed 0/0 -");
+        story.command(Command::Refresh(RelationId(refreshed))).wait(1000);
+        story.expect_views("v ready 10/10 -; w ready 10/10 -");
+    }
+}
