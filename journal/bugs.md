@@ -350,3 +350,12 @@
 - **Cause.** Any panic on an epoch's or a backfill's thread ended the process, and the same rows met the same bug after the recovery.
 - **Fix.** A flow's panic is caught, and fails its view (`dataflow/host/panics.rs`). Test: `a_panic_in_a_backfill_fails_its_view_alone`.
 - **Missed because** no expression in the tests could panic. The model now has one that does.
+
+## A copy of a cluster dropped the original's slot
+
+- **Found by** a restore drill. The copy ended the original's replication connection, found the slot ahead of its own offsets, stopped
+  its tables, and dropped the slot and the publication as unused. It also committed old offsets to the original's Kafka groups.
+- **Cause.** A slot's name in the catalog was taken as proof of owning it. No test had ever run two clusters with a common past.
+- **Fix.** Sources record the store's fingerprint (its location, and the creation time and ETag of a marker object), which no copy shares.
+  A token kept upstream can't do that: while the original is down, a fresh copy knows every token that the original knows.
+  Tests: `tests/test_copies.py`.

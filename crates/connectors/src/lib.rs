@@ -1,15 +1,17 @@
 //! Feeds tables from other systems: Kafka topics, and the log of a PostgreSQL database.
 //!
 //! [`define`] checks a `CREATE TABLE ... WITH (connector = ...)`, and [`run`] keeps each source going on the workers
-//! that it falls to. Both connectors keep the same three rules:
+//! that it falls to. Both connectors keep the same four rules:
 //!
 //! 1. Rows are admitted together with the offset that they reach, so every commit says just what it holds.
 //! 2. Whenever one starts, after whatever failure, it starts from the offsets in a commit.
 //! 3. Upstream hears of an offset only after that commit.
+//! 4. Only the cluster that owns a source touches its upstream. A copy of that cluster doesn't own it.
 
 mod job;
 mod kafka;
 mod options;
+mod ownership;
 mod postgres;
 mod rows;
 mod supervisor;

@@ -84,9 +84,9 @@ impl Options {
         self.given.keys().next().map_or(Ok(()), |name| Err(unknown(name)))
     }
 
-    pub fn into_source(self, connector: &str, settings: Secret, slot: Option<String>) -> Box<Source> {
+    pub fn into_source(self, connector: &str, settings: Secret, slot: Option<String>, owner: String) -> Box<Source> {
         let state = if slot.is_some() { SourceState::Copying } else { SourceState::Ready };
-        Box::new(Source { connector: connector.into(), options: self.shown, settings, slot, state })
+        Box::new(Source { connector: connector.into(), options: self.shown, settings, slot, owner, state })
     }
 }
 

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use seamline_core::inlet::Inlet;
-use seamline_core::{Catalog, RelationId};
+use seamline_core::source::Source;
+use seamline_core::{Epoch, RelationId, Result};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::job::Job;
+use crate::ownership::disown_others;
 use crate::vault::Vault;
 use crate::{kafka, postgres};
 
@@ -40,11 +42,10 @@ pub async fn run(inlets: impl Stream<Item = Arc<dyn Inlet>>, vault: Vault, scrat
 async fn supervise(inlet: &Arc<dyn Inlet>, vault: &Vault, scratch: &Path) {
     let mut jobs = BTreeMap::new();
     loop {
-        let Ok((epoch, catalog)) = inlet.snapshot().await.map(|it| (it.epoch(), it.catalog().clone())) else {
+        let Ok((epoch, wanted)) = assigned_work(&**inlet, vault).await else {
             sleep(LOOK_AGAIN_AFTER).await;
             continue;
         };
-        let wanted = work_in(&catalog, |number| inlet.is_mine(number));
         jobs.retain(|work, _| wanted.contains(work));
         for work in wanted {
             jobs.entry(work.clone()).or_insert_with(|| {
@@ -59,10 +60,21 @@ async fn supervise(inlet: &Arc<dyn Inlet>, vault: &Vault, scratch: &Path) {
     }
 }
 
-fn work_in(catalog: &Catalog, is_mine: impl Fn(u64) -> bool) -> Vec<Work> {
+/// This worker's work as of the latest commit, whose epoch is returned too. The first worker also disowns others' sources.
+async fn assigned_work(inlet: &dyn Inlet, vault: &Vault) -> Result<(Epoch, Vec<Work>)> {
+    let (epoch, catalog) = inlet.snapshot().await.map(|it| (it.epoch(), it.catalog().clone()))?;
+    if catalog.slots().is_empty() && catalog.iter().all(|(_, table)| table.source.is_none()) {
+        return Ok((epoch, Vec::new()));
+    }
+    let owner = vault.owner().await?;
+    if inlet.is_mine(0) {
+        disown_others(inlet, &catalog, &owner).await?;
+    }
     let topics = catalog.iter().filter(|(_, table)| {
-        table.is_ready() && table.source.as_ref().is_some_and(|source| source.connector == kafka::CONNECTOR)
+        let is_own_topic = |source: &Source| source.connector == kafka::CONNECTOR && source.owner == owner;
+        table.is_ready() && table.source.as_deref().is_some_and(is_own_topic)
     });
-    let slots = catalog.slots().keys().filter(|name| is_mine(name.bytes().map(u64::from).sum()));
-    topics.map(|(id, _)| Work::Topic(id)).chain(slots.cloned().map(Work::Slot)).collect()
+    let slots = catalog.slots().iter();
+    let slots = slots.filter(|(name, slot)| slot.owner == owner && inlet.is_mine(name.bytes().map(u64::from).sum()));
+    Ok((epoch, topics.map(|(id, _)| Work::Topic(id)).chain(slots.map(|(name, _)| Work::Slot(name.clone()))).collect()))
 }

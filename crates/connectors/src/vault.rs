@@ -1,6 +1,7 @@
 //! Settings, as the catalog keeps them: JSON, encrypted if they hold a password and the cluster has a secret.
 //!
-//! Whoever can read the store has the catalog, but the secret is only on the nodes.
+//! Whoever can read the store has the catalog, but the secret is only on the nodes. So is the store's fingerprint, by which
+//! a cluster knows whether the sources in its catalog are its own.
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use seamline_core::source::Secret;
 use seamline_core::{Result, SqlState};
+use seamline_store::Bucket;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,19 +22,35 @@ const OTHER_SECRET: SqlState = SqlState::new("F0000");
 
 /// Puts settings in the catalog's form, and takes them out. The default one has no key, and leaves them readable.
 #[derive(Clone, Default)]
-pub struct Vault(Option<Arc<LessSafeKey>>);
+pub struct Vault {
+    key: Option<Arc<LessSafeKey>>,
+    store: Option<Bucket>,
+}
 
 impl Vault {
     /// With a key that follows from the cluster's secret, unless that is empty.
     pub fn new(secret: &[u8]) -> Self {
         let extracted = Salt::new(HKDF_SHA256, b"seamline").extract(secret);
         let key = extracted.expand(&[b"the settings of sources"], &AES_256_GCM).expect("a key is short enough");
-        Self((!secret.is_empty()).then(|| Arc::new(LessSafeKey::new(key.into()))))
+        Self { key: (!secret.is_empty()).then(|| Arc::new(LessSafeKey::new(key.into()))), store: None }
+    }
+
+    /// For the cluster whose committed data is in `store`.
+    pub fn for_store(self, store: Bucket) -> Self {
+        Self { store: Some(store), ..self }
+    }
+
+    /// What this cluster's sources have as their owner.
+    pub(crate) async fn owner(&self) -> Result<String> {
+        match &self.store {
+            Some(store) => store.fingerprint().await,
+            None => Ok(String::new()),
+        }
     }
 
     pub(crate) fn seal(&self, settings: &impl Serialize) -> Secret {
         let text = serde_json::to_string(settings).expect("plain data");
-        let Some(key) = &self.0 else { return Secret(text) };
+        let Some(key) = &self.key else { return Secret(text) };
         let (nonce, mut bytes) = (rand::random::<[u8; NONCE_LEN]>(), text.into_bytes());
         key.seal_in_place_append_tag(Nonce::from(&nonce), Aad::empty(), &mut bytes).expect("it is short enough");
         Secret(format!("{ENCRYPTED}{}", BASE64_STANDARD.encode([&nonce[..], &bytes].concat())))
@@ -54,7 +72,7 @@ impl Vault {
     fn decrypt(&self, encrypted: &str) -> Option<Vec<u8>> {
         let mut bytes = BASE64_STANDARD.decode(encrypted).ok()?;
         let (nonce, ciphertext) = bytes.split_first_chunk_mut::<NONCE_LEN>()?;
-        Some(self.0.as_ref()?.open_in_place(Nonce::from(&*nonce), Aad::empty(), ciphertext).ok()?.to_vec())
+        Some(self.key.as_ref()?.open_in_place(Nonce::from(&*nonce), Aad::empty(), ciphertext).ok()?.to_vec())
     }
 }
 

@@ -49,6 +49,9 @@ pub trait Inlet: Send + Sync {
     /// Moves a source on, and returns once that is committed.
     async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()>;
 
+    /// See [`Command::DetachSource`](crate::cluster::Command::DetachSource). Returns once that is committed.
+    async fn detach(&self, table: RelationId, store: String) -> Result<()>;
+
     /// Takes a slot that is gone from its database out of the catalog.
     async fn forget_slot(&self, name: &str) -> Result<()>;
 

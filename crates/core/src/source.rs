@@ -17,6 +17,8 @@ pub struct Source {
     pub settings: Secret,
     /// The name of its [`Slot`], if it follows a database's log.
     pub slot: Option<String>,
+    /// The fingerprint of the store whose cluster may follow it. A copy of that store has another.
+    pub owner: String,
     /// How far it has come.
     pub state: SourceState,
 }
@@ -29,7 +31,7 @@ impl fmt::Display for Source {
     }
 }
 
-/// How far a source has come. It only moves down this list.
+/// How far a source has come. It only moves down this list, unless it is adopted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceState {
     /// Its rows are not yet those of any one moment upstream, so they can't be read.
@@ -38,11 +40,30 @@ pub enum SourceState {
     Ready,
     /// Readable, and its offsets are places in the topic that has this id.
     Bound(String),
+    /// It belongs to another cluster, so this one leaves upstream alone. Neither it nor its views can be read.
+    Detached {
+        /// The fingerprint of this cluster's store, which becomes the owner if the source is adopted.
+        store: String,
+        /// The state to resume then.
+        was: Box<SourceState>,
+    },
     /// It can't follow upstream any more, for this reason. Neither it nor its views can be read.
     Stopped(String),
 }
 
 impl SourceState {
+    /// Why it doesn't follow upstream and won't resume by itself, if that is so.
+    pub fn failure(&self) -> Option<&str> {
+        match self {
+            Self::Stopped(reason) => Some(reason),
+            Self::Detached { .. } => Some(
+                "this cluster's store is a copy, or has been moved, and the source belongs to the original. If the \
+                 original is gone for good, run ALTER SYSTEM ADOPT SOURCES; otherwise drop the table and create it anew",
+            ),
+            Self::Copying | Self::Ready | Self::Bound(_) => None,
+        }
+    }
+
     /// Whether its table can be read.
     pub fn is_ready(&self) -> bool {
         matches!(self, Self::Ready | Self::Bound(_))
@@ -55,6 +76,8 @@ impl SourceState {
 pub struct Slot {
     /// Which database it is in.
     pub database: String,
+    /// See [`Source::owner`]. No other cluster may use, change or drop it.
+    pub owner: String,
     /// How to reach that, as the newest of its tables does.
     pub settings: Secret,
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
 use serde::Serialize;
@@ -27,6 +27,8 @@ pub(crate) const FORMAT: &[u8; 8] = b"SEAM0006";
 const FOLDER: &str = "objects";
 /// A path outside that folder, at which there is nothing of use.
 const PROBE: &str = "probe";
+/// A path outside that folder, of an object that is written once. See [`Bucket::fingerprint`].
+const MARKER: &str = "marker";
 const PROBES: u32 = 10;
 /// Once writes have gone unanswered for this long, probes write too.
 const WRITES_IN_DOUBT_AFTER: Duration = Duration::from_secs(1);
@@ -53,6 +55,8 @@ pub struct Bucket {
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
     /// When the first write began, of those since the last that succeeded.
     writing_since: Arc<Mutex<Option<Instant>>>,
+    /// Its URL or canonical path, if it was opened by one.
+    location: Arc<str>,
     /// If that is what it is.
     folder: Option<Arc<str>>,
     /// What a small request has taken of late.
@@ -70,6 +74,7 @@ impl Bucket {
             objects,
             last_failure: Arc::default(),
             writing_since: Arc::default(),
+            location: Arc::default(),
             folder: None,
             usual: Arc::default(),
             under_way: Arc::default(),
@@ -83,12 +88,14 @@ impl Bucket {
             let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
             let s3 = object_store::aws::AmazonS3Builder::from_env().with_bucket_name(bucket);
             let s3 = s3.with_allow_http(true).build().map_err(unavailable)?;
-            return Ok(Self::new(Arc::new(object_store::prefix::PrefixStore::new(s3, prefix))));
+            let objects = Arc::new(object_store::prefix::PrefixStore::new(s3, prefix));
+            return Ok(Self { location: url.trim_end_matches('/').into(), ..Self::new(objects) });
         }
         let folder = url.strip_prefix("file://").unwrap_or(url);
         std::fs::create_dir_all(folder).map_err(unavailable)?;
         let objects = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
-        Ok(Self { folder: Some(folder.into()), ..Self::new(Arc::new(objects.with_fsync(true))) })
+        let location = std::fs::canonicalize(folder).map_err(unavailable)?.to_string_lossy().into();
+        Ok(Self { location, folder: Some(folder.into()), ..Self::new(Arc::new(objects.with_fsync(true))) })
     }
 
     /// For drills: each read and write takes 100 ms longer, and one in a hundred 2 s, as with a distant store.
@@ -167,6 +174,24 @@ impl Bucket {
         };
         self.noted(error);
         false
+    }
+
+    /// Tells this store from any copy of it: where it is, and when and as which file its marker was made. The contents
+    /// can't tell, as a copy has the same.
+    pub async fn fingerprint(&self) -> Result<String> {
+        let path = MARKER.into();
+        let marker = match self.objects.head(&path).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                let created = self.objects.put_opts(&path, FORMAT.as_slice().into(), PutMode::Create.into());
+                match created.await {
+                    Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => self.objects.head(&path).await,
+                    Err(error) => Err(error),
+                }
+            }
+            found => found,
+        };
+        let marker = marker.map_err(unavailable)?;
+        Ok(format!("{} {} {}", self.location, marker.last_modified.timestamp(), marker.e_tag.unwrap_or_default()))
     }
 
     /// The names of all objects.

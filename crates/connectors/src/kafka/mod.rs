@@ -48,7 +48,7 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     }
     // A table without passwords needn't depend on the cluster's secret.
     let sealed = if options.has_secrets() { vault.seal(&settings) } else { Vault::default().seal(&settings) };
-    table.source = Some(options.into_source(CONNECTOR, sealed, None));
+    table.source = Some(options.into_source(CONNECTOR, sealed, None, vault.owner().await?));
     let (probed, probe) = oneshot::channel();
     // It answers before it drops the consumer, which can take a while.
     spawn_blocking(move || match Consumer::new(settings) {

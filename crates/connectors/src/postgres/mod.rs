@@ -66,10 +66,11 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     });
     // Only the slot has the password, so that a newer table can give it anew for all.
     let (link, slot) = (Vault::default().seal(&link), format!("seamline_{:016x}", rand::random::<u64>()));
-    table.source = Some(options.into_source(CONNECTOR, link, Some(slot)));
+    let owner = vault.owner().await?;
+    table.source = Some(options.into_source(CONNECTOR, link, Some(slot), owner.clone()));
     Ok(Defined {
         relation: table,
-        slot: Some(Slot { database: database.identity(), settings: vault.seal(&database) }),
+        slot: Some(Slot { database: database.identity(), owner, settings: vault.seal(&database) }),
         notice,
     })
 }

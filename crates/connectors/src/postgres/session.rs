@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use seamline_core::cluster::Snapshot;
-use seamline_core::{Catalog, Epoch, RelationId, Result};
+use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
 use seamline_sql::Target;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -19,7 +19,7 @@ use super::log::{Log, Misfit};
 use super::mirror::PRODUCER;
 use super::settings::Database;
 use super::shape::Link;
-use super::slot::Keeper;
+use super::slot::{Keeper, position_in_use};
 use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
 
@@ -61,9 +61,12 @@ pub async fn run(job: Job, slot: String, scratch: PathBuf) {
 /// Says in `concerned` which tables it is for.
 async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet<RelationId>) -> Result<()> {
     let catalog = job.settled().await?.catalog().clone();
-    let Some(settings) = catalog.slots().get(slot).map(|slot| &slot.settings) else { return pending().await };
+    let owner = job.vault.owner().await?;
+    let own = catalog.slots().get(slot).filter(|slot| slot.owner == owner);
+    let Some(settings) = own.map(|slot| &slot.settings) else { return pending().await };
     *concerned = followers(&catalog, slot);
     let database = job.vault.open(settings)?;
+    check_not_in_others_use(job, slot, &database).await?;
     let mut keeper = within(CHECK_PATIENCE, Keeper::take_over(&database, slot)).await?;
 
     let session = Session::new(job, slot, database, &*job.inlet.snapshot().await?).await?;
@@ -77,6 +80,16 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
         job.stop(table, reason).await?;
     }
     Ok(())
+}
+
+/// Fails if the slot's reader has confirmed more than this cluster has committed, which none of its workers does. That
+/// catches the copies that a fingerprint doesn't: a clone of a whole machine, or one that was adopted by mistake.
+async fn check_not_in_others_use(job: &Job, slot: &str, database: &Database) -> Result<()> {
+    let Some(confirmed) = within(CHECK_PATIENCE, position_in_use(database, slot)).await? else { return Ok(()) };
+    let session = Session::new(job, slot, database.clone(), &*job.inlet.snapshot().await?).await?;
+    let Some((table, _)) = session.copied().find(|&(_, offset)| confirmed > offset) else { return Ok(()) };
+    job.inlet.detach(table.target.table, job.vault.owner().await?).await?;
+    Err(SqlState::NOT_READY.error(format!("the slot {slot} is in use by another cluster")))
 }
 
 fn followers(catalog: &Catalog, slot: &str) -> BTreeSet<RelationId> {

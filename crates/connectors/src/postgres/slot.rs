@@ -93,6 +93,17 @@ impl Keeper {
     }
 }
 
+/// The position that has been confirmed to a slot, if someone is reading it now. This disturbs nobody.
+pub async fn position_in_use(database: &Database, slot: &str) -> Result<Option<Lsn>> {
+    let sql = format!(
+        "SELECT confirmed_flush_lsn FROM pg_replication_slots
+            WHERE slot_name = {} AND active AND confirmed_flush_lsn IS NOT NULL",
+        escape_literal(slot)
+    );
+    let positions = Connection::open(database, Purpose::Sql).await?.column(&sql).await?;
+    positions.first().map(|text| wire::lsn(text)).transpose()
+}
+
 /// Adds a table to a slot's publication. That loses nobody anything, and so needs no lock.
 pub async fn publish(connection: &mut Connection, slot: &str, table: &Shape) -> Result<()> {
     if !connection.column(&published(&escape_literal(slot))).await?.contains(&table.oid.to_string()) {

@@ -28,9 +28,20 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
                 SourceState::Copying => true,
                 SourceState::Ready => matches!(state, SourceState::Bound(_) | SourceState::Stopped(_)),
                 SourceState::Bound(_) => matches!(state, SourceState::Stopped(_)),
-                SourceState::Stopped(_) => false,
+                SourceState::Detached { .. } | SourceState::Stopped(_) => false,
             });
             Ok((Vec::from_iter(moves_on.then_some(Definition::SetSourceState(id, state))), Outcome::default()))
+        }
+        Command::DetachSource(id, store) => {
+            let source = catalog.get(id).and_then(|table| table.source.as_ref());
+            let can_resume = source.is_some_and(|source| !matches!(source.state, SourceState::Stopped(_)));
+            Ok((Vec::from_iter(can_resume.then_some(Definition::DetachSource(id, store))), Outcome::default()))
+        }
+        Command::AdoptSources => {
+            let detached = catalog.iter().filter(|(_, table)| {
+                table.source.as_ref().is_some_and(|source| matches!(source.state, SourceState::Detached { .. }))
+            });
+            Ok((detached.map(|(id, _)| Definition::AdoptSource(id)).collect(), Outcome::default()))
         }
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Replace(view) => replace(catalog, view),
@@ -194,7 +205,7 @@ fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_
     let mut set_slot = None;
     if let Some((name, slot)) = table.source.as_mut().and_then(|source| source.slot.as_mut()).zip(slot) {
         let is_shared = |(name, other): &(&String, &Slot)| {
-            other.database == slot.database && catalog.followers(name).next().is_some()
+            (&other.database, &other.owner) == (&slot.database, &slot.owner) && catalog.followers(name).next().is_some()
         };
         if let Some((shared, _)) = catalog.slots().iter().find(is_shared) {
             name.clone_from(shared);

@@ -42,6 +42,10 @@ pub enum Definition {
     RenameColumn(RelationId, usize, String),
     /// Moves a source on.
     SetSourceState(RelationId, SourceState),
+    /// Leaves a source and its slot without an owner. The text is the fingerprint of the store that may adopt them.
+    DetachSource(RelationId, String),
+    /// Makes a detached source and its slot this cluster's own, and resumes it.
+    AdoptSource(RelationId),
     /// Adds, replaces or removes the slot with this name.
     SetSlot(String, Option<Slot>),
     /// Adds, replaces or removes the user with this name.
@@ -121,7 +125,7 @@ impl Catalog {
         &self.slots
     }
 
-    /// The tables that follow a slot, and have not stopped. Once there are none, there will never be any again.
+    /// The tables that follow a slot, and have not stopped. Once there are none, only adoption brings any back.
     pub fn followers(&self, slot: &str) -> impl Iterator<Item = (RelationId, &Arc<Relation>)> {
         let follows = move |source: &Source| source.slot.as_deref() == Some(slot);
         self.iter().filter(move |(_, table)| table.source.as_deref().is_some_and(follows) && table.failure().is_none())
@@ -184,6 +188,19 @@ impl Catalog {
             Definition::SetSourceState(id, state) => {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").state = state.clone();
             }
+            Definition::DetachSource(id, store) => {
+                let source = self.set_owner(*id, "");
+                let was = match source.state.clone() {
+                    SourceState::Detached { was, .. } => was,
+                    state => Box::new(state),
+                };
+                source.state = SourceState::Detached { store: store.clone(), was };
+            }
+            Definition::AdoptSource(id) => {
+                let state = self.relations[id].source.as_ref().map(|source| source.state.clone());
+                let Some(SourceState::Detached { store, was }) = state else { panic!("{id:?} isn't detached") };
+                self.set_owner(*id, &store).state = *was;
+            }
             Definition::SetSlot(name, Some(slot)) => {
                 drop(Arc::make_mut(&mut self.slots).insert(name.clone(), slot.clone()))
             }
@@ -193,6 +210,16 @@ impl Catalog {
             }
             Definition::SetUser(name, None) => drop(Arc::make_mut(&mut self.users).remove(name)),
         }
+    }
+
+    /// Gives a table's source and its slot an owner, and returns the source.
+    fn set_owner(&mut self, table: RelationId, owner: &str) -> &mut Source {
+        if let Some(name) = self.relations[&table].source.as_ref().and_then(|source| source.slot.clone()) {
+            Arc::make_mut(&mut self.slots).entry(name).and_modify(|slot| slot.owner = owner.to_owned());
+        }
+        let source = self.relation_mut(table).source.as_mut().expect("a table with a source");
+        source.owner = owner.to_owned();
+        source
     }
 
     /// What has changed since `earlier`.

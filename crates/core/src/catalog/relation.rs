@@ -10,7 +10,7 @@ use super::view::{Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Index;
 use crate::plan::Plan;
-use crate::source::{Source, SourceState};
+use crate::source::Source;
 
 /// A column of a table or a view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,8 +168,7 @@ impl Relation {
     pub fn failure(&self) -> Option<&str> {
         match (&self.kind, self.source.as_deref()) {
             (Kind::View(View { state: ViewState::Failed(error), .. }), _) => Some(&error.message),
-            (_, Some(Source { state: SourceState::Stopped(reason), .. })) => Some(reason),
-            _ => None,
+            (_, source) => source?.state.failure(),
         }
     }
 

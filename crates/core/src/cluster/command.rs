@@ -29,6 +29,10 @@ pub enum Command {
     },
     /// Moves a source on. One that is gone, or further on, is skipped.
     SetSourceState(RelationId, SourceState),
+    /// Stops a source that is another cluster's. The text is this cluster's store's fingerprint. A stopped one is skipped.
+    DetachSource(RelationId, String),
+    /// Resumes all detached sources as this cluster's own. For a cluster that has been moved.
+    AdoptSources,
     /// Removes a slot that no table follows.
     ForgetSlot(String),
     /// Adds a view, in place of any of the same name and kind, which nothing may depend on. A materialized one has a
@@ -91,7 +95,11 @@ impl Command {
                 Role::Writer
             }
             Self::Refresh(_) => Role::Writer,
-            Self::Create { .. } | Self::HoldCommits(_) | Self::User(..) => Role::Admin,
+            Self::Create { .. }
+            | Self::HoldCommits(_)
+            | Self::DetachSource(..)
+            | Self::AdoptSources
+            | Self::User(..) => Role::Admin,
             Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) | Self::HoldForSource(..) => {
                 Role::Admin
             }

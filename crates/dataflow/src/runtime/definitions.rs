@@ -24,7 +24,11 @@ impl Dataflow {
                 self.follow_catalog(index);
                 self.resupply(view, want, Some(rows_of(index)));
             }
-            Definition::SetSourceState(..) | Definition::SetSlot(..) | Definition::SetUser(..) => {}
+            Definition::SetSourceState(..)
+            | Definition::DetachSource(..)
+            | Definition::AdoptSource(_)
+            | Definition::SetSlot(..)
+            | Definition::SetUser(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),
         }
     }

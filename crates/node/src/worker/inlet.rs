@@ -109,6 +109,10 @@ impl Inlet for Seated {
         self.command(Command::SetSourceState(table, state)).await
     }
 
+    async fn detach(&self, table: RelationId, store: String) -> Result<()> {
+        self.command(Command::DetachSource(table, store)).await
+    }
+
     async fn forget_slot(&self, name: &str) -> Result<()> {
         self.command(Command::ForgetSlot(name.to_owned())).await
     }

@@ -50,6 +50,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     seamline_sql::limit_writes(tuning.edit_bytes);
     // Without partitions there is nothing to give way to, and the owners wait for its scans.
     let scans = if backfill_only { Pool::Foreground } else { Pool::Background };
+    let vault = Vault::new(&environment.secret).for_store(bucket.clone());
     let host = Host {
         store: Store::new(bucket, Some((cache, resources.cache)))
             .context("can't open the cache")?
@@ -75,7 +76,6 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     clients.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let start = if backfill_only { Worker::start_backfill_only } else { Worker::start };
-        let vault = Vault::new(&environment.secret);
         let worker = start(identity.name, addresses, host, environment);
         sources.spawn(seamline_connectors::run(worker.inlets(), vault.clone(), identity.dir));
         let gateway =

@@ -256,7 +256,7 @@ fn sources(catalog: &Catalog, status: &Status) -> Vec<Row> {
     let row = |(id, table): (RelationId, &Arc<Relation>)| {
         let source = table.source.as_ref()?;
         let (state, error) = match (&source.state, status.sources_down.get(&id)) {
-            (SourceState::Stopped(reason), _) => ("stopped", text(reason)),
+            (SourceState::Stopped(_) | SourceState::Detached { .. }, _) => ("stopped", table.failure().and_then(text)),
             (_, Some(reason)) => ("down", text(reason)),
             (SourceState::Copying, None) => ("copying", None),
             (SourceState::Ready | SourceState::Bound(_), None) => ("running", None),

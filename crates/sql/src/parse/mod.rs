@@ -209,6 +209,7 @@ impl<'a> Reader<'a> {
             _ if self.eat("create user") => ("CREATE ROLE", self.create_user()?),
             _ if self.eat("alter user") => ("ALTER ROLE", self.alter_user()?),
             _ if self.eat("drop user") => ("DROP ROLE", self.drop_user()?),
+            _ if self.eat("alter system adopt sources") => ("ALTER SYSTEM", Syntax::Command(Command::AdoptSources)),
             _ if self.eat("alter system set hold_commits") => {
                 let on = parse_boolean(self.assigned()?.as_deref().unwrap_or("off"));
                 let on = on.map_err(|_| {

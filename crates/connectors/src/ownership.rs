@@ -1,0 +1,32 @@
+//! Keeps a copy of a cluster away from the original's slots, publications and consumer groups.
+//!
+//! A copy has the original's catalog, and can't ask upstream whose the slot is: the original may be down. So each source
+//! and slot records the fingerprint of the store that it was created in, which no copy shares. No job is started for
+//! any other, and its table is detached until an admin adopts it.
+
+use seamline_core::inlet::Inlet;
+use seamline_core::source::SourceState;
+use seamline_core::{Catalog, Result};
+
+/// Detaches the tables that aren't this `owner`'s, and forgets others' slots once no table could be adopted with them.
+pub async fn disown_others(inlet: &dyn Inlet, catalog: &Catalog, owner: &str) -> Result<()> {
+    let sources = catalog.iter().filter_map(|(id, table)| Some((id, table.source.as_deref()?)));
+    let sources = Vec::from_iter(sources.filter(|(_, source)| !matches!(source.state, SourceState::Stopped(_))));
+    for &(id, source) in &sources {
+        let is_settled = match &source.state {
+            SourceState::Detached { store, .. } => store == owner,
+            _ => source.owner == owner && source.slot.iter().all(|name| catalog.slots()[name].owner == owner),
+        };
+        if !is_settled {
+            tracing::warn!(table = id.0, "a source belongs to another cluster, and is detached");
+            inlet.detach(id, owner.to_owned()).await?;
+        }
+    }
+    for (name, slot) in catalog.slots() {
+        if slot.owner != owner && !sources.iter().any(|(_, source)| source.slot.as_ref() == Some(name)) {
+            tracing::warn!(slot = name, "a slot belongs to another cluster, and is left in its database");
+            inlet.forget_slot(name).await?;
+        }
+    }
+    Ok(())
+}

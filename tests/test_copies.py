@@ -1,0 +1,97 @@
+"""A copy of a cluster's folder leaves the original's upstreams alone, and a cluster that was moved can carry on."""
+
+import shutil
+
+import pytest
+
+from harness import Upstream, refused, until
+from harness.kafka import Mock
+from test_cdc import agree, await_error, leftovers, mirror
+
+SLOTS = "SELECT slot_name, active_pid, confirmed_flush_lsn FROM pg_replication_slots"
+
+
+@pytest.fixture
+def upstream():
+    with Upstream() as database:
+        yield database
+
+
+@pytest.fixture
+def copy_of(launch):
+    """Returns a cluster that is down, and whose store is a copy of the given one's. That is down too, afterwards."""
+
+    def make(original):
+        copy = launch()
+        copy.kill()
+        original.kill()
+        shutil.rmtree(copy.folder / "store")
+        copy.wipe_node_folders()
+        shutil.copytree(original.folder / "store", copy.folder / "store")
+        return copy
+
+    return make
+
+
+def test_a_copy_leaves_the_slot_of_a_running_original_alone_even_if_it_is_adopted(cluster, copy_of, upstream):
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    copy = copy_of(cluster)
+    cluster.start()
+    [[written]] = upstream.sql("INSERT INTO t VALUES (1)", "SELECT pg_current_wal_lsn()")
+    until(lambda: upstream.sql(f"{SLOTS} WHERE confirmed_flush_lsn >= '{written}'"), "the slot has moved")
+    [(slot, reader, _)] = upstream.sql(SLOTS)
+
+    copy.start()
+    assert "ADOPT SOURCES" in await_error(copy, "t", "stopped")
+    with refused("55000", "is a copy"):
+        copy.sql("SELECT * FROM t")
+    copy.sql("ALTER SYSTEM ADOPT SOURCES")
+    assert "ADOPT SOURCES" in await_error(copy, "t", "stopped")
+
+    copy.sql("DROP TABLE t", f"CREATE TABLE t (n int PRIMARY KEY) {upstream.source('t')}")
+    upstream.sql("INSERT INTO t VALUES (2)")
+    agree(copy, upstream, "SELECT * FROM t")
+    copy.sql("DROP TABLE t")
+    until(lambda: leftovers(upstream) == [(slot,), (slot,)], "only the copy's own slot and publication are gone")
+    assert upstream.sql(SLOTS)[0][1] == reader
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_a_copy_leaves_the_slot_of_an_original_that_is_down_alone(cluster, copy_of, upstream):
+    mirror(cluster, upstream, "t", "n int PRIMARY KEY")
+    copy = copy_of(cluster)
+    before = until(lambda: upstream.sql(f"{SLOTS} WHERE NOT active"), "the slot is free")
+    upstream.sql("INSERT INTO t VALUES (1)")
+    copy.start()
+    await_error(copy, "t", "stopped")
+    copy.sql("DROP TABLE t")
+    until(lambda: copy.logged("is left in its database"), "the copy has forgotten the slot")
+    assert upstream.sql(SLOTS) == before
+    cluster.start()
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_a_cluster_that_was_moved_adopts_its_sources_and_until_then_tells_no_consumer_group(cluster, copy_of, upstream):
+    with Mock() as broker:
+        broker.create("events", 4)
+        broker.send("events", [{"n": 1}], 0)
+        cluster.sql(f"CREATE TABLE events (n int) {broker.source('events', format='json', group_id='g')}")
+        mirror(cluster, upstream, "t", "n int PRIMARY KEY", "INSERT INTO t VALUES (1)")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t JOIN events USING (n)")
+        until(lambda: broker.committed("g", "events", 0) == 1, "the group has heard")
+        moved = copy_of(cluster)
+        broker.send("events", [{"n": 2}], 0)
+        upstream.sql("INSERT INTO t VALUES (2)")
+
+        moved.start()
+        await_error(moved, "t", "stopped")
+        await_error(moved, "events", "stopped")
+        assert broker.committed("g", "events", 0) == 1
+        moved.sql("ALTER SYSTEM ADOPT SOURCES")
+        until(lambda: moved.value("SELECT * FROM v") == 2, "both tables have carried on")
+        until(lambda: broker.committed("g", "events", 0) == 2, "the group has heard")
+        moved.kill()
+        moved.start()
+        upstream.sql("INSERT INTO t VALUES (3)")
+        until(lambda: moved.value("SELECT count(*) FROM t") == 3, "the adoption has outlasted a restart")
+        cluster.nodes = []
