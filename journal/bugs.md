@@ -359,3 +359,12 @@
 - **Fix.** Sources record the store's fingerprint (its location, and the creation time and ETag of a marker object), which no copy shares.
   A token kept upstream can't do that: while the original is down, a fresh copy knows every token that the original knows.
   Tests: `tests/test_copies.py`.
+
+## A wide value, repeated, overflowed a batch
+
+- **Found by** joining 200,000 rows to one with 30 KB of text: every worker panicked in Arrow's `take`, in each new generation.
+- **Cause.** Batches were bounded by rows, or by a trace's average row. Joins, `row_number()` over copies of a row, reads of
+  such copies, window functions and expressions such as `repeat` all make rows far wider than that.
+- **Fix.** Whatever repeats or gathers rows measures them first (`core/batches.rs`). What can't be cut, such as a window's
+  partition, is refused above 1 GiB. Tests: `tests/test_wide_rows.py`.
+- **Why the checks missed it.** The model has only integers, the fuzzer's strings were short, and the memory tests' rows all had one width.

@@ -2,15 +2,14 @@
 
 import contextlib
 import os
-import re
 import subprocess
-import threading
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
 from harness import PATIENCE_S, Stream, in_background, patiently, refused, until
+from harness.memory import peak_of, within_memory
 from harness.postgres import program
 
 MEMORY_MIB = 256
@@ -21,27 +20,8 @@ ROW = "id bigint PRIMARY KEY, key int, n bigint, text text"
 def cluster(launch):
     """One worker, which must stay within a quarter more than its memory, mapped files aside."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB", cache="64MiB")
-    status = Path(f"/proc/{cluster.workers[0].pid}/status")
-    with peak_of(lambda: int(re.search(r"RssAnon:\s*(\d+)", status.read_text())[1]) >> 10) as peak:
+    with within_memory(cluster.workers[0], MEMORY_MIB):
         yield cluster
-    print(f"at most {peak[0]} MiB")
-    assert peak[0] <= MEMORY_MIB * 1.25
-
-
-@contextlib.contextmanager
-def peak_of(measure):
-    peak, stop = [0], threading.Event()
-
-    def watch():
-        while not stop.wait(0.005):
-            peak[0] = max(peak[0], measure())
-
-    watching = in_background(watch)
-    try:
-        yield peak
-    finally:
-        stop.set()
-    watching.result()
 
 
 def rows_between(first, last):

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::{FilterBuilder, concat, take};
-use arrow::datatypes::DataType;
 use arrow::datatypes::Int64Type;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -21,16 +20,6 @@ pub struct Changes {
     pub columns: Vec<ArrayRef>,
     /// How many times each row is added, or if negative, taken away.
     pub weights: ScalarBuffer<i64>,
-}
-
-/// About how many bytes a value takes.
-fn width(column: &dyn Array, row: usize) -> usize {
-    match column.data_type() {
-        DataType::Utf8 => column.as_string::<i32>().value_length(row) as usize,
-        DataType::Binary => column.as_binary::<i32>().value_length(row) as usize,
-        DataType::LargeBinary => column.as_binary::<i64>().value_length(row) as usize,
-        fixed => fixed.primitive_width().unwrap_or(1),
-    }
 }
 
 impl Changes {
@@ -93,9 +82,8 @@ impl Changes {
             let (list, ends) = (list.as_list::<i32>(), list.as_list::<i32>().value_offsets());
             if list.is_valid(row) { ends[row] as u32..ends[row + 1] as u32 } else { 0..0 }
         };
-        let mut places = (0..self.len()).flat_map(move |row| {
+        let mut places = self.row_bytes().into_iter().enumerate().flat_map(move |(row, bytes)| {
             let count = lists.iter().map(|list| elements(list, row).len()).max().unwrap_or(0);
-            let bytes = self.columns.iter().map(|column| width(column, row)).sum::<usize>() + size_of::<i64>();
             (0..count).map(move |place| (row, place, bytes))
         });
         std::iter::from_fn(move || {

@@ -6,6 +6,7 @@
 //! * The [`Catalog`] names the tables and views; a view is defined by a [`plan::Plan`].
 //! * Clients reach all of it through a [`cluster::Cluster`].
 
+pub mod batches;
 pub mod catalog;
 pub mod cluster;
 pub mod expr;

@@ -71,6 +71,11 @@ impl Arrived {
         self.blocks.is_empty() && self.loose.is_empty()
     }
 
+    /// About what their rows take once they are unpacked.
+    pub fn unpacked_bytes(&self) -> usize {
+        self.blocks.iter().map(Block::unpacked_bytes).chain(self.loose.iter().map(Loose::bytes)).sum()
+    }
+
     pub fn add(&mut self, piece: Piece) {
         match piece.rows {
             Form::Block(block) => self.blocks.push(block),

@@ -1,5 +1,6 @@
 //! Expressions, compiled when first used.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_null_array};
@@ -59,17 +60,30 @@ impl Scalar {
         function.zip(argument).map_or([None, None], |(function, argument)| function.bounds(argument))
     }
 
-    /// Its value for each row, with NULL for the rows that fail. `failed` is told their errors and weights. If rows have
-    /// `groups`, which rise, then each group is evaluated whole and fails as one.
+    /// Whether its values may be far larger than those that they are computed from.
+    pub fn may_widen(&self) -> bool {
+        matches!(&self.expr, Expr::Call { returns, .. } if !returns.is_primitive() && *returns != DataType::Boolean)
+    }
+
+    /// A predicate's value for each row, with NULL for the rows that fail. `failed` is told their errors and weights.
+    pub fn test_each(&self, compiler: &dyn Compiler, rows: &Changes, failed: &mut impl FnMut(Error, i64)) -> ArrayRef {
+        self.evaluate_each(compiler, rows, &[], usize::MAX, failed).expect("there is no limit")
+    }
+
+    /// The same for any expression. If rows have `groups`, which rise, then each group is evaluated whole and fails as one.
+    ///
+    /// A batch that fails is halved until the rows at fault are found. It may also have failed just for the size of its
+    /// values: so if the halves come to more than `max_bytes`, this gives up, and the caller must pass fewer rows.
     pub fn evaluate_each(
         &self,
         compiler: &dyn Compiler,
         rows: &Changes,
         groups: &[i64],
+        max_bytes: usize,
         failed: &mut impl FnMut(Error, i64),
-    ) -> ArrayRef {
+    ) -> Option<ArrayRef> {
         let error = match self.evaluate(compiler, rows) {
-            Ok(values) => return values,
+            Ok(values) => return Some(values),
             Err(error) => error,
         };
         let middle = match groups {
@@ -78,13 +92,23 @@ impl Scalar {
         };
         if middle == 0 {
             failed(error, rows.net_rows());
-            return new_null_array(&self.data_type(&[]), rows.len());
+            return Some(new_null_array(&self.data_type(&[]), rows.len()));
         }
-        let [front, back] = [0..middle, middle..rows.len()].map(|half| {
-            self.evaluate_each(compiler, &rows.slice(half.clone()), groups.get(half).unwrap_or_default(), failed)
-        });
-        concat(&[&front, &back]).expect("halves of one type")
+        let mut bytes_left = max_bytes;
+        let mut evaluate = |half: Range<usize>| {
+            let groups = groups.get(half.clone()).unwrap_or_default();
+            let values = self.evaluate_each(compiler, &rows.slice(half), groups, bytes_left, failed)?;
+            bytes_left = bytes_left.checked_sub(if self.may_widen() { bytes_of(&values) } else { 0 })?;
+            Some(values)
+        };
+        let (front, back) = (evaluate(0..middle)?, evaluate(middle..rows.len())?);
+        Some(concat(&[&front, &back]).expect("halves of one type"))
     }
+}
+
+/// The size of some values, whatever the size of the buffers that they lie in.
+pub(crate) fn bytes_of(values: &dyn Array) -> usize {
+    values.to_data().get_slice_memory_size().unwrap_or_default()
 }
 
 /// Where a predicate's value is true: neither false nor NULL.

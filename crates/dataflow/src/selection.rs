@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use seamline_core::expr::{Expr, Pin, Selection};
 use seamline_core::plan::SortKey;
-use seamline_core::{Changes, Epoch, Extent, Member, Partition, Result};
+use seamline_core::{Changes, Epoch, Extent, Member, Partition, Result, batches};
 use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +18,8 @@ use crate::scalar::{Scalar, truth};
 const MAX_PINNED_KEYS: usize = 100_000;
 /// A read of so few keys is over in microseconds, and doesn't queue behind all the tasks of an epoch.
 const FEW_KEYS: usize = 16;
-/// Keys with more rows than this each may not fit in a page together.
-const ROWS_OF_A_SMALL_KEY: usize = 16;
+/// The rows of keys that have no more bytes than this each are read together, as paging through them costs more.
+const SMALL_KEY_BYTES: usize = 1024;
 /// Scans of more rows than this give way to epochs.
 const LARGE_READ_ROWS: u64 = 1 << 20;
 
@@ -75,7 +75,7 @@ impl Selector {
         columns: Option<&[usize]>,
     ) -> Result<Selected> {
         let wanted = columns.map(|columns| [columns, self.filter.as_ref().map_or(&[], Expr::columns)].concat());
-        let (mut rows, next) = self.candidates(host, trace, from, trace.rows_in(bytes), wanted.as_deref()).await?;
+        let (mut rows, next) = self.candidates(host, trace, from, bytes, wanted.as_deref()).await?;
         if let Some(filter) = &self.filter {
             rows = rows.filter(&truth(&Scalar::from(filter).evaluate(&*host.compiler, &rows)?));
         }
@@ -85,13 +85,13 @@ impl Selector {
         })
     }
 
-    /// About `max_rows` of the rows that the filter is to see, and where the rest begin.
+    /// About `max_bytes` of the rows that the filter is to see, and where the rest begin.
     async fn candidates(
         &self,
         host: &Host,
         trace: &Trace,
         from: Key,
-        max_rows: usize,
+        max_bytes: usize,
         wanted: Option<&[usize]>,
     ) -> Result<(Changes, Option<Key>)> {
         let mut ranges = match (&self.keys, &self.span) {
@@ -100,7 +100,7 @@ impl Selector {
                 let keys = Block::merge(&layout, std::slice::from_ref(keys));
                 if from == Key::default() {
                     let located = trace.locate(&host.store, &keys).await?;
-                    if located.rows() <= max_rows.max(keys.len() * ROWS_OF_A_SMALL_KEY) {
+                    if located.bytes() <= max_bytes.max(keys.len() * SMALL_KEY_BYTES).min(batches::MAX_BYTES) {
                         return Ok((located.all(None).changes, None));
                     }
                 }
@@ -114,16 +114,16 @@ impl Selector {
             (None, None) => vec![Key::everything()],
         };
         ranges.retain(|range| !range.is_empty() && from < range.end);
-        let (mut parts, mut rows_left, mut next) = (Vec::new(), max_rows, None);
+        let (mut parts, mut bytes_left, mut next) = (Vec::new(), max_bytes, None);
         for Range { start, end } in ranges {
-            if rows_left == 0 {
+            if bytes_left == 0 {
                 next = Some(start);
                 break;
             }
-            let page =
-                trace.page(&host.store, &(start.max(from.clone())..end.clone()), rows_left, Cut::Anywhere).await?;
+            let rest = start.max(from.clone())..end.clone();
+            let page = trace.page(&host.store, &rest, trace.rows_in(bytes_left), Cut::Anywhere).await?;
             parts.extend((page.rows() > 0).then(|| page.present(wanted)));
-            rows_left = rows_left.saturating_sub(page.rows());
+            bytes_left = bytes_left.saturating_sub(page.bytes());
             if page.end < end {
                 next = Some(page.end);
                 break;

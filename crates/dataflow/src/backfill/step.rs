@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Ownership, Partition, Result, SqlState};
+use seamline_core::{Ownership, Partition, Result, SqlState, batches};
 use seamline_store::{Cut, Key, Sorted, State, Store, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -132,6 +132,8 @@ impl Step {
             let meter = Meter::default();
             let attempt = self.attempt(host, &meter, page_rows, is_enough);
             let Cost { bytes, pairs, .. } = match meter.run(host, attempt, |it| is_too_much(it).then_some(it)).await {
+                // Rows that had to be in one batch were too many.
+                Ok((Err(error), _)) if error.state == SqlState::REFUSED && page_rows > 1 => meter.read(),
                 Ok((stepped, time)) => return stepped.map(|stepped| Stepped { time, ..stepped }),
                 Err(cost) => cost,
             };
@@ -149,7 +151,8 @@ impl Step {
     /// Goes all the way, as part of an epoch.
     pub async fn run_whole(&self, host: &Host, surplus: &Surplus) -> Result<Stepped> {
         let meter = Meter::default();
-        let attempt = self.attempt(host, &meter, host.tuning.batch_rows, |_| false);
+        let page_rows = host.tuning.batch_rows.min(self.inputs[0].rows_in(host.tuning.batch_bytes));
+        let attempt = self.attempt(host, &meter, page_rows, |_| false);
         surplus.bound(host, &meter, self.backlog_bytes(), attempt).await
     }
 
@@ -239,7 +242,9 @@ impl Step {
     ) -> Result<(Vec<Trace>, Vec<Sorted>)> {
         let (mut before, mut changes) = (Vec::new(), Vec::new());
         for (input, backlog) in self.inputs.iter().zip(backlogs) {
-            let since = backlog.page(store, &whole(uncovered), usize::MAX, Cut::Anywhere).await?.sorted(None);
+            let since = backlog.page(store, &whole(uncovered), usize::MAX, Cut::Anywhere).await?;
+            batches::check_size(since.bytes(), "one partition's live changes")?;
+            let since = since.sorted(None);
             before.push(input.with(&negate(input.layout(), &since)));
             changes.push(since);
         }

@@ -10,6 +10,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use seamline_core::{Result, batches};
 
 use crate::Host;
 
@@ -36,6 +37,16 @@ impl Meter {
     pub fn hold(&self, bytes: i64) {
         let cost = &mut self.0.lock();
         cost.bytes = cost.bytes.saturating_add_signed(bytes);
+    }
+
+    /// Gives [`Self::run`] the chance to prevent a batch of `bytes`, of the rows described by `what`, that can't be cut.
+    pub async fn make_room(&self, host: &Host, bytes: usize, what: &str) -> Result<()> {
+        if bytes > host.tuning.batch_bytes {
+            self.hold(bytes as i64);
+            tokio::task::yield_now().await;
+            self.hold(-(bytes as i64));
+        }
+        batches::check_size(bytes, what)
     }
 
     /// Counts pairs before they are formed, and gives [`Self::run`] the chance to prevent that.

@@ -58,6 +58,8 @@ pub struct Tuning {
     pub step_rows: usize,
     /// The most rows that an operator takes or gives at a time.
     pub batch_rows: usize,
+    /// About the most bytes in such a batch, or in one that is sorted. Wide rows come fewer at a time.
+    pub batch_bytes: usize,
     /// How many rows of a flow's output are sorted together. More make fewer runs, and fewer stay in the CPU's cache.
     pub sort_rows: usize,
     /// The most pairs of rows that a join may form in one worker's backfill, unless its inputs are very large. The bound
@@ -77,6 +79,7 @@ impl Default for Tuning {
             sizes: Sizes::default(),
             step_rows: 1 << 22,
             batch_rows: 1 << 17,
+            batch_bytes: 16 << 20,
             sort_rows: 1 << 16,
             max_pairs: 1 << 30,
             output_bytes: 2 << 30,
@@ -91,6 +94,7 @@ impl Tuning {
     pub fn within(memory_bytes: u64) -> Self {
         let output_bytes = memory_bytes.max(64 << 20);
         let mut tuning = Self { output_bytes, edit_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };
+        tuning.batch_bytes = tuning.batch_bytes.min(output_bytes as usize / 128);
         let Sizes { flush_bytes, object_bytes, .. } = &mut tuning.sizes;
         *flush_bytes = (memory_bytes / 32).min(*flush_bytes);
         *object_bytes = (memory_bytes as usize / 64).min(*object_bytes);

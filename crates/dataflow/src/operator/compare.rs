@@ -51,15 +51,15 @@ impl Compare {
         output: &mut Output<'_>,
     ) -> Result<()> {
         let (layout, after) = (before[0].layout(), before[1].with(&changes[1]));
-        output.emit(&Self::of_rows(layout, &region.select(layout, &changes[0]), &after, output).await?);
+        output.emit(&Self::of_rows(layout, &region.select(layout, &changes[0]), &after, output).await?).await;
+        let page_rows = output.host.tuning.batch_rows.min(before[0].rows_in(output.host.tuning.batch_bytes));
         for mut passed in passed(before[1].layout(), &changes[1]) {
             while !passed.is_empty() {
-                let page = before[0].page(&output.host.store, &passed, output.host.tuning.batch_rows, Cut::Anywhere);
-                let page = page.await?;
+                let page = before[0].page(&output.host.store, &passed, page_rows, Cut::Anywhere).await?;
                 if page.rows() > 0 {
                     let rows = region.select(layout, &page.sorted(None));
-                    output.emit(&Self::of_rows(layout, &rows, &before[1], output).await?.negated());
-                    output.emit(&Self::of_rows(layout, &rows, &after, output).await?);
+                    output.emit(&Self::of_rows(layout, &rows, &before[1], output).await?.negated()).await;
+                    output.emit(&Self::of_rows(layout, &rows, &after, output).await?).await;
                     tokio::task::yield_now().await;
                 }
                 passed.start = page.end;

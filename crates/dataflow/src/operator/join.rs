@@ -13,14 +13,14 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, UInt32Array, new_null_array};
 use seamline_core::plan::JoinKind;
-use seamline_core::{Changes, Partition, Result};
+use seamline_core::{Changes, Partition, Result, batches};
 use seamline_store::{Cut, Found, Key, Layout, Matches, Page, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::{Lens, Region};
-use crate::Host;
 use crate::output::{Output, multiply, not_null};
 use crate::scalar::{Scalar, truth};
+use crate::{Host, Tuning};
 
 /// With this many times fewer rows on the right, an inner join reads those first. If a filter has thinned them out, most
 /// of the left rows then needn't be unpacked.
@@ -80,7 +80,7 @@ impl Join {
             if self.kind != JoinKind::Inner {
                 let keyless = left.filter(&BooleanArray::from(!has_key.values()));
                 let keyless = Left::new(layout, left_lens.narrow(Found::of(layout, &keyless).1));
-                output.emit(&self.verdicts(&keyless, vec![false; keyless.rows.keys.len()], right));
+                output.emit(&self.verdicts(&keyless, vec![false; keyless.rows.keys.len()], right)).await;
             }
             left = left.filter(&has_key);
         }
@@ -96,7 +96,7 @@ impl Join {
             }
         }
         if self.kind != JoinKind::Inner {
-            output.emit(&self.verdicts(&left, matched, right));
+            output.emit(&self.verdicts(&left, matched, right)).await;
         }
         Ok(())
     }
@@ -135,8 +135,8 @@ impl Join {
                 let flipped: BooleanArray = was_matched.iter().zip(is_matched).map(|(&was, is)| was != is).collect();
                 let was_matched = Vec::from_iter(flipped.values().set_indices().map(|row| was_matched[row]));
                 let left = Left::new(layout, left.rows.filter(&flipped));
-                output.emit(&self.verdicts(&left, was_matched.iter().map(|was| !was).collect(), &before[1]));
-                output.emit(&self.verdicts(&left.negated(), was_matched, &before[1]));
+                output.emit(&self.verdicts(&left, was_matched.iter().map(|was| !was).collect(), &before[1])).await;
+                output.emit(&self.verdicts(&left.negated(), was_matched, &before[1])).await;
             }
         }
         Ok(())
@@ -169,10 +169,10 @@ impl Join {
     /// Emits the matching pairs, and marks the left rows that are in any.
     async fn emit_matches(&self, left: &Left, right: &Found, matched: &mut [bool], output: &mut Output<'_>) {
         for (left_rows, pairs) in left.pairs(right, output).await {
-            let holds = self.condition.as_ref().map(|condition| truth(&output.evaluate(condition, &pairs)));
+            let holds = self.condition.as_ref().map(|condition| output.test(condition, &pairs));
             mark(matched, &left_rows, holds.as_ref());
             if self.kind != JoinKind::Mark {
-                output.emit(&holds.map(|holds| pairs.filter(&holds)).unwrap_or(pairs));
+                output.emit(&holds.map(|holds| pairs.filter(&holds)).unwrap_or(pairs)).await;
             }
             // One key can have more pairs than fit in an epoch, and dropping its view must be able to stop them.
             tokio::task::yield_now().await;
@@ -198,7 +198,7 @@ impl Join {
                 mark(
                     &mut matched,
                     &left_rows,
-                    Some(&truth(&condition.evaluate_each(&*host.compiler, &pairs, &[], &mut |_, _| ()))),
+                    Some(&truth(&condition.test_each(&*host.compiler, &pairs, &mut |_, _| ()))),
                 );
                 tokio::task::yield_now().await;
             }
@@ -221,18 +221,23 @@ impl Left {
         let keys = &self.rows.keys;
         let by_key: Vec<_> = right.by_key(keys.last().map_or(0, |&key| key as usize + 1)).collect();
         output.meter.expect(keys.iter().map(|&key| by_key[key as usize].len() as u64).sum()).await;
-        let batch_rows = output.host.tuning.batch_rows;
+        let Tuning { batch_rows, batch_bytes, .. } = output.host.tuning;
+        let (left_bytes, right_bytes) = (self.rows.changes.row_bytes(), right.changes.row_bytes());
         // The left row that is next, and how many of its pairs have been made.
         let (mut row, mut paired) = (0, 0);
         std::iter::from_fn(move || {
-            let (mut left_rows, mut right_rows) = (Vec::new(), Vec::new());
-            while row < keys.len() && right_rows.len() < batch_rows {
-                let matches = &by_key[keys[row] as usize];
-                let count = (matches.len() - paired).min(batch_rows - right_rows.len());
-                for right_row in matches.start + paired..matches.start + paired + count {
+            let (mut left_rows, mut right_rows, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while row < keys.len() && right_rows.len() < batch_rows && bytes < batch_bytes {
+                let (matches, before) = (&by_key[keys[row] as usize], right_rows.len());
+                for right_row in matches.clone().skip(paired).take(batch_rows - before) {
                     left_rows.push(row as u32);
                     right_rows.push(right_row as u32);
+                    bytes += left_bytes[row] + right_bytes[right_row];
+                    if bytes >= batch_bytes {
+                        break;
+                    }
                 }
+                let count = right_rows.len() - before;
                 (row, paired) = if paired + count == matches.len() { (row + 1, 0) } else { (row, paired + count) };
             }
             let left_rows = Some(UInt32Array::from(left_rows)).filter(|rows| !rows.is_empty())?;
@@ -263,7 +268,8 @@ impl Left {
 
 /// One key may match more rows than memory holds.
 async fn matches<'a>(host: &'a Host, trace: &'a Trace, keys: &'a Sorted) -> Result<Matches<'a>> {
-    let rows = trace.rows_in(host.tuning.output_bytes as usize / 128).min(host.tuning.step_rows);
+    let rows =
+        trace.rows_in((host.tuning.output_bytes as usize / 128).min(batches::MAX_BYTES / 4)).min(host.tuning.step_rows);
     trace.matches(&host.store, keys, rows).await
 }
 

@@ -15,7 +15,7 @@ use seamline_store::{Found, Layout, Located, Page, Sorted};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Output;
-use crate::scalar::{Scalar, truth};
+use crate::scalar::Scalar;
 
 /// Some rows and columns of an arrangement.
 #[derive(Clone, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ impl Lens {
         Found { changes: rows.changes.project(&self.columns), keys: rows.keys }
     }
 
-    /// The first rows of each key that pass, still with all their columns: `count` at least, unless it has no more.
+    /// The first `count` rows of each key that pass, still with all their columns.
     pub(super) fn first(&self, rows: &Located, count: usize, output: &mut Output) -> Found {
         if self.filters.is_empty() {
             return rows.first(count);
@@ -103,7 +103,7 @@ impl Lens {
     }
 
     fn passes(&self, rows: &Changes, output: &mut Output) -> Option<BooleanArray> {
-        let masks = self.filters.iter().map(|filter| truth(&output.evaluate(filter, rows)).into_parts().0);
+        let masks = self.filters.iter().map(|filter| output.test(filter, rows).into_parts().0);
         masks.reduce(|all: BooleanBuffer, mask| &all & &mask).map(BooleanArray::from)
     }
 }

@@ -17,7 +17,7 @@ mod window;
 use std::ops::Range;
 
 use futures::future::try_join_all;
-use seamline_core::{Changes, Result};
+use seamline_core::{Result, batches};
 use seamline_store::{Cut, Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -80,15 +80,17 @@ impl Operator {
         match self {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
-            Self::Pass(columns) => output.emit(&page.changes(Some(columns))),
+            Self::Pass(columns) => output.emit(&page.changes(Some(columns))).await,
             Self::Join(join) => join.scan(inputs, range, &page, output).await?,
-            Self::Compare(_) => output.emit(&Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?),
-            Self::Window(window) => window.scan(layout, &page.by_key().1, output).await,
+            Self::Compare(_) => {
+                let rows = Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?;
+                output.emit(&rows).await;
+            }
+            Self::Window(window) => window.scan(layout, &page.by_key().1, output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
                 let (keys, first) = page.by_key();
                 let located = [vec![first], locate(store, &inputs[1..], &keys).await?].concat();
-                let rows = self.of_groups(&keys, &located, output);
-                output.emit(&rows);
+                self.emit_groups(&keys, &located, 1, output).await?;
             }
         }
         Ok(Advance { rows_read: page.rows(), net_rows: page.net_rows(), end: page.end })
@@ -98,24 +100,32 @@ impl Operator {
     pub async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {
         let Update { before, changes, region } = update;
         let (store, layout) = (&output.host.store, before[0].layout());
-        let added_up =
-            || Vec::from_iter(before.iter().zip(changes).map(|(input, parts)| Sorted::merge(input.layout(), parts)));
+        let added_up = || {
+            let merge = |(input, parts): (&Trace, &Vec<Sorted>)| {
+                batches::check_size(parts.iter().map(Sorted::bytes).sum(), "the changes to one of its inputs")?;
+                Ok(Sorted::merge(input.layout(), parts))
+            };
+            before.iter().zip(changes).map(merge).collect::<Result<Vec<_>>>()
+        };
         match self {
-            Self::Pass(_) => changes[0].iter().for_each(|part| output.emit(region.select(layout, part).changes())),
-            Self::Join(join) => join.update(before, &added_up(), region, output).await?,
-            Self::Compare(_) => Compare::update(before, &added_up(), region, output).await?,
-            Self::Window(window) => window.update(&before[0], &region.select(layout, &added_up()[0]), output).await?,
+            Self::Pass(_) => {
+                for part in &changes[0] {
+                    output.emit(region.select(layout, part).changes()).await;
+                }
+            }
+            Self::Join(join) => join.update(before, &added_up()?, region, output).await?,
+            Self::Compare(_) => Compare::update(before, &added_up()?, region, output).await?,
+            Self::Window(window) => window.update(&before[0], &region.select(layout, &added_up()?[0]), output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
-                let seen = self.lenses().iter().zip(added_up()).map(|(lens, changes)| lens.select(changes, output));
+                let seen = self.lenses().iter().zip(added_up()?).map(|(lens, changes)| lens.select(changes, output));
                 let (changes, layout) = (Vec::from_iter(seen), layout.of_key());
                 let keys = before.iter().zip(&changes).map(|(input, changes)| changes.keys(input.layout()));
                 let keys = region.select(&layout, &Sorted::merge(&layout, &keys.collect::<Vec<_>>()));
                 let before = locate(store, before, &keys).await?;
                 let after: Vec<_> =
                     before.iter().zip(&changes).map(|(input, changes)| input.with(&keys, changes)).collect();
-                let [was, is] = [before, after].map(|inputs| self.of_groups(&keys, &inputs, output));
-                output.emit(&was.negated());
-                output.emit(&is);
+                self.emit_groups(&keys, &before, -1, output).await?;
+                self.emit_groups(&keys, &after, 1, output).await?;
             }
         }
         Ok(())
@@ -131,13 +141,31 @@ impl Operator {
         }
     }
 
-    /// The whole output for some keys, of an operator that reads only the head of each group.
-    fn of_groups(&self, keys: &Sorted, inputs: &[Located], output: &mut Output) -> Changes {
-        match self {
-            Self::Reduce(reduce) => reduce.of_groups(keys, inputs, output),
-            Self::TopN(top_n) => top_n.of_groups(keys, &inputs[0], output),
-            _ => unreachable!("it emits for itself"),
+    /// Emits the whole output for some keys, times `sign`, of an operator that reads only the head of each group. It
+    /// takes as many groups at a time as have heads that make a batch.
+    async fn emit_groups(&self, keys: &Sorted, inputs: &[Located], sign: i64, output: &mut Output<'_>) -> Result<()> {
+        let depth = if let Self::TopN(top_n) = self { top_n.depth() } else { 1 };
+        let mut sizes = vec![0; keys.len()];
+        for input in inputs {
+            sizes.iter_mut().zip(input.bytes_by_key(depth)).for_each(|(size, bytes)| *size += bytes);
         }
+        for some in batches::cut(sizes, output.host.tuning.batch_bytes) {
+            let is_all = some.len() == keys.len();
+            let slices = (!is_all).then(|| Vec::from_iter(inputs.iter().map(|input| input.slice(some.clone()))));
+            let (keys, inputs) = (keys.slice(some), slices.as_deref().unwrap_or(inputs));
+            match self {
+                Self::Reduce(reduce) => {
+                    let rows = reduce.of_groups(&keys, inputs, output);
+                    output.emit(&if sign < 0 { rows.negated() } else { rows }).await;
+                }
+                Self::TopN(top_n) => top_n.emit_groups(&keys, &inputs[0], sign, output).await?,
+                _ => unreachable!("it reads whole groups"),
+            }
+            if !is_all {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
     }
 }
 

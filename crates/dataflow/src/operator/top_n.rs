@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::Int64Array;
-use seamline_core::Changes;
 use seamline_core::plan::{Ranking, SortKey};
+use seamline_core::{Changes, Result};
 use seamline_store::{Located, Rows, Sorted};
 use serde::{Deserialize, Serialize};
 
 use super::lens::Lens;
+use crate::Tuning;
 use crate::output::Output;
 
 /// The rows of its input that rank `limit` or better in their key, each with its rank.
@@ -31,9 +32,42 @@ struct Ranked {
 }
 
 impl TopN {
-    pub(super) fn of_groups(&self, keys: &Sorted, input: &Located, output: &mut Output) -> Changes {
-        let mut depth = (self.limit as usize).saturating_add(1);
+    /// How many rows of a group it reads, unless there are ties.
+    pub(super) fn depth(&self) -> usize {
+        (self.limit as usize).saturating_add(1)
+    }
+
+    /// Emits the output for some groups, times `sign`.
+    pub(super) async fn emit_groups(
+        &self,
+        keys: &Sorted,
+        input: &Located,
+        sign: i64,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        let (rows, Ranked { rows: indices, ranks, weights }) = self.rank_groups(keys, input, output).await?;
+        let (Tuning { batch_rows, batch_bytes, .. }, mut start) = (output.host.tuning, 0);
+        // Row numbers give each copy of a row an output row of its own.
+        for Changes { mut columns, weights: taken } in
+            rows.take_in_batches(indices.into_iter(), batch_rows, batch_bytes)
+        {
+            let batch = start..start + taken.len();
+            start = batch.end;
+            columns.push(Arc::new(Int64Array::from(ranks[batch.clone()].to_vec())));
+            output.emit(&Changes { columns, weights: weights[batch].iter().map(|it| it * sign).collect() }).await;
+            if start < ranks.len() {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// The heads of the groups, and which of their rows are in.
+    async fn rank_groups(&self, keys: &Sorted, input: &Located, output: &mut Output<'_>) -> Result<(Changes, Ranked)> {
+        let mut depth = self.depth();
         loop {
+            let bytes = input.bytes_by_key(depth).into_iter().sum();
+            output.meter.make_room(output.host, bytes, "the best rows of one group").await?;
             let found = self.lens.first(input, depth, output);
             let partitions = found.partitions(keys);
             let order = Rows::new(&partitions, &found.changes.columns, &self.order);
@@ -44,9 +78,7 @@ impl TopN {
                 self.rank(group, &order, &found.changes.weights, &mut ranked) || is_whole
             });
             if complete {
-                let mut columns = found.changes.take(&ranked.rows.into()).columns;
-                columns.push(Arc::new(Int64Array::from(ranked.ranks)));
-                return Changes { columns, weights: ranked.weights.into() };
+                return Ok((found.changes, ranked));
             }
             depth = depth.saturating_mul(4);
         }

@@ -2,10 +2,14 @@
 //!
 //! Every transform treats a row the same way whatever its weight and whatever is beside it, so a retraction undoes just
 //! what its row did. That goes for failing too: an error is a weighted row of the view's errors.
+//!
+//! A transform may widen rows without limit. So batches are cut to about `batch_bytes` on the way, and the task yields
+//! between the cuts, which lets its meter stop it.
 
 pub mod spread;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -13,19 +17,26 @@ use arrow::array::{
 };
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
-use seamline_core::{Changes, Error, Ownership, terms};
+use futures::future::BoxFuture;
+use seamline_core::{Changes, Error, Ownership, batches, terms};
 use seamline_store::{ArrangementId, Combiner, Layout, Pigeonholes, Sorted};
 use serde::{Deserialize, Serialize};
 
-use crate::Host;
 use crate::exchange::Piece;
 use crate::host::meter::Meter;
-use crate::scalar::{Scalar, truth};
+use crate::scalar::{Scalar, bytes_of, truth};
+use crate::{Host, Tuning};
 
 /// Hashing isn't worth setting up for fewer rows than a full sort's over this.
 const FEWEST_TO_COMBINE: usize = 256;
 /// How much a [`Transform::Unnest`] hands on at once.
 const UNNESTED_BYTES: usize = 1 << 20;
+/// The width of computed values is estimated from this many rows, before it is paid for a whole batch.
+const SAMPLE_ROWS: usize = 8;
+/// A batch of fewer rows isn't worth a sample. The limit on the size of any expression's values bounds it.
+const FEWEST_TO_SAMPLE: usize = 1024;
+/// A sink's combiner may hold this many batches' bytes.
+const COMBINED_BATCHES: usize = 8;
 
 /// One use of a flow's output.
 #[derive(Serialize, Deserialize)]
@@ -75,7 +86,7 @@ pub(crate) struct Output<'a> {
     ownership: &'a Ownership,
     /// One for each sink.
     buffers: Vec<Buffer>,
-    errors: BTreeMap<(String, String), i64>,
+    errors: Errors,
     pieces: Vec<Piece>,
 }
 
@@ -83,6 +94,8 @@ pub(crate) struct Output<'a> {
 #[derive(Default)]
 struct Buffer {
     waiting: Vec<Changes>,
+    waiting_rows: usize,
+    waiting_bytes: usize,
     /// The sum of earlier rows, if they are an aggregate's.
     combined: Option<Combiner>,
     /// Once most of a batch has been new, sorting is the quicker way, and combining is not tried again.
@@ -93,10 +106,11 @@ struct Buffer {
     holes: Option<Pigeonholes>,
 }
 
-impl Buffer {
-    fn waiting_rows(&self) -> usize {
-        self.waiting.iter().map(Changes::len).sum()
-    }
+/// The weight of each error, by its SQLSTATE and message.
+type Errors = BTreeMap<(String, String), i64>;
+
+fn note(errors: &mut Errors, error: Error, weight: i64) {
+    *errors.entry((error.state.as_str().to_owned(), error.message)).or_default() += weight;
 }
 
 impl<'a> Output<'a> {
@@ -111,53 +125,118 @@ impl<'a> Output<'a> {
         Self { host, meter, sinks, errors_target, ownership, buffers, errors: BTreeMap::new(), pieces: Vec::new() }
     }
 
-    pub fn emit(&mut self, changes: &Changes) {
+    pub async fn emit(&mut self, changes: &Changes) {
         if changes.is_empty() {
             return;
         }
         for (index, sink) in self.sinks.iter().enumerate() {
-            self.run(index, &sink.transforms, changes.clone());
+            self.run(index, &sink.transforms, changes.clone()).await;
         }
     }
 
-    fn run(&mut self, sink: usize, transforms: &[Transform], mut changes: Changes) {
+    async fn run(&mut self, sink: usize, transforms: &[Transform], mut changes: Changes) {
         for (place, transform) in transforms.iter().enumerate() {
-            let Transform::Unnest(kept, lists) = transform else {
-                changes = self.apply(transform, &transforms[place + 1..], changes);
+            let later = &transforms[place + 1..];
+            let (Transform::Project(scalars) | Transform::Unnest(_, scalars)) = transform else {
+                changes = self.apply(transform, later, changes);
                 continue;
             };
-            let lists = Vec::from_iter(lists.iter().map(|list| self.evaluate(list, &changes)));
-            for part in changes.project(kept).unnest(&lists, UNNESTED_BYTES) {
-                self.run(sink, &transforms[place + 1..], part);
-                if self.buffers[sink].bytes > 16 * UNNESTED_BYTES {
-                    self.sort(sink);
-                }
+            let (len, max_bytes) = (changes.len(), self.host.tuning.batch_bytes);
+            let fitting = self.rows_that_fit(scalars, &changes);
+            let Some(columns) =
+                (fitting >= len / 2).then(|| self.evaluate(scalars, &changes, &[], max_bytes)).flatten()
+            else {
+                let step = fitting.min(len.div_ceil(2));
+                let parts = (0..len).step_by(step).map(|start| changes.slice(start..len.min(start + step)));
+                return self.run_parts(sink, &transforms[place..], parts).await;
+            };
+            if let Transform::Unnest(kept, _) = transform {
+                return self.run_parts(sink, later, changes.project(kept).unnest(&columns, UNNESTED_BYTES)).await;
             }
+            changes.columns = columns;
+        }
+        let (bytes, max_bytes) = (changes.bytes(), self.host.tuning.batch_bytes);
+        if bytes <= 2 * max_bytes {
+            return self.buffer(sink, changes, bytes);
+        }
+        for part in batches::cut(changes.row_bytes(), max_bytes).map(|rows| changes.slice(rows)) {
+            self.buffer(sink, part.clone(), part.bytes());
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn run_parts<'b>(
+        &'b mut self,
+        sink: usize,
+        transforms: &'b [Transform],
+        parts: impl Iterator<Item = Changes> + Send + 'b,
+    ) -> BoxFuture<'b, ()> {
+        Box::pin(async move {
+            for part in parts {
+                self.run(sink, transforms, part).await;
+                tokio::task::yield_now().await;
+            }
+        })
+    }
+
+    fn buffer(&mut self, sink: usize, changes: Changes, bytes: usize) {
+        let (buffer, tuning) = (&mut self.buffers[sink], &self.host.tuning);
+        if changes.is_empty() {
             return;
         }
-        self.meter.hold(changes.bytes() as i64);
-        self.buffers[sink].bytes += changes.bytes();
-        self.buffers[sink].waiting.extend((!changes.is_empty()).then_some(changes));
-        if self.buffers[sink].waiting_rows() >= self.host.tuning.sort_rows && !self.combine(sink) {
+        self.meter.hold(bytes as i64);
+        buffer.bytes += bytes;
+        buffer.waiting_bytes += bytes;
+        buffer.waiting_rows += changes.len();
+        buffer.waiting.push(changes);
+        if (buffer.waiting_rows >= tuning.sort_rows || buffer.waiting_bytes >= tuning.batch_bytes)
+            && !self.combine(sink)
+        {
             self.sort(sink);
         }
     }
 
-    /// The value of `scalar` for each row. A row that fails gets NULL, which nobody sees while its error stands.
-    pub fn evaluate(&mut self, scalar: &Scalar, rows: &Changes) -> ArrayRef {
-        self.evaluate_groups(scalar, rows, &[])
+    /// For about how many of `rows` the values of `scalars` make a batch; one at least.
+    fn rows_that_fit(&self, scalars: &[Scalar], rows: &Changes) -> usize {
+        if rows.len() < FEWEST_TO_SAMPLE || !scalars.iter().any(Scalar::may_widen) {
+            return usize::MAX;
+        }
+        let sample = |scalar: &Scalar| {
+            let values = scalar.evaluate(&*self.host.compiler, &rows.slice(0..SAMPLE_ROWS));
+            values.map_or(0, |values| bytes_of(&values))
+        };
+        let bytes: usize = scalars.iter().filter(|scalar| scalar.may_widen()).map(sample).sum();
+        (self.host.tuning.batch_bytes / (bytes / SAMPLE_ROWS).max(1)).max(1)
     }
 
-    /// The same for a function of whole groups, given each row's group.
-    pub fn evaluate_groups(&mut self, scalar: &Scalar, rows: &Changes, groups: &[i64]) -> ArrayRef {
-        scalar.evaluate_each(&*self.host.compiler, rows, groups, &mut |error: Error, weight| {
-            *self.errors.entry((error.state.as_str().to_owned(), error.message)).or_default() += weight;
-        })
+    /// Which rows pass `predicate`. One on which it fails doesn't, which nobody sees while its error stands.
+    pub fn test(&mut self, predicate: &Scalar, rows: &Changes) -> BooleanArray {
+        truth(
+            &predicate
+                .test_each(&*self.host.compiler, rows, &mut |error, weight| note(&mut self.errors, error, weight)),
+        )
+    }
+
+    /// The values of `scalars` for each row, with NULL where one fails; or none, if the rows are too many for the size of
+    /// their values. See [`Scalar::evaluate_each`].
+    pub fn evaluate(
+        &mut self,
+        scalars: &[Scalar],
+        rows: &Changes,
+        groups: &[i64],
+        max_bytes: usize,
+    ) -> Option<Vec<ArrayRef>> {
+        let (compiler, mut errors) = (&*self.host.compiler, Errors::new());
+        let mut failed = |error, weight| note(&mut errors, error, weight);
+        let columns = scalars.iter().map(|scalar| scalar.evaluate_each(compiler, rows, groups, max_bytes, &mut failed));
+        let columns = columns.collect::<Option<_>>()?;
+        errors.into_iter().for_each(|(error, weight)| *self.errors.entry(error).or_default() += weight);
+        Some(columns)
     }
 
     pub fn finish(mut self) -> Vec<Piece> {
         for sink in 0..self.sinks.len() {
-            if self.buffers[sink].waiting_rows() > self.host.tuning.sort_rows / FEWEST_TO_COMBINE {
+            if self.buffers[sink].waiting_rows > self.host.tuning.sort_rows / FEWEST_TO_COMBINE {
                 self.combine(sink);
             }
             self.sort(sink);
@@ -180,7 +259,7 @@ impl<'a> Output<'a> {
     fn apply(&mut self, transform: &Transform, later: &[Transform], mut changes: Changes) -> Changes {
         let columns = match transform {
             Transform::Filter(predicate) => {
-                let (passes, unread) = (truth(&self.evaluate(predicate, &changes)), NullArray::new(changes.len()));
+                let (passes, unread) = (self.test(predicate, &changes), NullArray::new(changes.len()));
                 for (column, values) in changes.columns.iter_mut().enumerate() {
                     if !is_read(later, column) {
                         *values = Arc::new(unread.clone());
@@ -194,10 +273,9 @@ impl<'a> Output<'a> {
                     None => changes,
                 };
             }
-            Transform::Unnest(..) => unreachable!("it gives its rows in parts"),
+            Transform::Project(_) | Transform::Unnest(..) => unreachable!("it may give its rows in parts"),
             Transform::Spread => return spread::one_key(changes),
             Transform::Broadcast => return spread::every_key(&changes),
-            Transform::Project(scalars) => scalars.iter().map(|scalar| self.evaluate(scalar, &changes)).collect(),
             Transform::Measure(kept, measures) => {
                 let kept = kept.iter().map(|&column| changes.columns[column].clone());
                 kept.chain(measures.iter().map(|measure| measure.of(&changes))).collect()
@@ -212,30 +290,34 @@ impl<'a> Output<'a> {
         if buffer.combined.is_none() && !buffer.is_diverse {
             buffer.combined = Combiner::new(&self.sinks[sink].target.layout);
         }
-        let added = buffer.waiting_rows();
         let Some(combiner) = &mut buffer.combined else { return false };
         let before = combiner.rows();
-        let added_bytes: usize = buffer.waiting.iter().map(Changes::bytes).sum();
+        let (added, added_bytes) = (take(&mut buffer.waiting_rows), take(&mut buffer.waiting_bytes));
         buffer.waiting.drain(..).for_each(|changes| combiner.add(&changes));
         let freed = added_bytes - added_bytes * (combiner.rows() - before) / added;
         buffer.bytes -= freed;
         self.meter.hold(-(freed as i64));
         buffer.is_diverse = (combiner.rows() - before) * 2 > added;
-        !buffer.is_diverse && combiner.rows() < self.host.tuning.step_rows
+        let Tuning { step_rows, batch_bytes, .. } = self.host.tuning;
+        !buffer.is_diverse && combiner.rows() < step_rows && buffer.bytes < COMBINED_BATCHES * batch_bytes
     }
 
     fn sort(&mut self, sink: usize) {
         let buffer = &mut self.buffers[sink];
-        self.meter.hold(-(std::mem::take(&mut buffer.bytes) as i64));
+        self.meter.hold(-(take(&mut buffer.bytes) as i64));
+        (buffer.waiting_rows, buffer.waiting_bytes) = (0, 0);
         let parts: Vec<_> = buffer.waiting.drain(..).chain(buffer.combined.take().map(Combiner::finish)).collect();
         let (Target { id, layout }, partition_count) = (&self.sinks[sink].target, self.ownership.partition_count());
-        let (rows, sort_rows) = (parts.iter().map(Changes::len).sum::<usize>(), self.host.tuning.sort_rows);
+        let Tuning { sort_rows, batch_bytes, .. } = self.host.tuning;
+        let rows: usize = parts.iter().map(Changes::len).sum();
         if rows == 0 {
             return;
         } else if rows < sort_rows && buffer.holes.is_none() {
             return self.push(*id, &Sorted::new(layout, &Changes::concat(&parts), partition_count));
         }
-        let holes = buffer.holes.get_or_insert_with(|| Pigeonholes::new(layout.clone(), partition_count, sort_rows));
+        let holes = buffer
+            .holes
+            .get_or_insert_with(|| Pigeonholes::new(layout.clone(), partition_count, sort_rows, batch_bytes));
         let before = holes.bytes();
         let filled: Vec<_> = parts.iter().flat_map(|part| holes.add(part)).collect();
         self.meter.hold(holes.bytes() as i64 - before as i64);

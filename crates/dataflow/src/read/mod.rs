@@ -9,7 +9,7 @@ pub mod news;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::array::{AsArray, RecordBatch};
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -45,7 +45,7 @@ pub async fn read(
         let member = &commit.members[owner];
         let pages = reader.pages(member, PageRead::first(member, rows_of(relation), selector.clone(), columns.clone()));
         pages
-            .map_ok(|(rows, lease)| stream::iter(copies(rows).inspect(move |_| _ = &lease).map(Ok)))
+            .map_ok(|(rows, lease)| stream::iter(copies(rows, lease.bytes).inspect(move |_| _ = &lease).map(Ok)))
             .try_flatten()
             .boxed()
     };
@@ -123,15 +123,12 @@ pub(crate) fn with_all_upstream(catalog: &Catalog, id: RelationId) -> BTreeSet<R
     found
 }
 
-/// Each row as many times as its weight says.
-fn copies(rows: Changes) -> impl Iterator<Item = RecordBatch> {
+/// Each row as many times as its weight says, in batches of about `max_bytes` at most.
+fn copies(rows: Changes, max_bytes: usize) -> impl Iterator<Item = RecordBatch> {
     let weights = rows.weights.clone();
     assert!(weights.iter().all(|&weight| weight > 0), "a committed epoch has a row that was never added");
-    let mut indices = (0..rows.len()).flat_map(move |row| std::iter::repeat_n(row as u32, weights[row] as usize));
-    std::iter::from_fn(move || {
-        let batch = UInt32Array::from(indices.by_ref().take(BATCH_ROWS).collect::<Vec<_>>());
-        (!batch.is_empty()).then(|| rows.take(&batch).to_batch())
-    })
+    let indices = (0..rows.len()).flat_map(move |row| std::iter::repeat_n(row as u32, weights[row] as usize));
+    rows.take_in_batches(indices, BATCH_ROWS, max_bytes).map(|rows| rows.to_batch())
 }
 
 #[derive(Clone)]

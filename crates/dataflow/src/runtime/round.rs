@@ -11,7 +11,7 @@ use std::sync::{Arc, LazyLock};
 
 use futures::TryFutureExt;
 use futures::future::try_join_all;
-use seamline_core::{Ownership, RelationId, Result};
+use seamline_core::{Ownership, RelationId, Result, batches};
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
 use crate::exchange::{Arrived, Exchange, Piece};
@@ -23,7 +23,7 @@ use crate::host::surplus::Surplus;
 use crate::operator::{Region, Update};
 use crate::output::Output;
 use crate::runtime::view::View;
-use crate::{Host, Spending};
+use crate::{Host, Spending, Tuning};
 
 /// The changes to each arrangement that has any.
 pub(crate) type Delta = BTreeMap<ArrangementId, Vec<Sorted>>;
@@ -69,10 +69,15 @@ impl Rounds<'_> {
                 arrived.entry(piece.id).or_default().add(piece);
             }
             // What no flow is waiting to read needn't be unpacked. The merge of a backfill's bulk is left to the flush.
-            for (&id, Arrived { blocks, .. }) in arrived.iter_mut().filter(|(id, _)| !read.contains(id)) {
-                if blocks.len() == 1 || blocks.iter().map(Block::rows).sum::<usize>() > self.host.tuning.batch_rows {
-                    appends.extend(blocks.drain(..).map(|block| (id, block)));
+            let Tuning { batch_rows, batch_bytes, .. } = self.host.tuning;
+            for (&id, pieces) in &mut arrived {
+                let rows: usize = pieces.blocks.iter().map(Block::rows).sum();
+                let is_bulk = rows > batch_rows || pieces.unpacked_bytes() > batch_bytes;
+                if !read.contains(&id) && (pieces.blocks.len() == 1 || is_bulk) {
+                    appends.extend(pieces.blocks.drain(..).map(|block| (id, block)));
                 }
+                batches::check_size(pieces.unpacked_bytes(), "one epoch's changes to its rows")
+                    .inspect_err(|_| *failed = Some(id.relation))?;
             }
             let merging = arrived.into_iter().filter(|(_, pieces)| !pieces.is_empty());
             let merging = merging.map(|(id, pieces)| self.merge(id, pieces).map_err(move |error| (id, error)));

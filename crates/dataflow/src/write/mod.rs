@@ -103,18 +103,19 @@ impl Writer<'_> {
         let resolving = puts.into_iter().map(|(table, rows)| {
             let (store, trace) = (self.host.store.clone(), self.state.trace(rows_of(table)));
             let trace = if truncated.contains(&table) { trace.blank() } else { trace };
-            let partition_count = self.exchange.ownership.partition_count();
+            let (partition_count, max_bytes) =
+                (self.exchange.ownership.partition_count(), self.host.tuning.batch_bytes);
             let is_bag = self.catalog.get(table).is_some_and(|table| table.is_bag());
             let is_keyless = self.catalog.get(table).is_some_and(|it| it.columns.len() < trace.layout().types().len());
             run_on(&self.host.foreground, async move {
                 let rows = Changes::concat(&{ rows });
                 let changes = match is_bag {
-                    true => persevere(|| put::add(&store, &trace, &rows, partition_count)).await?,
+                    true => vec![persevere(|| put::add(&store, &trace, &rows, partition_count)).await?],
                     // Hidden keys are new, and replace nothing.
-                    false if is_keyless => Sorted::new(trace.layout(), &rows, partition_count),
-                    false => persevere(|| put::resolve(&store, &trace, &rows, partition_count)).await?,
+                    false if is_keyless => vec![Sorted::new(trace.layout(), &rows, partition_count)],
+                    false => persevere(|| put::resolve(&store, &trace, &rows, partition_count, max_bytes)).await?,
                 };
-                Ok((table, vec![changes]))
+                Ok((table, changes))
             })
         });
         Ok(try_join_all(resolving).await?.into_iter().collect())
@@ -128,7 +129,6 @@ impl Writer<'_> {
         for table in truncated {
             let (trace, changes) = (self.state.trace(rows_of(table)), changes.entry(table).or_default());
             changes.extend(persevere(|| replay::undo(&self.host.store, &trace)).await?);
-            *changes = vec![Sorted::merge(trace.layout(), changes)];
         }
         Ok(restarted)
     }
@@ -202,12 +202,14 @@ impl Writer<'_> {
             ))),
             _ => Ok(outcome),
         });
-        Ok(outcome.map(|(row_count, edited)| {
+        Ok(outcome.map(|(row_count, mut edited)| {
             *edited_bytes += edited.bytes();
-            // The puts' changes may be large, so only the edits' are merged as they go.
-            let earlier = changes.drain(changes.len().min(1)..);
-            let merged = Sorted::merge(editor.latest.layout(), &earlier.chain([edited]).collect::<Vec<_>>());
-            changes.push(merged);
+            // Parts of like sizes are merged, so that many small edits leave few, and a large part isn't copied for each.
+            let limit = self.host.tuning.batch_bytes;
+            while let Some(last) = changes.pop_if(|last| last.len() <= 2 * edited.len() && last.bytes() <= limit) {
+                edited = Sorted::merge(editor.latest.layout(), &[last, edited]);
+            }
+            changes.push(edited);
             row_count
         }))
     }

@@ -1,7 +1,9 @@
 //! Blind writes: the last one for each key wins.
 
+use std::ops::Range;
+
 use arrow::array::BooleanArray;
-use seamline_core::{Changes, Result};
+use seamline_core::{Changes, Result, batches};
 use seamline_store::{Layout, Sorted, Store, Trace, sort};
 
 use crate::exchange::Exchange;
@@ -15,15 +17,25 @@ pub(super) fn deal(layout: &Layout, rows: &Changes, exchange: &Exchange) -> Vec<
     shares.into_iter().map(|share| rows.take(&share.into())).collect()
 }
 
-/// The changes that `puts` make to `table`. They are in order, at +1 to write a row and -1 to delete its key.
-pub(super) async fn resolve(store: &Store, table: &Trace, puts: &Changes, partition_count: usize) -> Result<Sorted> {
+/// The changes that `puts` make to `table`. They are in order, at +1 to write a row and -1 to delete its key. A short
+/// key may displace a wide row, so the changes come in parts, each with about `max_bytes` of old rows at most.
+pub(super) async fn resolve(
+    store: &Store,
+    table: &Trace,
+    puts: &Changes,
+    partition_count: usize,
+    max_bytes: usize,
+) -> Result<Vec<Sorted>> {
     let layout = table.layout();
     let last = one_for_each_key(layout, puts, partition_count, |rows| rows[rows.len() - 1]);
-    let keys = last.keys(layout);
-    let old = table.lookup(store, &keys).await?;
-    let old = Sorted::in_partitions(layout, &old.partitions(&keys), &old.changes.negated());
-    let new = last.filter(&last.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
-    Ok(Sorted::merge(layout, &[old, new]))
+    let stored = table.locate(store, &last.keys(layout)).await?;
+    let changes_of = |keys: Range<usize>| {
+        let (last, old) = (last.slice(keys.clone()), stored.slice(keys).all(None));
+        let old = Sorted::in_partitions(layout, &old.partitions(&last), &old.changes.negated());
+        let new = last.filter(&last.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
+        Sorted::merge(layout, &[old, new])
+    };
+    Ok(batches::cut(stored.bytes_by_key(usize::MAX), max_bytes).map(changes_of).collect())
 }
 
 /// The same for a bag, whose puts are changes already. But no row can be deleted more often than it is there.

@@ -140,7 +140,7 @@ impl Sieve {
         let keys = rows.project(&self.layout.key_columns());
         let Some(filter) = self.filter.as_ref().map(Scalar::from) else { return keys };
         let mut has_failed = false;
-        let values = filter.evaluate_each(&*host.compiler, &rows, &[], &mut |_, _| has_failed = true);
+        let values = filter.test_each(&*host.compiler, &rows, &mut |_, _| has_failed = true);
         let passes = truth(&values);
         let may_pass = |row| passes.value(row) || values.is_null(row);
         keys.filter(&if has_failed { (0..rows.len()).map(may_pass).collect() } else { passes })

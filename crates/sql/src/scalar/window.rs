@@ -8,11 +8,11 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, make_comparator};
 use arrow::compute::{SortOptions, cast, take};
 use seamline_core::plan::Ranking;
-use seamline_core::{Result, terms};
+use seamline_core::{Changes, Result, terms};
 use serde::{Deserialize, Serialize};
 
 use crate::value::Type;
-use crate::value::rows::{Output, Rows, natives};
+use crate::value::rows::{Output, Rows, check_bytes, natives};
 
 /// The aggregates from which SQL's are made. All but the last are the engine's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -258,5 +258,11 @@ fn column<T: Output>(ty: Type, values: impl Iterator<Item = Option<T>>) -> Resul
 }
 
 fn pick(values: &ArrayRef, rows: impl Iterator<Item = Option<usize>>) -> Result<ArrayRef> {
-    Ok(take(values, &UInt32Array::from_iter(rows.map(|row| row.map(|row| row as u32))), None)?)
+    let rows = UInt32Array::from_iter(rows.map(|row| row.map(|row| row as u32)));
+    if !values.data_type().is_primitive() {
+        // One wide value may be picked for every row.
+        let sizes = Changes { columns: vec![values.clone()], weights: vec![1; values.len()].into() }.row_bytes();
+        check_bytes(rows.iter().flatten().map(|row| sizes[row as usize]).sum())?;
+    }
+    Ok(take(values, &rows, None)?)
 }

@@ -18,6 +18,7 @@ pub struct Pigeonholes {
     layout: Arc<Layout>,
     partition_count: usize,
     sort_rows: usize,
+    sort_bytes: usize,
     holes: [Hole; HOLES],
 }
 
@@ -29,9 +30,9 @@ struct Hole {
 }
 
 impl Pigeonholes {
-    /// Empty ones, each of which is sorted once it has `sort_rows`.
-    pub fn new(layout: Arc<Layout>, partition_count: usize, sort_rows: usize) -> Self {
-        Self { layout, partition_count, sort_rows, holes: Default::default() }
+    /// Empty ones, each of which is sorted once it has `sort_rows` or `sort_bytes`.
+    pub fn new(layout: Arc<Layout>, partition_count: usize, sort_rows: usize, sort_bytes: usize) -> Self {
+        Self { layout, partition_count, sort_rows, sort_bytes, holes: Default::default() }
     }
 
     /// Adds changes, and returns the batches that they have filled.
@@ -39,13 +40,14 @@ impl Pigeonholes {
         let partitions = self.layout.partitions(changes, self.partition_count);
         let shift = (self.partition_count.next_power_of_two() / HOLES).max(1).ilog2();
         let holes: Vec<_> = partitions.iter().map(|&partition| u32::from(partition) >> shift).collect();
-        let (dealt, bytes, mut filled) = (Sorting::by_number(&holes, HOLES), changes.bytes(), Vec::new());
+        let (dealt, mut filled) = (Sorting::by_number(&holes, HOLES), Vec::new());
         for (hole, rows) in self.holes.iter_mut().zip(dealt.groups()).filter(|(_, rows)| !rows.is_empty()) {
             hole.partitions.extend(rows.iter().map(|&row| partitions[row as usize]));
-            hole.bytes += bytes * rows.len() / changes.len();
             let is_all = rows.len() == changes.len();
-            hole.parts.push(if is_all { changes.clone() } else { changes.take(&UInt32Array::from(rows.to_vec())) });
-            if hole.partitions.len() >= self.sort_rows {
+            let part = if is_all { changes.clone() } else { changes.take(&UInt32Array::from(rows.to_vec())) };
+            hole.bytes += part.bytes();
+            hole.parts.push(part);
+            if hole.partitions.len() >= self.sort_rows || hole.bytes >= self.sort_bytes {
                 filled.push(std::mem::take(hole).sort(&self.layout));
             }
         }
@@ -62,8 +64,11 @@ impl Pigeonholes {
         let mut holes = self.holes.into_iter().filter(|hole| !hole.parts.is_empty()).peekable();
         std::iter::from_fn(move || {
             let mut hole = holes.next()?;
-            while let Some(next) = holes.next_if(|next| hole.partitions.len() + next.partitions.len() <= self.sort_rows)
-            {
+            while let Some(next) = holes.next_if(|next| {
+                hole.partitions.len() + next.partitions.len() <= self.sort_rows
+                    && hole.bytes + next.bytes <= self.sort_bytes
+            }) {
+                hole.bytes += next.bytes;
                 hole.partitions.extend(next.partitions);
                 hole.parts.extend(next.parts);
             }

@@ -126,6 +126,11 @@ impl Block {
         self.0.footer.size.rows as usize
     }
 
+    /// What its rows take in memory once they are unpacked.
+    pub fn unpacked_bytes(&self) -> usize {
+        self.size().unpacked_bytes as usize
+    }
+
     /// Its packed form.
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes

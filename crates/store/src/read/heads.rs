@@ -1,20 +1,34 @@
-//! The first rows of each key that pass a test, for readers that share an arrangement and each want only some of it.
+//! The first rows of each key, at a cost that grows neither with the rows after them nor with the rows that have been
+//! deleted before them.
 //!
-//! The cost is that of the rows that fail on the way. Where the test is on the column that leads a key's order, those
-//! could be most of a key; so bounds on that column are searched for in place.
+//! Keys are read in rounds of bounded size, and each round goes on where the last one ended. The first `n` rows of a
+//! sum of runs lie among the first `n` of each block, so those are all that a round unpacks.
+//!
+//! **Deleted rows.** A row and its retraction lie in different runs until a compaction brings them together. Under
+//! retention millions of such pairs lead each key. No row of a real table has a negative total weight, so the rows
+//! before some place all cancel exactly if their weights sum to zero, and a block can sum any range of its weights
+//! without reading it. The first live row is therefore found by bisection, with no state to keep.
+//!
+//! **Tests.** Readers that share an arrangement each want only some of its rows, and pay for those that fail on the way.
+//! Where the test is on the column that leads a key's order, those could be most of a key; so bounds on that column are
+//! searched for in place.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
 use seamline_core::Changes;
 use seamline_core::plan::SortKey;
 
+use crate::batch::consolidate::matters;
 use crate::block::Pick;
 use crate::order::{Columns, gallop};
-use crate::{Found, Located};
+use crate::{Block, Found, Located};
 
-/// About the most rows that are tested at a time.
-const ROUND_ROWS: usize = 1 << 16;
+/// About the most bytes that a round unpacks, unless the rows that were asked for take more.
+const ROUND_BYTES: usize = 4 << 20;
+/// A first round reads this many rows more than were asked for, in case some cancel. So few aren't worth a bisection.
+const SPARE_ROWS: usize = 3;
 
 impl Located {
     /// Leaves out the rows that are below a floor or above a ceiling, each of one value, in the column that leads
@@ -36,38 +50,87 @@ impl Located {
         });
     }
 
-    /// The first rows of each key that pass: `count` at least, unless it has no more.
-    pub fn first_that(mut self, count: usize, mut passes: impl FnMut(&Changes) -> BooleanArray) -> Found {
-        let (layout, mut lacking) = (self.layout.clone(), vec![count; self.key_count]);
-        let (mut keys, mut parts, mut depth) = (Vec::new(), Vec::new(), count.saturating_mul(2));
-        loop {
-            let found = self.first(depth);
-            let passed = passes(&found.changes);
-            for row in passed.values().set_indices() {
-                let key = found.keys[row];
-                lacking[key as usize] = lacking[key as usize].saturating_sub(1);
-                keys.push(key);
-            }
-            parts.push(found.changes.filter(&passed));
-
-            let open = found.by_key(self.key_count).zip(&lacking);
-            let lasts =
-                Vec::from_iter(open.map(|(rows, &lacks)| (lacks > 0 && rows.len() >= depth).then(|| rows.end - 1)));
-            let open_count = lasts.iter().flatten().count();
-            if open_count == 0 {
-                break;
-            }
-            let theirs = Columns::new(&found.changes.columns, layout.rest());
-            self.narrow(layout.rest(), |key, ours, rows| match lasts[key] {
-                Some(last) => gallop(rows.clone(), |row| ours.compare(row, &theirs, last).is_le())..rows.end,
-                None => 0..0,
-            });
-            depth = depth.saturating_mul(4).min(ROUND_ROWS / open_count).max(count);
+    /// The first `count` rows of each key.
+    pub fn first(&self, count: usize) -> Found {
+        let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
+        if self.picks.len() == 1 && !may_cancel {
+            return self.heads(count);
         }
-        let mut order = Vec::from_iter(0..keys.len() as u32);
-        order.sort_by_key(|&row| keys[row as usize]);
-        keys.sort();
-        Found { changes: Changes::concat(&parts).take(&UInt32Array::from(order)), keys }
+        self.read_in_rounds(count, count.saturating_add(if may_cancel { SPARE_ROWS } else { 0 }), |_| None)
+    }
+
+    /// The first `count` rows of each key that pass a test.
+    pub fn first_that(&self, count: usize, mut passes: impl FnMut(&Changes) -> BooleanArray) -> Found {
+        self.read_in_rounds(count, count.saturating_mul(2).saturating_add(SPARE_ROWS), |rows| Some(passes(rows)))
+    }
+
+    /// The first round reads `depth` rows of each key, and later ones more.
+    fn read_in_rounds(
+        &self,
+        count: usize,
+        mut depth: usize,
+        mut passes: impl FnMut(&Changes) -> Option<BooleanArray>,
+    ) -> Found {
+        let (mut rest, mut lacking, mut rounds) = (Cow::Borrowed(self), vec![count; self.key_count], Vec::new());
+        loop {
+            let heads = rest.heads(depth);
+            let is_live = matters(&heads.changes.columns[self.layout.first_sum()..], &heads.changes.weights);
+            let passed = passes(&heads.changes);
+            // For each key that needs another round: the last row of this one, and whether that row is cancelled.
+            let (mut is_kept, mut lasts) = (vec![false; heads.keys.len()], vec![None; self.key_count]);
+            for ((rows, lacks), last) in heads.by_key(self.key_count).zip(&mut lacking).zip(&mut lasts) {
+                let is_wanted = |&row: &usize| is_live.value(row) && passed.as_ref().is_none_or(|it| it.value(row));
+                let kept = rows.clone().take(depth).filter(is_wanted).take(*lacks);
+                *lacks -= kept.map(|row| is_kept[row] = true).count();
+                if *lacks > 0 && rows.len() >= depth {
+                    let row = rows.start + depth - 1;
+                    *last = Some((row, !is_live.value(row)));
+                }
+            }
+            let is_last_round = lasts.iter().all(Option::is_none);
+            if !is_last_round {
+                let (rest, theirs) = (rest.to_mut(), Columns::new(&heads.changes.columns, self.layout.rest()));
+                rest.narrow(self.layout.rest(), |key, ours, rows| match lasts[key] {
+                    Some((last, _)) => gallop(rows.clone(), |row| ours.compare(row, &theirs, last).is_le())..rows.end,
+                    None => 0..0,
+                });
+                rest.skip_cancelled(|key| lasts[key].is_some_and(|(_, is_cancelled)| is_cancelled));
+                let bytes_per_depth: usize = rest.picks.iter().map(|pick| pick.ranges.len() * pick.row_bytes()).sum();
+                let least = count.saturating_add(SPARE_ROWS);
+                depth = depth.saturating_mul(2).min(ROUND_BYTES / bytes_per_depth.max(1)).max(least);
+            }
+            rounds.push(heads.filter(&is_kept.into()));
+            if is_last_round {
+                return in_key_order(rounds);
+            }
+        }
+    }
+
+    /// The sum of each key's first `depth` rows in each block, cancelled rows included. Only the first `depth` of the
+    /// result are sure to have their whole weights.
+    fn heads(&self, depth: usize) -> Found {
+        let depth = u32::try_from(depth).unwrap_or(u32::MAX);
+        let head = |(key, rows): &(u32, Range<u32>)| (*key, rows.start..rows.end.min(rows.start.saturating_add(depth)));
+        let heads =
+            |pick: &Pick<u32>| Pick { block: pick.block.clone(), ranges: pick.ranges.iter().map(head).collect() };
+        self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None, true)
+    }
+
+    /// Moves the start of each chosen key to within a few rows of its first live one.
+    fn skip_cancelled(&mut self, is_chosen: impl Fn(usize) -> bool) {
+        let (blocks, ranges): (Vec<_>, Vec<_>) = self.picks.iter_mut().map(|it| (&it.block, &mut it.ranges)).unzip();
+        let columns = Vec::from_iter(blocks.iter().map(|block| block.columns(self.layout.rest())));
+        let mut chosen = Vec::new();
+        for ((block, columns), ranges) in blocks.into_iter().zip(&columns).zip(ranges) {
+            let ranges = ranges.iter_mut().filter(|(key, _)| is_chosen(*key as usize));
+            chosen.extend(ranges.map(|(key, rows)| (*key, Candidates { block, columns, end: rows.end, rows })));
+        }
+        chosen.sort_by_key(|(key, _)| *key);
+        let (keys, mut candidates): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
+        let mut rest = &mut candidates[..];
+        for same in keys.chunk_by(u32::eq) {
+            bisect(rest.split_off_mut(..same.len()).expect("as many as keys"));
+        }
     }
 
     /// Replaces each key's rows in each block, seen through `order`, with those that are `kept`.
@@ -82,4 +145,59 @@ impl Located {
             !ranges.is_empty()
         });
     }
+}
+
+/// One key's rows in one block. All that were before `rows` cancel, and the key's first live row is before `end`.
+struct Candidates<'a> {
+    block: &'a Block,
+    columns: &'a Columns<'a>,
+    rows: &'a mut Range<u32>,
+    end: u32,
+}
+
+impl Candidates<'_> {
+    fn open(&self) -> Range<usize> {
+        self.rows.start as usize..self.end as usize
+    }
+
+    /// The first open row that is not below a row of some block. Runs often lie wholly to one side of it.
+    fn first_from(&self, theirs: &Columns, pivot: usize) -> usize {
+        let (open, is_below) = (self.open(), |row| self.columns.compare(row, theirs, pivot).is_lt());
+        if open.is_empty() || is_below(open.end - 1) { open.end } else { gallop(open, is_below) }
+    }
+}
+
+/// Narrows one key's candidates in all blocks, by cutting them all at one pivot row after another.
+fn bisect(candidates: &mut [Candidates]) {
+    let mut cuts = Vec::new();
+    loop {
+        // The pivot is from the block that has the middle candidate, so that a run of many blocks is halved too.
+        let wide = candidates.iter().filter(|it| it.open().len() > SPARE_ROWS);
+        let (total, mut so_far) = (wide.clone().map(|it| it.open().len()).sum::<usize>(), 0);
+        let mut from_middle = wide.skip_while(|it| {
+            so_far += it.open().len();
+            2 * so_far < total
+        });
+        let Some(middle) = from_middle.next() else { return };
+        let (theirs, pivot) = (middle.columns, middle.open().start.midpoint(middle.open().end));
+        cuts.clear();
+        cuts.extend(candidates.iter().map(|it| it.first_from(theirs, pivot)));
+        let weights = candidates.iter().zip(&cuts).map(|(it, &cut)| it.block.weight_of(it.open().start..cut));
+        let all_cancel = weights.fold(0, i64::wrapping_add) == 0;
+        for (it, &cut) in candidates.iter_mut().zip(&cuts) {
+            *(if all_cancel { &mut it.rows.start } else { &mut it.end }) = cut as u32;
+        }
+    }
+}
+
+/// The rows of all rounds, of which there is at least one.
+fn in_key_order(mut rounds: Vec<Found>) -> Found {
+    if rounds.len() == 1 {
+        return rounds.remove(0);
+    }
+    let mut keys = Vec::from_iter(rounds.iter().flat_map(|found| &found.keys).copied());
+    let mut order = Vec::from_iter(0..keys.len() as u32);
+    order.sort_by_key(|&row| keys[row as usize]);
+    keys.sort();
+    Found { changes: Changes::concat(rounds.iter().map(|found| &found.changes)).take(&UInt32Array::from(order)), keys }
 }

@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
-use crate::batch::consolidate::{add_sums, add_up, matters};
+use crate::batch::consolidate::{add_sums, add_up};
 use crate::block::{Pick, Visit, expect, may_fault, unpack};
 use crate::order;
 use crate::read::approach::{Search, approach};
@@ -151,11 +151,7 @@ impl Located {
 
     /// About what one of them takes in memory.
     pub fn row_bytes(&self) -> usize {
-        let bytes = |pick: &Pick<u32>| {
-            let rows: usize = pick.rows().map(|rows| rows.len()).sum();
-            rows * pick.block.size().unpacked_bytes as usize / pick.block.rows().max(1)
-        };
-        self.picks.iter().map(bytes).sum::<usize>() / self.rows().max(1)
+        self.bytes() / self.rows().max(1)
     }
 
     /// The sum of the weights of each key's rows.
@@ -183,39 +179,8 @@ impl Located {
         self.add_up(&self.picks, wanted, false)
     }
 
-    /// The first `count` rows of each key, at a cost that doesn't grow with the rows after them.
-    pub fn first(&self, count: usize) -> Found {
-        // The first `depth` rows of the sum lie among the first `depth` of each block, so their weights are whole. With
-        // no retractions that is enough. Otherwise too many may have cancelled, and such keys are read again, deeper.
-        let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
-        let depth = u32::try_from(count).unwrap_or(u32::MAX).saturating_add(if may_cancel { 3 } else { 0 });
-        let mut depths = vec![depth; self.key_count];
-        loop {
-            let head = |(key, rows): &(u32, Range<u32>)| {
-                (*key, rows.start..rows.end.min(rows.start.saturating_add(depths[*key as usize])))
-            };
-            let heads =
-                |pick: &Pick<u32>| Pick { block: pick.block.clone(), ranges: pick.ranges.iter().map(head).collect() };
-            let found = self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None, true);
-            if self.picks.len() == 1 && !may_cancel {
-                return found;
-            }
-            let matters = matters(&found.changes.columns[self.layout.first_sum()..], &found.changes.weights);
-            let (mut keep, mut is_settled) = (vec![false; found.keys.len()], true);
-            for (rows, depth) in found.by_key(self.key_count).zip(&mut depths) {
-                let live = rows.clone().take(*depth as usize).filter(|&row| matters.value(row)).take(count);
-                if live.map(|row| keep[row] = true).count() < count && rows.len() >= *depth as usize {
-                    (*depth, is_settled) = (depth.saturating_mul(8), false);
-                }
-            }
-            if is_settled {
-                return found.filter(&keep.into());
-            }
-        }
-    }
-
     /// The sum of `picks`. The rows that come to nothing are left out, unless `keep_all`.
-    fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>, keep_all: bool) -> Found {
+    pub(super) fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>, keep_all: bool) -> Found {
         let (mut keys, mut changes) = unpack(&self.layout, picks, wanted, Visit::Lookup);
         if picks.len() > 1 || wanted.is_some() {
             let sorting = order::sort(&keys, &changes.columns, &[], self.layout.rest());

@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use seamline_core::Result;
 
-use crate::block::Pick;
 use crate::{Cut, Found, Key, Located, Sorted, Store, Trace};
 
 /// The rows of some keys that are still to be given.
@@ -17,26 +16,21 @@ pub struct Matches<'a> {
     keys: &'a Sorted,
     located: Located,
     max_rows: usize,
-    /// How many rows each key has, before they are added up; or nothing, if they all fit in one part.
-    counts: Vec<usize>,
+    /// What that many average rows take.
+    max_bytes: usize,
+    /// The size of each key's rows, before they are added up; or nothing, if they all fit in one part.
+    sizes: Vec<usize>,
     next_key: usize,
     /// What is left of that key, if it has been begun.
     rest: Option<Range<Key>>,
 }
 
 impl Trace {
-    /// What [`Self::lookup`] finds, in parts of about `max_rows` at most.
+    /// What [`Self::lookup`] finds, in parts of about `max_rows` at most, and of fewer where rows are wider than usual.
     pub async fn matches<'a>(&'a self, store: &'a Store, keys: &'a Sorted, max_rows: usize) -> Result<Matches<'a>> {
-        let (located, mut counts) = (self.locate(store, keys).await?, Vec::new());
-        if located.rows() > max_rows {
-            counts.resize(keys.len(), 0);
-            located
-                .picks
-                .iter()
-                .flat_map(|pick| &pick.ranges)
-                .for_each(|(key, rows)| counts[*key as usize] += rows.len());
-        }
-        Ok(Matches { store, trace: self, keys, located, max_rows, counts, next_key: 0, rest: None })
+        let (located, max_bytes) = (self.locate(store, keys).await?, max_rows.saturating_mul(self.row_bytes()));
+        let sizes = if located.bytes() > max_bytes { located.bytes_by_key(usize::MAX) } else { Vec::new() };
+        Ok(Matches { store, trace: self, keys, located, max_rows, max_bytes, sizes, next_key: 0, rest: None })
     }
 }
 
@@ -46,16 +40,16 @@ impl Matches<'_> {
         let first = self.next_key;
         if first == self.keys.len() {
             return Ok(None);
-        } else if self.counts.is_empty() {
+        } else if self.sizes.is_empty() {
             self.next_key = self.keys.len();
             return Ok(Some(self.located.all(wanted)));
         }
-        let mut rows = 0;
-        let fits = |count: &&usize| {
-            rows += **count;
-            rows <= self.max_rows
+        let mut bytes = 0;
+        let fits = |size: &&usize| {
+            bytes += **size;
+            bytes <= self.max_bytes
         };
-        self.next_key += self.counts[first..].iter().take_while(fits).count();
+        self.next_key += self.sizes[first..].iter().take_while(fits).count();
         Ok(Some(if self.next_key > first {
             self.whole(first..self.next_key, wanted)
         } else {
@@ -64,12 +58,9 @@ impl Matches<'_> {
     }
 
     fn whole(&self, keys: Range<usize>, wanted: Option<&[usize]>) -> Found {
-        let narrow = |Pick { block, ranges }: &Pick<u32>| {
-            let [start, end] = [keys.start, keys.end].map(|bound| ranges.partition_point(|it| (it.0 as usize) < bound));
-            (start < end).then(|| Pick { block: block.clone(), ranges: ranges[start..end].to_vec() })
-        };
-        let picks = self.located.picks.iter().filter_map(narrow).collect();
-        Located { layout: self.located.layout.clone(), key_count: self.keys.len(), picks }.all(wanted)
+        let mut found = self.located.slice(keys.clone()).all(wanted);
+        found.keys.iter_mut().for_each(|key| *key += keys.start as u32);
+        found
     }
 
     async fn page(&mut self, wanted: Option<&[usize]>) -> Result<Found> {

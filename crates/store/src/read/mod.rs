@@ -7,3 +7,4 @@ pub mod probes;
 
 mod approach;
 mod heads;
+mod sizes;

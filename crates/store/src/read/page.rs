@@ -66,7 +66,19 @@ impl Trace {
     }
 
     /// Finds the rows from the start of `range`, until its end or until about `max_rows`. It always gets somewhere.
-    pub async fn page(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {
+    /// Where rows are wider than usual it takes fewer: no more bytes than twice that many average rows have.
+    pub async fn page(&self, store: &Store, range: &Range<Key>, mut max_rows: usize, cut: Cut) -> Result<Page> {
+        let max_bytes = max_rows.saturating_mul(self.row_bytes());
+        loop {
+            let page = self.page_of_rows(store, range, max_rows, cut).await?;
+            if page.bytes() / 2 <= max_bytes || max_rows <= 1 || page.rows() > max_rows.saturating_mul(2) {
+                return Ok(page);
+            }
+            max_rows = (max_bytes / (page.bytes() / page.rows())).clamp(1, max_rows / 2);
+        }
+    }
+
+    async fn page_of_rows(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {
         let mut page = Page::new(&self.layout, range, cut);
         let runs = self.runs.iter().map(|run| (run.entries_within(range), run.density()));
         let mut runs: Vec<_> = runs.filter(|(entries, _)| !entries.is_empty()).collect();
@@ -105,6 +117,11 @@ impl Page {
     /// The number of rows, before they are added up.
     pub fn rows(&self) -> usize {
         self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum()
+    }
+
+    /// About what they would take in memory.
+    pub fn bytes(&self) -> usize {
+        self.picks.iter().map(Pick::bytes).sum()
     }
 
     /// The sum of their weights.

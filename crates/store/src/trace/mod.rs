@@ -76,9 +76,14 @@ impl Trace {
         self.runs.iter().map(|run| run.size.unpacked_bytes).sum()
     }
 
+    /// What its average row would take in memory; one byte at least.
+    pub fn row_bytes(&self) -> usize {
+        self.unpacked_bytes().div_ceil(self.stored_rows().max(1)).max(1) as usize
+    }
+
     /// About how many of its rows make up `bytes`; one at least.
     pub fn rows_in(&self, bytes: usize) -> usize {
-        (bytes / self.unpacked_bytes().div_ceil(self.stored_rows().max(1)).max(1) as usize).max(1)
+        (bytes / self.row_bytes()).max(1)
     }
 
     /// A key that none is above, in any partition; or none if it is blank. No stored rows are read.

@@ -1,0 +1,70 @@
+"""Wide values, repeated or gathered by each operator. No batch may outgrow Arrow's 2 GiB, nor a worker its memory."""
+
+import pytest
+
+from harness import patiently, refused
+from harness.memory import within_memory
+
+WIDE = 30_000
+ROWS = 100_000
+
+
+@pytest.fixture
+def cluster(launch):
+    cluster = launch(workers=1, memory="512MiB")
+    with within_memory(cluster.workers[0], 512):
+        yield cluster
+
+
+def load(cluster, rows=ROWS):
+    """Narrow rows in `t`, all with the key of the one row in `notes`."""
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, key int)", "CREATE TABLE notes (key int PRIMARY KEY, note text)")
+    cluster.sql(f"INSERT INTO t SELECT id, 7 FROM generate_series(1, {rows}) AS ids (id)")
+    cluster.sql("INSERT INTO notes VALUES (7, 'x')")
+
+
+def widen(cluster, width=WIDE):
+    patiently(cluster.sql, f"UPDATE notes SET note = repeat('x', {width})")
+
+
+def test_a_join_repeats_a_wide_row(cluster):
+    load(cluster)
+    query = "SELECT sum(octet_length(note) + id % 2) FROM t JOIN notes USING (key) WHERE left(note, id % 2) <> 'y'"
+    cluster.sql(f"CREATE MATERIALIZED VIEW before AS {query}")
+    widen(cluster)
+    cluster.sql(f"CREATE MATERIALIZED VIEW after AS {query}")
+    assert cluster.value("SELECT * FROM before") == cluster.value("SELECT * FROM after") == ROWS * WIDE + ROWS // 2
+
+
+def test_an_expression_widens_rows(cluster):
+    load(cluster, 0)
+    query = f"SELECT repeat(chr(97 + id % 2), {WIDE}) AS text, count(*) AS n FROM t GROUP BY 1"
+    cluster.sql(f"CREATE MATERIALIZED VIEW before AS {query}")
+    patiently(cluster.sql, f"INSERT INTO t SELECT id, 7 FROM generate_series(1, {ROWS}) AS ids (id)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW after AS {query}")
+    for view in ["before", "after"]:
+        assert cluster.sql(f"SELECT length(text), n FROM {view}") == [(WIDE, ROWS // 2)] * 2
+
+
+def test_copies_of_a_wide_row_are_read_and_numbered(cluster):
+    load(cluster, 9000)
+    cluster.sql("CREATE MATERIALIZED VIEW copies AS SELECT note FROM t JOIN notes USING (key)")
+    ranked = "SELECT note, row_number() OVER (ORDER BY note) AS n FROM copies"
+    top = f"SELECT sum(octet_length(note) + n % 2) FROM ({ranked}) it WHERE n <= 8000"
+    cluster.sql(f"CREATE MATERIALIZED VIEW top AS {top}")
+    widen(cluster, 10 * WIDE)
+    cluster.await_ready("copies", "top")
+    assert cluster.value("SELECT sum(octet_length(note)) FROM copies") == 9000 * 10 * WIDE
+    assert cluster.value("SELECT * FROM top") == 8000 * 10 * WIDE + 4000
+
+
+def test_a_window_that_would_give_a_wide_value_to_too_many_rows_fails_until_it_is_gone(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, note text)")
+    cluster.sql(f"INSERT INTO t SELECT id, 'x' FROM generate_series(1, {ROWS // 2}) AS ids (id)")
+    firsts = "SELECT first_value(note) OVER (ORDER BY id) AS note FROM t"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT sum(octet_length(note)) FROM ({firsts}) it")
+    cluster.sql(f"UPDATE t SET note = repeat('x', {WIDE}) WHERE id = 1")
+    with refused("54000"):
+        cluster.sql("SELECT * FROM v")
+    cluster.sql("DELETE FROM t WHERE id = 1")
+    assert cluster.value("SELECT * FROM v") == ROWS // 2 - 1
