@@ -368,3 +368,24 @@
 - **Fix.** Whatever repeats or gathers rows measures them first (`core/batches.rs`). What can't be cut, such as a window's
   partition, is refused above 1 GiB. Tests: `tests/test_wide_rows.py`.
 - **Why the checks missed it.** The model has only integers, the fuzzer's strings were short, and the memory tests' rows all had one width.
+
+## Two copies of one subquery broke ties differently
+
+- **Found by** hand, with `DISTINCT ON` below a correlated subquery: the view held a row that no order of the input gives.
+- **Cause.** A subquery that is read twice is planned twice. Each copy kept only the columns that its reader needed, and broke ties
+  by those; a read broke them by arrival.
+- **Why the checks missed it.** The fuzzer ordered everything by all columns, so that each query had one right answer.
+- **Fix.** All copies break ties by the same keys ([ties.md](ties.md)). Tests: `cases/ties.txt`, and the fuzzer's ties.
+
+## A subquery failed for rows that never reach it
+
+- **Found by** hand: `CASE WHEN b = 0 THEN 0 ELSE (SELECT a / b) END` raised `22012`.
+- **Cause.** Subqueries are joined to all outer rows before the expression around them is evaluated.
+- **Why the checks missed it.** The fuzzer divided only in the outermost list.
+- **Fix.** A subquery that can fail is computed only for the rows that reach it ([ties.md](ties.md#errors)). Tests:
+  `cases/guards.txt`, and the fuzzer's guarded divisions.
+
+## `DISTINCT ON` dropped the rows of `unnest`
+
+- **Found by** PostgreSQL's own tests. It calls a set-returning function after an `ORDER BY` that doesn't read it.
+- **Why the checks missed it.** None had both in one query. Test: `cases/ties.txt`.

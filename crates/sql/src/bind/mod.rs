@@ -23,7 +23,7 @@ use self::statement::copy;
 use crate::error::{INVALID_COLUMN_REFERENCE, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
 use crate::parse::{Syntax, fold, is_reserved};
 use crate::read::{Field, Query};
-use crate::rel::{Aggregate, Rel, Window};
+use crate::rel::{Aggregate, Rel, Ties, Window};
 use crate::scalar::{Id, Ids, Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::explain::Explain;
@@ -253,9 +253,13 @@ impl<'a> Binder<'a> {
     }
 
     fn finish(&mut self, table: Table) -> Query {
+        self.finish_with(table, if self.in_view { Ties::Everywhere } else { Ties::InCopies })
+    }
+
+    fn finish_with(&mut self, table: Table, ties: Ties) -> Query {
         let vars = table.vars();
         let fields = table.columns.into_iter().map(|column| Field { name: column.name, ty: column.var.ty }).collect();
-        Query { rel: table.rel.optimize(&mut self.ids, &vars), fields }
+        Query { rel: table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars), fields }
     }
 
     fn scope(&mut self) -> &mut Scope {

@@ -140,15 +140,15 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
             conform(unnest_with_options(project(input, kept.chain(lists))?, unnested, options)?, rel)
         }
         Rel::Window(below, calls) => {
-            let Window { partition, order, .. } = &calls[0].1;
-            let input = disguise(input, below, partition.iter().chain(order.iter().map(|sort| &sort.key)))?;
+            let Window { partition, order, ties, .. } = &calls[0].1;
+            let input = disguise(input, below, partition.iter().chain(order.iter().map(|sort| &sort.key)).chain(ties))?;
             let calls = calls.iter().map(|(var, call)| window(call, var.ty).alias(name(var.id))).collect();
             let windowed = logical::Window::try_new(calls, Arc::new(input))?;
             conform(LogicalPlan::Window(windowed), rel)
         }
         // DataFusion would take the 0 for the size of a heap, and panic.
         Rel::Sort { limit: Some(0), .. } => leaf(&rel.columns(), Vec::new()),
-        Rel::Sort { input: below, order, offset, limit } => {
+        Rel::Sort { input: below, order, offset, limit, .. } => {
             let input = disguise(input, below, order.iter().map(|sort| &sort.key))?;
             let (offset, limit) = (*offset as usize, limit.map(|limit| limit as usize));
             // A heap of the best rows beats a sort only while it is small.
@@ -198,7 +198,12 @@ fn window(call: &Window, ty: Type) -> Expr {
     let is_always_empty = call.frame.start.zip(call.frame.end).is_some_and(|(start, end)| start > end);
     let joins_strings =
         matches!(call.function, WindowFunction::Fold(Fold::Concatenate) | WindowFunction::Gather { .. });
-    let is_ours = is_always_empty || joins_strings || !call.ends.is_empty();
+    // DataFusion would take the keys that break ties to separate peers.
+    let needs_peers = match call.function {
+        WindowFunction::Rank(Ranking::RowNumber) | WindowFunction::Ntile(_) | WindowFunction::Lag(_) => false,
+        _ => call.frame.unit != Unit::Rows || !call.goes_row_by_row(),
+    };
+    let is_ours = needs_peers && !call.ties.is_empty() || is_always_empty || joins_strings || !call.ends.is_empty();
     let with = |constant: i64| call.arguments.iter().map(value).chain([lit(constant)]).collect();
     let (function, arguments): (WindowFunctionDefinition, _) = match call.function {
         _ if is_ours => {
@@ -225,6 +230,7 @@ fn window(call: &Window, ty: Type) -> Expr {
     window.params.partition_by =
         BTreeSet::from_iter(call.partition.iter().flat_map(Scalar::columns)).into_iter().map(column).collect();
     window.params.order_by = sorts(&call.order);
+    window.params.order_by.extend(call.ties.iter().map(|key| value(key).sort(true, false)));
     window.params.window_frame = if is_ours { WindowFrame::new(None) } else { frame(call.frame) };
     window.into()
 }

@@ -42,6 +42,13 @@ impl Domain<'_> {
         self.columns.iter().any(|var| free.contains(&var.id))
     }
 
+    /// A column of the domain, if `rel` is a filter that matches its rows with the domain's. Its other tests may fail
+    /// only for the rows that do match.
+    fn read_by_tests(&self, rel: &Rel) -> Option<Var> {
+        let Rel::Filter(_, tests) = rel else { return None };
+        self.columns.iter().copied().find(|var| tests.iter().any(|test| test.columns().contains(&var.id)))
+    }
+
     /// Gives new ids to the domain's columns in `rel`. Returns the tests that they equal the old.
     fn rename(&mut self, rel: Rel) -> (Rel, Vec<Scalar>) {
         let renamed: Vec<_> = self.columns.iter().map(|&var| self.ids.define(var)).collect();
@@ -52,9 +59,12 @@ impl Domain<'_> {
 
     /// The rows that `rel` has for each row of the domain, beside that row.
     #[recursive]
-    fn apply(&mut self, rel: Rel) -> Result<Rel> {
+    fn apply(&mut self, mut rel: Rel) -> Result<Rel> {
         if !self.is_read_by(&rel) {
             return Ok(rel.join(JoinKind::Inner, self.rel.clone(), Vec::new()));
+        }
+        if let Some(column) = self.read_by_tests(&rel) {
+            rel.hold_tests(column);
         }
         let carried = keep(self.columns.clone());
         let partition = || carried.iter().map(|column| column.1.clone());
@@ -105,9 +115,9 @@ impl Domain<'_> {
                 windows.iter_mut().for_each(|(_, window)| window.partition.extend(partition()));
                 Rel::Window(Box::new(self.apply(*input)?), windows)
             }
-            Rel::Sort { input, order, offset, limit } => {
+            Rel::Sort { input, order, offset, limit, rank } => {
                 let window = Window::rank(Ranking::RowNumber, partition().collect(), order);
-                self.apply(*input)?.ranked(self.ids, window, offset, limit)
+                self.apply(*input)?.ranked(rank, window, offset, limit)
             }
         })
     }

@@ -25,7 +25,8 @@ impl Rel {
                 if !tests.is_empty() && own.iter().any(Scalar::can_fail) {
                     return None;
                 }
-                tests.extend(own.extract_if(.., |test| reads_outer(test)));
+                let is_correlated = own.iter().any(reads_outer);
+                tests.extend(own.extract_if(.., |test| reads_outer(test) || is_correlated && test.can_fail()));
                 Some((input.filter(own), tests))
             }
             Self::Join { left, right, kind: JoinKind::Inner, tests: mut own, .. } => {
@@ -65,8 +66,8 @@ impl Rel {
                 }
                 Some((Self::Window(Box::new(input), windows), tests))
             }
-            Self::Sort { input, order, offset, limit } => {
-                input.ranked(ids, Window::rank(Ranking::RowNumber, Vec::new(), order), offset, limit).lift(outer, ids)
+            Self::Sort { input, order, offset, limit, rank } => {
+                input.ranked(rank, Window::rank(Ranking::RowNumber, Vec::new(), order), offset, limit).lift(outer, ids)
             }
             _ => None,
         }

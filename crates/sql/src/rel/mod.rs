@@ -5,11 +5,13 @@
 //! [`Scalar::key`]s.
 
 mod decorrelate;
+mod guard;
 mod keys;
 mod lift;
 mod order;
 mod prune;
 mod push;
+mod ties;
 mod view;
 
 use std::collections::BTreeSet;
@@ -20,6 +22,8 @@ use seamline_core::RelationId;
 use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
+pub use self::guard::Reach;
+pub use self::ties::Ties;
 use crate::introspect::pg_catalog::CatalogTable;
 use crate::introspect::system::SystemView;
 use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Sums, Unit, Var, WindowFunction};
@@ -58,6 +62,8 @@ pub enum Rel {
         order: Vec<Sort>,
         offset: u64,
         limit: Option<u64>,
+        /// A row's place in the order. It is not among the columns, but identifies the copies of this operator.
+        rank: Var,
     },
 }
 
@@ -108,6 +114,8 @@ pub struct Window {
     pub arguments: Vec<Scalar>,
     pub partition: Vec<Scalar>,
     pub order: Vec<Sort>,
+    /// Ascending keys that order the rows that tie in `order`. Such rows are still peers.
+    pub ties: Vec<Scalar>,
     pub frame: Frame,
     /// What a frame of [`Unit::Values`] needs.
     pub ends: Vec<Scalar>,
@@ -175,6 +183,7 @@ impl Window {
             arguments: Vec::new(),
             partition,
             order,
+            ties: Vec::new(),
             frame,
             ends: Vec::new(),
         }
@@ -187,7 +196,7 @@ impl Window {
     }
 
     pub fn operands(&mut self) -> impl Iterator<Item = &mut Scalar> {
-        let values = self.arguments.iter_mut().chain(&mut self.ends).chain(&mut self.partition);
+        let values = self.arguments.iter_mut().chain(&mut self.ends).chain(&mut self.partition).chain(&mut self.ties);
         values.chain(self.order.iter_mut().map(|sort| &mut sort.key))
     }
 
@@ -273,9 +282,8 @@ impl Rel {
     }
 
     /// In each partition, the rows ranked after `offset`, down to `limit` ranks further.
-    pub fn ranked(self, ids: &mut Ids, window: Window, offset: u64, limit: Option<u64>) -> Self {
+    pub fn ranked(self, rank: Var, window: Window, offset: u64, limit: Option<u64>) -> Self {
         use crate::scalar::Comparison::{AtMost, Greater};
-        let rank = ids.var(Type::BigInt);
         let bound = |comparison, bound: u64| {
             Scalar::from(rank).compare(comparison, Scalar::literal(Type::BigInt, bound.min(i64::MAX as u64)))
         };
@@ -350,6 +358,18 @@ impl Rel {
         }
     }
 
+    pub fn inputs_mut(&mut self) -> Vec<&mut Self> {
+        match self {
+            Self::Values(..) | Self::Scan(..) => Vec::new(),
+            Self::Filter(input, _) | Self::Project(input, _) | Self::Window(input, ..) | Self::Unnest(input, ..) => {
+                vec![input]
+            }
+            Self::Aggregate { input, .. } | Self::Sort { input, .. } => vec![input],
+            Self::Join { left, right, .. } => vec![left, right],
+            Self::Union(_, inputs) => inputs.iter_mut().collect(),
+        }
+    }
+
     /// The expressions of this operator alone.
     fn scalars(&self) -> Vec<&Scalar> {
         fn keys(order: &[Sort]) -> impl Iterator<Item = &Scalar> {
@@ -370,7 +390,7 @@ impl Rel {
             Self::Window(_, windows) => {
                 let values =
                     windows.iter().flat_map(|(_, it)| it.arguments.iter().chain(&it.ends).chain(&it.partition));
-                values.chain(keys(&windows[0].1.order)).collect()
+                values.chain(keys(&windows[0].1.order)).chain(&windows[0].1.ties).collect()
             }
             Self::Sort { order, .. } => keys(order).collect(),
         }

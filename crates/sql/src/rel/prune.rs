@@ -106,11 +106,17 @@ impl Rel {
             Self::Window(input, mut windows) => {
                 windows.retain(|(var, _)| is_needed(var));
                 let operands = windows.iter_mut().flat_map(|(_, window)| window.operands());
-                Self::Window(Box::new(input.prune_with(ids, needed, operands)), windows)
+                let input = input.prune_with(ids, needed, operands);
+                // A view orders peers by their columns, from the first to the last.
+                let place = |var: &Var| windows[0].1.ties.iter().position(|key| key.columns().contains(&var.id));
+                let mut columns = input.columns();
+                columns.sort_by_key(|var| place(var).unwrap_or(usize::MAX));
+                let input = if columns == input.columns() { input } else { input.project(keep(columns)) };
+                Self::Window(Box::new(input), windows)
             }
-            Self::Sort { input, mut order, offset, limit } => {
+            Self::Sort { input, mut order, offset, limit, rank } => {
                 let input = Box::new(input.prune_with(ids, needed, order.iter_mut().map(|sort| &mut sort.key)));
-                Self::Sort { input, order, offset, limit }
+                Self::Sort { input, order, offset, limit, rank }
             }
         }
     }

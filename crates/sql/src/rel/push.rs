@@ -57,8 +57,8 @@ impl Rel {
                 let partition = windows[0].1.partition.iter().filter_map(|key| Some(key.as_var()?.id)).collect();
                 Self::Window(Box::new(input.push(take(&mut tests, &partition))), windows)
             }
-            Self::Sort { input, order, offset, limit } => {
-                Self::Sort { input: Box::new(input.push(Vec::new())), order, offset, limit }
+            Self::Sort { input, order, offset, limit, rank } => {
+                Self::Sort { input: Box::new(input.push(Vec::new())), order, offset, limit, rank }
             }
             Self::Join { kind: JoinKind::Inner, .. } => {
                 let (mut inputs, mut own) = (Vec::new(), Vec::new());

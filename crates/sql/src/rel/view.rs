@@ -184,7 +184,7 @@ impl Rel {
             }
             Self::Window(input, windows) => window(input, windows)?,
             Self::Sort { input, offset: 0, limit: None, .. } => input.to_plan()?,
-            Self::Sort { input, order, offset, limit } if !order.is_empty() => {
+            Self::Sort { input, order, offset, limit, .. } => {
                 let limit = &limit.unwrap_or(i64::MAX as u64);
                 let mut row = input.columns();
                 let (width, rank) = (row.len(), Var { id: 0, ty: Type::BigInt });
@@ -199,7 +199,6 @@ impl Rel {
                     row.len(),
                 )
             }
-            Self::Sort { .. } => return Err(unmaintainable("LIMIT or OFFSET without ORDER BY")),
         })
     }
 

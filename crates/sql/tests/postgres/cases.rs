@@ -4,7 +4,7 @@
 //! `RECORD_FROM="host=127.0.0.1 user=postgres"`, naming a scratch PostgreSQL 15 in the `C` locale. Lines that start
 //! with `!` are written by hand, where Seamline is meant to differ.
 //!
-//! Each query is also tried as a view, which must give the same answer or be refused. In `views.txt`, none may be.
+//! Each query is also tried as a view, which must give the same answer or be refused. In the files of `ALL_VIEWS`, none may be.
 
 use std::fs;
 use std::path::Path;
@@ -14,6 +14,8 @@ use seamline_sql::Type;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::{Answer, Memory, execute};
+
+const ALL_VIEWS: [&str; 3] = ["views", "ties", "guards"];
 
 fn is_query(sql: &str) -> bool {
     ["SELECT", "WITH", "VALUES", "("].iter().any(|start| sql.starts_with(start))
@@ -106,12 +108,12 @@ async fn check(name: &str) {
         let got = lines(answer.map_err(|error| error.state.as_str().into()), !is_ordered(sql));
         if got != expected {
             failures += &format!("\n{sql}\n  expected {expected:?}\n  got      {got:?} {error:?}\n");
-        } else if is_query(sql) && (width > 0 || name == "views") {
+        } else if is_query(sql) && (width > 0 || ALL_VIEWS.contains(&name)) {
             let header = usize::from(width > 0);
             expected[header..].sort();
             match through_view(&memory, sql, width).await.map(|answer| lines(answer, true)) {
                 Some(got) if got[header..] == expected[header..] => {}
-                None if name != "views" => {}
+                None if !ALL_VIEWS.contains(&name) => {}
                 got => failures += &format!("\n{sql}\n  expected  {expected:?}\n  as a view {got:?}\n"),
             }
         }
@@ -128,4 +130,4 @@ macro_rules! files {
     )*};
 }
 
-files!(arrays, functions, sets, json, numbers, strings, times, queries, views, statements);
+files!(arrays, functions, sets, json, numbers, strings, times, queries, views, ties, guards, statements);

@@ -164,7 +164,6 @@ async fn what_cannot_be_maintained_is_refused_by_name() {
         ("SELECT id::regclass::text FROM orders", "catalog"),
         ("SELECT current_epoch()", "current_epoch()"),
         ("SELECT name FROM seamline.views", "seamline.views"),
-        ("SELECT id FROM orders LIMIT 1", "LIMIT"),
         ("WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r", "RECURSIVE"),
     ] {
         let error = execute(&mut memory, &format!("CREATE MATERIALIZED VIEW v AS {query}")).await.unwrap_err();

@@ -10,12 +10,15 @@ use seamline_core::{Result, SqlState};
 
 use super::aggregate::{Folds, Operands, expand};
 use super::unnest;
-use crate::bind::Table;
 use crate::bind::{Binder, bounded};
 use crate::error::{refuse, unsupported};
-use crate::rel::{Aggregate, JoinKind, Rel, Sort, Source};
+use crate::rel::{Aggregate, JoinKind, Reach, Rel, Source};
 use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
+
+/// The largest outer query, in operators, that a guard may copy with its earlier subqueries. Each such copy doubles the
+/// plan, so beyond this a subquery is computed for more rows instead.
+const MAX_GUARD_OPERATORS: usize = 500;
 
 #[derive(Clone)]
 pub struct Subquery {
@@ -34,6 +37,37 @@ impl Subquery {
 
     pub fn reads(&self) -> BTreeSet<Id> {
         self.tests.iter().flat_map(Scalar::columns).chain(self.rel.free()).collect()
+    }
+}
+
+/// The expressions for which some subqueries are joined.
+struct Uses<'a> {
+    scalars: &'a [&'a Scalar],
+    /// The same as one test, if they are the tests of a filter. Then each guards the correlated subqueries of the next.
+    conjunction: Option<Scalar>,
+    /// The columns that they read and the rows at hand lack, other than those of outer queries.
+    unknown: BTreeSet<Id>,
+}
+
+impl Uses<'_> {
+    /// The guard of `subqueries[index]`, if that can fail and some rows may not reach it. It reads no `unknown` column.
+    fn guard(&self, subqueries: &[Subquery], index: usize, unknown: &BTreeSet<Id>) -> Option<Scalar> {
+        let own = &subqueries[index];
+        if !own.rel.can_fail() && !own.tests.iter().any(Scalar::can_fail) {
+            return None;
+        }
+        let mut columns = own.ids();
+        for later in &subqueries[index + 1..] {
+            if !later.reads().is_disjoint(&columns) {
+                columns.extend(later.ids());
+            }
+        }
+        let reach = Reach { columns: &columns, unknown: &(unknown | &self.unknown) };
+        let guard = match self.conjunction.as_ref().filter(|_| !own.rel.free().is_empty()) {
+            Some(test) => reach.guard(&[test]),
+            None => reach.guard(self.scalars),
+        };
+        (guard != Scalar::boolean(true)).then_some(guard)
     }
 }
 
@@ -90,18 +124,6 @@ impl Binder<'_> {
     /// Whether a value is computed from that time alone.
     pub(in crate::bind) fn is_of_clock(&mut self, value: &Scalar) -> bool {
         self.known_clock().is_some_and(|now| value.columns() == BTreeSet::from([now.id]))
-    }
-
-    /// Any rows would do for a `LIMIT` without an order, but a view needs the same ones each time.
-    fn subquery(&mut self, query: &Query) -> Result<Table> {
-        let mut table = self.query(query)?;
-        if let Rel::Sort { order, .. } = &mut table.rel
-            && self.in_view
-            && order.is_empty()
-        {
-            order.extend(table.columns.iter().map(|column| Sort::ascending(column.var.into())));
-        }
-        Ok(table)
     }
 
     fn set_aside(&mut self, rel: Rel, kind: JoinKind, tests: Vec<Scalar>) {
@@ -193,7 +215,7 @@ impl Binder<'_> {
     }
 
     pub(in crate::bind) fn exists(&mut self, query: &Query) -> Result<Scalar> {
-        let table = self.subquery(query)?;
+        let table = self.query(query)?;
         Ok(self.has_match(table.rel, Vec::new()))
     }
 
@@ -212,11 +234,14 @@ impl Binder<'_> {
     }
 
     pub(in crate::bind) fn scalar_subquery(&mut self, query: &Query) -> Result<Scalar> {
-        let table = self.subquery(query)?;
+        let table = self.query(query)?;
         let [var] = table.vars()[..] else {
             return Err(SqlState::SYNTAX_ERROR.error("subquery must return only one column"));
         };
-        if let (Rel::Aggregate { input, keys, aggregates }, mut value) = unprojected(&table.rel, var.into())
+        let (below, mut value) = unprojected(&table.rel, var.into());
+        if below.is_unit() && !value.columns().is_empty() {
+            return Ok(value);
+        } else if let Rel::Aggregate { input, keys, aggregates } = below
             && keys.is_empty()
             && aggregates.iter().any(|(var, _)| value.columns().contains(&var.id))
         {
@@ -235,7 +260,7 @@ impl Binder<'_> {
     /// True if the comparison is true for some row; if not, NULL if it is NULL for some row; if not, false.
     pub(in crate::bind) fn any(&mut self, left: &Expr, comparison: Comparison, query: &Query) -> Result<Scalar> {
         let left = if let Expr::Tuple(row) = unnest(left) { self.exprs(row)? } else { vec![self.expr(left)?] };
-        let table = self.subquery(query)?;
+        let table = self.query(query)?;
         if left.len() != table.columns.len() {
             return Err(SqlState::SYNTAX_ERROR.error(format!(
                 "subquery has too {} columns",
@@ -305,13 +330,59 @@ impl Binder<'_> {
         if self.scope().subqueries.is_empty() {
             return Ok(rel);
         }
+        let scalars = Vec::from_iter(scalars);
+        let needed = self.needed(&rel.ids(), scalars.iter().copied());
+        self.join_subqueries(rel, needed, Uses { scalars: &scalars, conjunction: None, unknown: BTreeSet::new() })
+    }
+
+    fn join_subqueries(&mut self, rel: Rel, mut pending: Vec<Subquery>, uses: Uses) -> Result<Rel> {
         let (present, mut joined) = (rel.ids(), rel.clone());
-        for Subquery { rel: subquery, kind, tests } in self.needed(&present, scalars) {
-            let reads_others = !subquery.free().is_disjoint(&(&joined.ids() - &present));
-            let (subquery, same) = self.decorrelate(subquery, if reads_others { &joined } else { &rel })?;
-            joined = bounded(joined.join(kind, subquery, [tests, same].concat()))?;
+        while !pending.is_empty() {
+            let mut unknown = BTreeSet::from_iter(pending.iter().flat_map(Subquery::ids));
+            // An ELSE is bound before its conditions, but their subqueries have to be joined before its own.
+            let is_due = |&index: &usize| {
+                let guard = uses.guard(&pending, index, &BTreeSet::new()).map(|guard| guard.columns());
+                pending[index].reads().is_disjoint(&unknown) && guard.unwrap_or_default().is_disjoint(&unknown)
+            };
+            let next = (0..pending.len()).find(is_due).unwrap_or(0);
+            let earlier = &joined.ids() - &present;
+            if joined.extent().0 > MAX_GUARD_OPERATORS {
+                unknown.extend(&earlier);
+            }
+            let guard = uses.guard(&pending, next, &unknown);
+            let mut subquery = pending.remove(next);
+            let reads = subquery.rel.free().into_iter().chain(guard.iter().flat_map(Scalar::columns));
+            let outer = if earlier.is_disjoint(&reads.collect()) { &rel } else { &joined };
+            let (own, same) = match guard {
+                Some(guard) => self.decorrelate_guarded(&mut subquery, outer, guard)?,
+                None => self.decorrelate(subquery.rel, outer)?,
+            };
+            joined = bounded(joined.join(subquery.kind, own, [subquery.tests, same].concat()))?;
         }
         Ok(joined)
+    }
+
+    /// Like [`Self::decorrelate`], for a subquery that may fail only for the rows of `outer` that pass `guard`.
+    fn decorrelate_guarded(
+        &mut self,
+        Subquery { rel, kind, tests }: &mut Subquery,
+        outer: &Rel,
+        guard: Scalar,
+    ) -> Result<(Rel, Vec<Scalar>)> {
+        for test in tests.iter_mut().filter(|test| test.can_fail()) {
+            let [value, own] = test.arguments() else { unreachable!("IN compares two values") };
+            *test = value.clone().only_if(guard.clone()).compare(Comparison::Equal, own.clone());
+        }
+        let (rel, reached) = (rel.clone(), outer.clone().filter(vec![guard]));
+        match kind {
+            _ if !rel.can_fail() => self.decorrelate(rel, outer),
+            JoinKind::Compare(_) if !reached.free().is_empty() => Ok((rel, Vec::new())),
+            JoinKind::Compare(_) | JoinKind::Inner => {
+                let rel = rel.only_while(&reached, &mut self.ids)?;
+                Ok((Rel::unit().join(JoinKind::Left, rel, Vec::new()), Vec::new()))
+            }
+            _ => rel.only_while(&reached, &mut self.ids)?.decorrelate(&reached, &mut self.ids),
+        }
     }
 
     /// A subquery for all rows of `outer` at once, and the tests that match its rows to theirs. A read often wants it
@@ -328,7 +399,12 @@ impl Binder<'_> {
         let of_subqueries: BTreeSet<Id> = self.scope().subqueries.iter().flat_map(Subquery::ids).collect();
         let tests = test.conjuncts().into_iter().map(whether_true);
         let (plain, others): (Vec<_>, Vec<_>) = tests.partition(|test| test.columns().is_disjoint(&of_subqueries));
-        let rel = self.attach(rel.filter(plain), &others)?;
+        let scalars = &Vec::from_iter(&others);
+        let in_turn = others.iter().map(|test| Scalar::test(Function::IsTrue, vec![test.clone()]));
+        let conjunction = (others.len() > 1).then(|| Scalar::test(Function::And, in_turn.collect()));
+        let (needed, uses) =
+            (self.needed(&rel.ids(), &others), Uses { scalars, conjunction, unknown: BTreeSet::new() });
+        let rel = self.join_subqueries(rel.filter(plain), needed, uses)?;
         Ok(self.settled(rel).filter(others))
     }
 
@@ -348,13 +424,18 @@ impl Binder<'_> {
             let [left, right] = sides;
             return self.filter(left.join(kind, right, Vec::new()), Scalar::test(Function::And, tests));
         }
+        let (mut present, mut of_side) = (own, [Vec::new(), Vec::new()]);
         for subquery in needed {
-            let (reads, present) = (subquery.reads(), sides.each_ref().map(Rel::ids));
+            let reads = subquery.reads();
             let side = [1, 0].into_iter().find(|side| reads.is_disjoint(&present[1 - side]));
             let side =
                 side.ok_or_else(|| unsupported("in the condition of an outer join, a subquery that reads both sides"))?;
-            let columns = Vec::from_iter(subquery.kind.columns(&subquery.rel).into_iter().map(Scalar::from));
-            sides[side] = self.attach(std::mem::replace(&mut sides[side], Rel::unit()), &columns)?;
+            present[side].extend(subquery.ids());
+            of_side[side].push(subquery);
+        }
+        for (side, subqueries) in of_side.into_iter().enumerate().filter(|(_, subqueries)| !subqueries.is_empty()) {
+            let uses = Uses { scalars: &Vec::from_iter(&tests), conjunction: None, unknown: present[1 - side].clone() };
+            sides[side] = self.join_subqueries(std::mem::replace(&mut sides[side], Rel::unit()), subqueries, uses)?;
         }
         let [left, right] = sides;
         Ok(self.settled(left.join(kind, right, tests)))

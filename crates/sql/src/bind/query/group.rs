@@ -13,7 +13,7 @@ use seamline_core::plan::Ranking;
 use super::select::Outputs;
 use crate::bind::expr::call::{Call, arguments};
 use crate::bind::{Binder, Clause, bounded};
-use crate::error::{GROUPING_ERROR, too_complex, unsupported};
+use crate::error::{GROUPING_ERROR, refuse, too_complex, unsupported};
 use crate::parse::fold;
 use crate::rel::{Aggregate, Rel, Window, keep};
 use crate::scalar::{Fold, Id, Scalar, Var, WindowFunction};
@@ -205,6 +205,7 @@ impl Binder<'_> {
         if sets.len() == 1 && groupings.is_empty() {
             return Ok(self.group_once(rel, keys, aggregates));
         }
+        refuse([(sets.len() > 1 && rel.is_volatile(), "random() below several grouping sets")])?;
         let mut results = keep(aggregates.iter().map(|(var, _)| *var));
         if aggregates.iter().all(|(_, call)| !call.distinct && call.function != Fold::Concatenate) {
             rel = self.group_once(rel, keys.clone(), aggregates.clone());

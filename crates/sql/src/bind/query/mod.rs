@@ -72,7 +72,8 @@ impl Binder<'_> {
         } else if order.is_empty() {
             order = table.rel.expose_order(&mut self.ids);
         }
-        Ok(Table { rel: Rel::Sort { input: Box::new(table.rel), order, offset, limit }, ..table })
+        let rank = self.ids.var(Type::BigInt);
+        Ok(Table { rel: Rel::Sort { input: Box::new(table.rel), order, offset, limit, rank }, ..table })
     }
 
     pub(super) fn sort(&mut self, item: &OrderByExpr) -> Result<Sort> {

@@ -1,6 +1,7 @@
 //! One `SELECT`, its clauses in the order of their meaning: `FROM`, `WHERE`, groups, `HAVING`, windows, the list,
 //! `DISTINCT`.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use datafusion::sql::sqlparser::ast::{
@@ -19,6 +20,7 @@ use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, refuse, unsupport
 use crate::parse::fold;
 use crate::rel::{JoinKind, Rel, Sort, Window, keep};
 use crate::scalar::Scalar;
+use crate::value::Type;
 
 pub type Outputs = Vec<(String, Value)>;
 
@@ -78,6 +80,20 @@ impl Binder<'_> {
         }
         let operands = windows.iter_mut().flat_map(|(_, window)| window.operands()).map(|operand| &*operand);
         rel = bounded(self.attach(rel, operands)?.windows(windows))?;
+        let leading = order.iter().take_while(|sort| distinct_on.contains(&sort.key)).count();
+        if leading < order.len() && distinct_on.iter().any(|key| order[..leading].iter().all(|sort| sort.key != *key)) {
+            return Err(INVALID_COLUMN_REFERENCE
+                .error("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
+        }
+        // PostgreSQL calls set-returning functions after an ORDER BY that doesn't read them, and so after DISTINCT ON.
+        let expanded = self.scope().sets.iter().map(|set| set.0.id).chain(series.iter().flat_map(Rel::ids));
+        let expanded = BTreeSet::from_iter(expanded);
+        let keys = Vec::from_iter(order.iter().map(|sort| &sort.key).chain(&distinct_on));
+        let is_plain = |key: &&Scalar| key.columns().is_disjoint(&expanded) && !key.is_volatile();
+        if !expanded.is_empty() && !order.is_empty() && !distinct_on.is_empty() && keys.iter().all(is_plain) {
+            rel = self.attach(rel, keys)?;
+            rel = self.first_of_each(rel, mem::take(&mut distinct_on), &order);
+        }
         if let sets @ [_, ..] = mem::take(&mut self.scope().sets).as_slice() {
             rel = self.attach(rel, sets.iter().map(|set| &set.1))?.unnest(sets.to_vec());
         }
@@ -97,11 +113,6 @@ impl Binder<'_> {
         is_distinct: bool,
         mut distinct_on: Vec<Scalar>,
     ) -> Result<(Table, Vec<Sort>)> {
-        let leading = order.iter().take_while(|sort| distinct_on.contains(&sort.key)).count();
-        if leading < order.len() && distinct_on.iter().any(|key| order[..leading].iter().all(|sort| sort.key != *key)) {
-            return Err(INVALID_COLUMN_REFERENCE
-                .error("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
-        }
         let (width, mut places) = (outputs.len(), Vec::new());
         for key in order.iter().map(|sort| &sort.key).chain(&distinct_on) {
             places.push(outputs.iter().position(|(_, value)| value.clone().settle().key() == *key).unwrap_or_else(
@@ -125,10 +136,15 @@ impl Binder<'_> {
         if is_distinct {
             table.rel = table.rel.group(&mut self.ids, keep(vars), Vec::new());
         } else if !distinct_on.is_empty() {
-            let window = Window::rank(Ranking::RowNumber, distinct_on, order[leading..].to_vec());
-            table.rel = table.rel.ranked(&mut self.ids, window, 0, Some(1));
+            table.rel = self.first_of_each(table.rel, distinct_on, &order);
         }
         Ok((table, order))
+    }
+
+    /// `DISTINCT ON`: of the rows that agree in `keys`, the first in this order.
+    fn first_of_each(&mut self, rel: Rel, keys: Vec<Scalar>, order: &[Sort]) -> Rel {
+        let order = order.iter().skip_while(|sort| keys.contains(&sort.key)).cloned().collect();
+        rel.ranked(self.ids.var(Type::BigInt), Window::rank(Ranking::RowNumber, keys, order), 0, Some(1))
     }
 
     fn select_item(&mut self, item: &SelectItem, outputs: &mut Outputs, series: &mut Option<Rel>) -> Result<()> {

@@ -10,6 +10,7 @@ use crate::introspect::definition;
 use crate::parse::{quote, reparse};
 use crate::read::Field;
 use crate::read::Query;
+use crate::rel::Ties;
 use crate::statement::Subscription;
 use crate::statement::verify::Verification;
 use crate::value::Type;
@@ -68,6 +69,6 @@ impl Binder<'_> {
         self.now = self.context.epoch_time;
         let query = reparse(text, |parser| parser.parse_query())?;
         let table = self.apart(text, |binder| binder.query(&query))?;
-        Ok(self.finish(table))
+        Ok(self.finish_with(table, Ties::Everywhere))
     }
 }

@@ -1,0 +1,162 @@
+//! Subqueries that can fail, under `CASE`, `COALESCE`, `AND` or `OR`.
+//!
+//! A subquery is joined to its outer query before the expression around it is evaluated. But it may raise an error only
+//! for a row whose evaluation reaches it. The *guard* is the test for that. A correlated subquery is computed for the
+//! domain of the rows that pass the guard, and an uncorrelated one only while some row does.
+
+use std::collections::BTreeSet;
+
+use recursive::recursive;
+use seamline_core::Result;
+
+use super::{JoinKind, Rel, Source, keep};
+use crate::scalar::{Comparison, Function, Id, Ids, Node, Scalar, Var};
+
+/// Finds the guard of some columns within expressions.
+pub struct Reach<'a> {
+    /// The columns of the subquery.
+    pub columns: &'a BTreeSet<Id>,
+    /// The columns that a guard can't read. A condition on them is taken to go either way.
+    pub unknown: &'a BTreeSet<Id>,
+}
+
+fn either(a: Scalar, b: Scalar) -> Scalar {
+    match (a.as_literal().is_some(), b.as_literal().is_some()) {
+        (true, _) if a == Scalar::boolean(true) => a,
+        (true, _) => b,
+        (_, true) => either(b, a),
+        _ if a == b => a,
+        _ => Scalar::test(Function::Or, vec![a, b]),
+    }
+}
+
+impl Reach<'_> {
+    /// A test that never fails, and is true of each row for which any of `scalars` reads the columns.
+    pub fn guard(&self, scalars: &[&Scalar]) -> Scalar {
+        scalars.iter().map(|scalar| self.of(scalar)).fold(Scalar::boolean(false), either).or_null()
+    }
+
+    #[recursive]
+    fn of(&self, scalar: &Scalar) -> Scalar {
+        let never = Scalar::boolean(false);
+        let Node::Call(function, arguments) = &scalar.node else {
+            return Scalar::boolean(scalar.as_var().is_some_and(|var| self.columns.contains(&var.id)));
+        };
+        let until = |decides: fn(&Scalar) -> Scalar| {
+            arguments.iter().rfold(never.clone(), |rest, argument| self.branch(decides(argument), never.clone(), rest))
+        };
+        match function {
+            _ if scalar.columns().is_disjoint(self.columns) => never,
+            Function::Or => until(Scalar::clone),
+            Function::And => until(|test| test.clone().not()),
+            Function::Coalesce => until(|value| value.is_null().not()),
+            Function::Case => {
+                let (branches, [otherwise]) = arguments.as_chunks() else { unreachable!("a CASE ends with its ELSE") };
+                let branch = |rest, [when, then]: &[Scalar; 2]| self.branch(when.clone(), self.of(then), rest);
+                branches.iter().rfold(self.of(otherwise), branch)
+            }
+            _ => arguments.iter().map(|argument| self.of(argument)).fold(never, either),
+        }
+    }
+
+    /// The guard of a choice, given those of its two outcomes.
+    fn branch(&self, when: Scalar, then: Scalar, otherwise: Scalar) -> Scalar {
+        let read = when.columns();
+        if then == otherwise || when.is_volatile() || !read.is_disjoint(self.unknown) || !read.is_disjoint(self.columns)
+        {
+            either(self.of(&when), either(then, otherwise))
+        } else {
+            when.choose(then, otherwise)
+        }
+    }
+}
+
+impl Scalar {
+    /// The same value where `test` is true, and elsewhere NULL, without being evaluated.
+    pub fn only_if(self, test: Self) -> Self {
+        let null = Self::null(self.ty);
+        test.choose(self, null)
+    }
+
+    /// Whether it equates two things that are computed from columns, and so may be the key of a join.
+    fn may_be_key(&self) -> bool {
+        matches!(self.node, Node::Call(Function::Compare(Comparison::Equal | Comparison::Same), _))
+            && self.arguments().iter().all(|side| !side.columns().is_empty())
+    }
+}
+
+impl Rel {
+    /// Whether some rows might make it fail. Arithmetic on the clock is not counted: no row has a part in it.
+    #[recursive]
+    pub fn can_fail(&self) -> bool {
+        let is_own = || self.scalars().into_iter().any(Scalar::can_fail) && !self.reads_only_clock();
+        self.inputs().into_iter().any(Self::can_fail) || !matches!(self, Self::Values(..)) && is_own()
+    }
+
+    fn reads_only_clock(&self) -> bool {
+        match self {
+            Self::Project(input, _) => input.reads_only_clock(),
+            _ => matches!(self, Self::Scan(Source::Clock, _)),
+        }
+    }
+
+    /// This subquery, in which the parts that are uncorrelated and can fail are computed only while `outer` has rows.
+    #[recursive]
+    pub fn only_while(mut self, outer: &Self, ids: &mut Ids) -> Result<Self> {
+        if !self.can_fail() || self.is_volatile() || outer.is_volatile() {
+            return Ok(self);
+        } else if self.free().is_empty() {
+            let (is_open, columns) = (ids.define(Scalar::boolean(true)), keep(self.columns()));
+            self.depend_on(is_open.0);
+            return Ok(self.decorrelate(&outer.clone().project(vec![is_open]), ids)?.0.project(columns));
+        }
+        for input in self.row_inputs() {
+            *input = std::mem::replace(input, Self::unit()).only_while(outer, ids)?;
+        }
+        Ok(self)
+    }
+
+    /// Its inputs, less the bound of a comparison, which must have one row and be uncorrelated.
+    fn row_inputs(&mut self) -> Vec<&mut Self> {
+        match self {
+            Self::Join { left, kind: JoinKind::Compare(_), .. } => vec![left],
+            _ => self.inputs_mut(),
+        }
+    }
+
+    /// Makes each expression that can fail read `column`, so that it is evaluated only above a join to that.
+    #[recursive]
+    fn depend_on(&mut self, column: Var) {
+        self.row_inputs().into_iter().for_each(|input| input.depend_on(column));
+        match self {
+            Self::Filter(..) | Self::Join { .. } => self.hold_tests(column),
+            Self::Project(_, columns) | Self::Unnest(_, _, columns) => {
+                hold(columns.iter_mut().map(|it| &mut it.1), column)
+            }
+            Self::Aggregate { keys, aggregates, .. } => {
+                let operands = aggregates.iter_mut().flat_map(|(_, call)| call.operands());
+                hold(keys.iter_mut().map(|key| &mut key.1).chain(operands), column);
+            }
+            Self::Window(_, windows) => hold(windows.iter_mut().flat_map(|(_, call)| call.operands()), column),
+            Self::Values(..) | Self::Scan(..) | Self::Union(..) | Self::Sort { .. } => {}
+        }
+    }
+
+    /// Keeps this operator's tests that can fail from being pushed below a join to `column`. The keys of joins are left
+    /// as they are, as without them all pairs would be formed.
+    pub(super) fn hold_tests(&mut self, column: Var) {
+        let own = BTreeSet::from_iter(self.inputs().into_iter().flat_map(Self::ids));
+        let (tests, is_of_join) = match self {
+            Self::Filter(input, tests) => (tests, matches!(**input, Self::Join { .. })),
+            Self::Join { kind: JoinKind::Inner | JoinKind::Left | JoinKind::Mark(_), tests, .. } => (tests, true),
+            _ => return,
+        };
+        let is_key = |test: &Scalar| test.may_be_key() && (is_of_join || !test.columns().is_subset(&own));
+        hold(tests.iter_mut().filter(|test| !is_key(test)), column);
+    }
+}
+
+fn hold<'a>(scalars: impl Iterator<Item = &'a mut Scalar>, column: Var) {
+    let always = Scalar::from(column).compare(Comparison::Same, column.into());
+    scalars.filter(|scalar| scalar.can_fail()).for_each(|scalar| *scalar = scalar.clone().only_if(always.clone()));
+}

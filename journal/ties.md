@@ -1,0 +1,28 @@
+# Ties, and errors in subqueries
+
+**The problem.** The binder copies subtrees: a `WITH` query for each reference, the outer query for the domain of a correlated
+subquery, the subquery of `IN` for its NULL test, the input of grouping sets. That is right only if both copies give the same rows.
+With `LIMIT`, `DISTINCT ON`, positional window functions and `array_agg`, they didn't: column pruning left each copy other
+columns to break ties by, and DataFusion breaks them by arrival.
+
+| option | why not |
+| --- | --- |
+| Compute a shared subtree once | Reads would have to buffer it, and filters could no longer be pushed into a copy. A view would still differ from `VERIFY`. |
+| Order by every column of the subquery | `SELECT a FROM (SELECT *, row_number() ...)` would store, and compute, columns that nobody reads. |
+| **Order by the columns that any copy needs** | Chosen. |
+
+The first two were weighed on paper. `sql/rel/ties.rs` prunes the plan once to learn what each copy needs, and gives all copies the
+union as further sort keys. For an operator with one copy, those are the columns that it stores anyway, so a view pays nothing.
+A one-off read gets the keys only where there are copies, so `SELECT * FROM t LIMIT 10` still stops after ten rows. `VERIFY` gets them
+everywhere, and now agrees with a view that has ties. `LIMIT` without `ORDER BY` works in a view: it keeps the least rows.
+
+Sums of floats needed nothing, as they are exact. `random()` was already refused in most copies; grouping sets had been missed.
+
+## Errors
+
+A subquery is a join below the expression that holds it, so it ran for rows that a `CASE` would have kept from it. We weighed
+carrying errors as values, to be raised where the expression reads them: every operator would need an error column. Instead
+`sql/rel/guard.rs` derives the condition under which evaluation reaches the subquery, and filters its domain by that. An uncorrelated
+subquery gets a domain of one row or none. Only subqueries that can fail and are guarded pay for this, with a copy of the outer query.
+
+What remains is in [docs/sql.md](../docs/sql.md#errors): cases where PostgreSQL avoids an error by luck of its plan, and promises nothing.
