@@ -33,11 +33,12 @@ Each finished read of a standing view moves a frontier to the oldest batch that 
 is that moment less the frontier, so the maximum and the 99th percentile are over time, not over reads. The 25 ms of
 batching and the probe's 50 ms pause both count against the cluster.
 
-The probe reads one small standing view, which stands for all because they commit together. Were that ever to change,
-it would have to read each.
+Staleness is the worst over all ready views. Reading 900 of them twenty times a second would be a load of its own, so each probe
+reads one standing view, in turn, and every view that `seamline.views` lists as trailing. The turns would show a view that is late without
+being listed. A run fails if any view trails but a scenario's hostile ones.
 
-The figures cover the time from the start of the load until a read has shown everything that was due when the last view
-became ready. The checks come afterwards, and read whole views; the staleness meanwhile is printed on a line of its own.
+The figures cover the time from the start of the load until the checks have ended. Those read whole views, and every standing
+view in the standard run; the staleness meanwhile is also printed on a line of its own.
 Peak memory covers the whole run.
 
 ## Scenarios prove their own premise

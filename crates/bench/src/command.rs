@@ -43,7 +43,7 @@ pub struct Options {
     /// Create this many copies of each new view, for a longer run
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     copies: usize,
-    /// Check only one copy of each, picked by the seed
+    /// Check only one copy of each, and one standing view of each family, picked by the seed
     #[arg(long)]
     check_one_copy: bool,
     /// How many workers
@@ -92,12 +92,21 @@ pub struct Options {
     /// Start the cluster with --protection off, as a control
     #[arg(long, conflicts_with = "connect")]
     unprotected: bool,
+    /// Exit with a failure if staleness was ever above this
+    #[arg(long, value_name = "SECONDS", value_parser = limit)]
+    max_staleness: Option<Duration>,
     /// Write staleness and the backfills' progress over time to this file, as CSV
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
     /// More flags for `seamline up`, such as --store
     #[arg(last = true, conflicts_with = "connect")]
     up: Vec<String>,
+}
+
+/// A number of seconds, with or without its unit.
+fn limit(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.strip_suffix('s').unwrap_or(text).parse().ok();
+    seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()).ok_or("give seconds, such as 5 or 1.5s")
 }
 
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
@@ -164,6 +173,9 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     println!("\n{report}");
     let is_too_large = options.scenario == Scenario::SmallMemory && report.peak_rss_mib > Some(1280);
     ensure!(!is_too_large, "a worker took more than 1.25 GiB");
+    ensure!(report.trailed.is_empty(), "these ordinary views trailed: {}", report.trailed.join(", "));
+    let (most, limit) = (report.staleness.max, options.max_staleness.unwrap_or(Duration::MAX));
+    ensure!(most <= limit, "staleness reached {most:.2?}, which is over the --max-staleness of {limit:?}");
     Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -221,16 +233,22 @@ async fn measure(
         fill(&cluster, &workload, &standing, options).await?;
     }
 
-    let sample: Vec<_> = families.iter().map(|family| &family[seed as usize % family.len()]).collect();
+    let sample: Vec<_> = match options.scenario {
+        Scenario::Standard if !options.check_one_copy => standing.iter().collect(),
+        _ => families.iter().map(|family| &family[seed as usize % family.len()]).collect(),
+    };
     let kinds = views.len() / options.copies;
-    let checked =
-        if options.check_one_copy { &views[seed as usize % options.copies * kinds..][..kinds] } else { views };
+    let checked = match options.check_one_copy {
+        _ if !options.scenario.creates_views() => &[],
+        true => &views[seed as usize % options.copies * kinds..][..kinds],
+        false => views,
+    };
     let checked: Vec<_> = checked.iter().chain(sample.iter().copied()).collect();
     let work = async |run: &Run| {
         if !shard.is_first() {
             return check(run, shard, &checked).await.map(|_| None);
         }
-        let capacity = options.scenario.prepare(run).await?;
+        let capacity = options.scenario.prepare(run, &options.details).await?;
         let began = Instant::now();
         let play = async {
             tokio::time::sleep(WARM_UP).await;
@@ -245,7 +263,9 @@ async fn measure(
         // The checks needn't bear a scenario's load.
         run.load.set_rate(options.rate);
         let ended = Instant::now();
-        print_scan_rate(run, &built).await?;
+        if !built.is_empty() {
+            print_scan_rate(run, &built).await?;
+        }
         let storage = Storage::of(&run.cluster).await?;
 
         let mut verdicts = check(run, shard, &checked).await?;
@@ -254,11 +274,11 @@ async fn measure(
         let line =
             |(view, build): (&View, _)| Line { name: view.name.clone(), build, verdict: verdicts.remove(&view.name) };
         let views = new.chain(sample.iter().map(|&view| (view, None))).map(line).collect();
-        let [staleness, staleness_in_checks] =
-            [began..ended, ended..Instant::now()].map(|span| run.staleness_during(span));
-        Ok(Some(Report { views, staleness, staleness_in_checks, storage, peak_rss_mib: None }))
+        let [staleness, staleness_in_checks] = [began, ended].map(|since| run.staleness_during(since..Instant::now()));
+        let trailed = run.staleness.trailed();
+        Ok(Some(Report { views, staleness, staleness_in_checks, trailed, storage, peak_rss_mib: None }))
     };
-    let report = Run::under_load(cluster.clone(), workload, standing, options.rate, shard, async |run| {
+    let report = Run::under_load(cluster.clone(), workload, standing.clone(), options.rate, shard, async |run| {
         tokio::select! {
             Err(error) = kept::note(run, options.keep.as_deref()) => Err(error),
             report = work(run) => report,

@@ -9,10 +9,12 @@ use crate::storage::Storage;
 
 pub(crate) struct Report {
     pub(crate) views: Vec<Line>,
-    /// From the start of the load until all that was due during the backfills had been shown.
+    /// From the start of the load until the checks had ended.
     pub(crate) staleness: Ages,
-    /// Afterwards, while whole views were read.
+    /// The last part of that, while whole views were read.
     pub(crate) staleness_in_checks: Ages,
+    /// The ordinary views that trailed at any time.
+    pub(crate) trailed: Vec<String>,
     /// Once all views were ready.
     pub(crate) storage: Storage,
     /// None for a cluster whose processes aren't ours to see.

@@ -102,7 +102,7 @@ impl Run {
             .await
     }
 
-    /// Runs `work` while `rate` changes a second flow, and the staleness of the first standing view is measured.
+    /// Runs `work` while `rate` changes a second flow, and staleness is measured.
     pub async fn under_load<T>(
         cluster: Cluster,
         workload: Arc<Workload>,
@@ -124,8 +124,9 @@ impl Run {
         tasks.spawn(async move { clock.load.tick().await });
         if shard.is_first() {
             tasks.spawn(async move {
-                let relation = probe.standing.first().map_or(Table::Carriers.name(), |view| &view.name);
-                probe.staleness.probe(&probe.cluster, &probe.load, relation).await
+                let mut relations = Vec::from_iter(probe.standing.iter().map(|view| view.name.clone()));
+                relations.extend(relations.is_empty().then(|| Table::Carriers.name().to_owned()));
+                probe.staleness.probe(&probe.cluster, &probe.load, &relations).await
             });
         }
         for producer in shard.part(0..run.workload.producers) {
@@ -135,6 +136,7 @@ impl Run {
         }
         tokio::select! {
             Some(ended) = tasks.join_next() => ended?.and_then(|()| bail!("the load stopped")),
+            Err(error) = run.staleness.watch(&run.cluster), if shard.is_first() => Err(error),
             outcome = work(&run) => outcome,
         }
     }
@@ -198,7 +200,7 @@ impl Run {
         Ok(())
     }
 
-    /// The standing views' staleness at this moment.
+    /// The ready views' staleness at this moment.
     pub fn staleness_now(&self) -> Duration {
         self.staleness.shown_until().elapsed()
     }

@@ -1,20 +1,27 @@
-//! Staleness: the age of the oldest change that was due to be sent, and that no finished read of a standing view has
-//! shown.
+//! Staleness: the age of the oldest change that was due to be sent, and that no finished read of a ready view has shown.
+//! It is the worst over all ready views.
 //!
-//! A probe reads a standing view and the source offsets at one epoch, again and again. Between the ends of two reads
+//! A probe reads views and the source offsets at one epoch, again and again. Between the ends of two reads
 //! staleness rises with the clock, so the reads give its value at every moment, not just at theirs: a slow or failed
 //! read counts against the cluster, instead of leaving a gap in the samples.
+//!
+//! Views commit together unless they trail, and a read of one that trails waits until it has caught up. So each probe
+//! reads one standing view, taking them in turn, and every view that the cluster lists as trailing.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use tokio_postgres::error::SqlState;
 
-use crate::cluster::{Cluster, is_passing, rows, until};
+use crate::cluster::{Cluster, is_passing, rows, state, text, until};
 use crate::load::{Load, READ_OFFSETS};
 
 const PAUSE: Duration = Duration::from_millis(50);
+/// How often the cluster is asked which views trail.
+const LIST_EVERY: Duration = Duration::from_millis(200);
 const RESOLUTION: Duration = Duration::from_millis(1);
 
 /// Staleness over a stretch of time.
@@ -26,8 +33,21 @@ pub struct Ages {
     pub max: Duration,
 }
 
-/// The reads so far, in order.
-pub(crate) struct Staleness(Mutex<Vec<Read>>);
+/// What the probe has seen so far.
+pub(crate) struct Staleness {
+    /// In order.
+    reads: Mutex<Vec<Read>>,
+    trailing: Mutex<Trailing>,
+}
+
+/// Views, by name.
+#[derive(Default)]
+struct Trailing {
+    now: BTreeSet<String>,
+    ever: BTreeSet<String>,
+    /// A scenario's hostile views, which are in neither of the other sets.
+    excused: BTreeSet<String>,
+}
 
 #[derive(Clone, Copy)]
 struct Read {
@@ -39,25 +59,58 @@ struct Read {
 impl Staleness {
     /// For a load that began at `start`.
     pub(crate) fn new(start: Instant) -> Self {
-        Self(Mutex::new(vec![Read { finished: start, shown_until: start }]))
+        Self { reads: Mutex::new(vec![Read { finished: start, shown_until: start }]), trailing: Mutex::default() }
     }
 
-    /// Reads `relation` for ever.
-    pub(crate) async fn probe(&self, cluster: &Cluster, load: &Load, relation: &str) -> Result<()> {
-        let sql = format!("BEGIN READ ONLY; SELECT * FROM {relation} LIMIT 1; {READ_OFFSETS}; COMMIT");
+    /// Leaves a hostile view out of the measure, and lets it trail.
+    pub(crate) fn excuse(&self, view: &str) {
+        self.trailing.lock().excused.insert(view.to_owned());
+    }
+
+    /// The views that have trailed without an excuse.
+    pub(crate) fn trailed(&self) -> Vec<String> {
+        self.trailing.lock().ever.iter().cloned().collect()
+    }
+
+    /// Notes which views trail, for ever.
+    pub(crate) async fn watch(&self, cluster: &Cluster) -> Result<()> {
+        loop {
+            tokio::time::sleep(LIST_EVERY).await;
+            let mut listed = BTreeSet::new();
+            for view in cluster.query("SELECT * FROM seamline.views WHERE state = 'ready'").await? {
+                if matches!(view.try_get("trailing"), Ok(Some("t"))) {
+                    listed.insert(text(&view, 0)?.to_owned());
+                }
+            }
+            let Trailing { now, ever, excused } = &mut *self.trailing.lock();
+            *now = &listed - excused;
+            ever.extend(now.iter().cloned());
+        }
+    }
+
+    /// Reads the `standing` relations in turn, for ever.
+    pub(crate) async fn probe(&self, cluster: &Cluster, load: &Load, standing: &[String]) -> Result<()> {
         for worker in cluster.workers() - 1.. {
+            let mut trailing = BTreeSet::new();
             let reads = async {
                 let client = cluster.session(worker).await?;
-                loop {
-                    let mut rows = rows(&client, &sql).await?;
+                for turn in 0.. {
+                    let relation = &standing[turn % standing.len()];
+                    trailing.clone_from(&self.trailing.lock().now);
+                    let reads = String::from_iter(
+                        trailing.iter().chain([relation]).map(|it| format!("SELECT * FROM {it} LIMIT 1;")),
+                    );
+                    let mut rows = rows(&client, &format!("BEGIN READ ONLY; {reads} {READ_OFFSETS}; COMMIT")).await?;
                     rows.retain(|row| row.columns()[0].name() == "table_name");
                     self.record(Instant::now(), load.oldest_after(&load.offsets(&rows)?));
                     tokio::time::sleep(PAUSE).await;
                 }
+                Ok(())
             };
             let outcome: Result<()> = reads.await;
-            if !outcome.as_ref().is_err_and(is_passing) {
-                return outcome.with_context(|| format!("reading {relation} to measure staleness"));
+            let was_dropped = |error: &_| !trailing.is_empty() && state(error) == Some(&SqlState::UNDEFINED_TABLE);
+            if !outcome.as_ref().is_err_and(|error| is_passing(error) || was_dropped(error)) {
+                return outcome.context("reading views to measure staleness");
             }
             tokio::time::sleep(PAUSE).await;
         }
@@ -66,11 +119,11 @@ impl Staleness {
 
     fn record(&self, finished: Instant, shown_until: Instant) {
         let shown_until = shown_until.max(self.shown_until());
-        self.0.lock().push(Read { finished, shown_until });
+        self.reads.lock().push(Read { finished, shown_until });
     }
 
     pub(crate) fn shown_until(&self) -> Instant {
-        self.0.lock().last().expect("the start").shown_until
+        self.reads.lock().last().expect("the start").shown_until
     }
 
     /// Waits until a read has shown all that is due by now.
@@ -80,7 +133,7 @@ impl Staleness {
     }
 
     pub(crate) fn during(&self, Range { start, end }: Range<Instant>) -> Ages {
-        let reads = self.0.lock().clone();
+        let reads = self.reads.lock().clone();
         let moments = std::iter::successors(Some(start), |&moment| (moment < end).then(|| moment + RESOLUTION));
         let age = |moment| moment - reads[reads[1..].partition_point(|read| read.finished < moment)].shown_until;
         let mut ages: Vec<Duration> = moments.map(age).collect();

@@ -45,6 +45,7 @@ pub(super) async fn views(run: &Run) -> Result<()> {
     let newest = run.workload.keys(Table::Tracking, pings) / PINGS_PER_SHIPMENT;
     for (name, query) in VIEWS {
         let query = query.replace("{newest}", &newest.to_string());
+        run.staleness.excuse(name);
         let refusal = attempt(run, name, &format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await?;
         if refusal != Some(SqlState::INSUFFICIENT_RESOURCES) {
             let since = Instant::now();

@@ -39,6 +39,11 @@ pub enum Scenario {
     UncommittedMidScan,
     /// The load is 70% of the most that the cluster sustains
     HeavyLoad,
+    /// The same load for --seconds, and no new view. Give it the --capacity that `heavy-load` printed
+    HeavyLoadControl,
+    /// First the load is 150% of that for a minute, and then 70%: staleness must be under 5 s again within three minutes.
+    /// It is measured from then on, for --seconds, with no new view
+    Overload,
     /// The load jumps from 20% of that to 90% after ten seconds, and falls back after twenty more
     LoadSteps,
     /// First, self-joins on hot keys are created, which must be refused
@@ -74,6 +79,9 @@ pub(crate) struct Details {
     /// How long the standing load runs alone, in the scenarios that watch it
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    /// Take this many changes a second for the most that the cluster sustains, whatever is measured
+    #[arg(long, value_name = "N")]
+    capacity: Option<u64>,
     /// How many changes pile up in the scenarios that hold commits
     #[arg(long, default_value_t = 7_500_000)]
     uncommitted: u64,
@@ -112,21 +120,33 @@ impl Scenario {
             Self::UncommittedBefore
                 | Self::UncommittedMidScan
                 | Self::HeavyLoad
+                | Self::HeavyLoadControl
+                | Self::Overload
                 | Self::LoadSteps
                 | Self::Jam
                 | Self::ColdCache
         )
     }
 
+    pub(crate) fn creates_views(self) -> bool {
+        !matches!(self, Self::HeavyLoadControl | Self::Overload)
+    }
+
     /// Sets the load that it starts with. Returns the cluster's capacity, if that matters.
-    pub(crate) async fn prepare(self, run: &Run) -> Result<f64> {
+    pub(crate) async fn prepare(self, run: &Run, details: &Details) -> Result<f64> {
         let share = match self {
-            Self::HeavyLoad => 0.7,
+            Self::HeavyLoad | Self::HeavyLoadControl | Self::Overload => 0.7,
             Self::LoadSteps => 0.2,
             _ => return Ok(f64::NAN),
         };
-        let capacity = pressure::capacity(run).await?;
-        run.load.set_rate((capacity * share) as u64);
+        // It is measured in any case, as that leaves the tables larger.
+        let measured = pressure::capacity(run).await?;
+        let capacity = details.capacity.map_or(measured, |given| given as f64);
+        let rate = (capacity * share) as u64;
+        run.load.set_rate(rate);
+        if self == Self::Overload {
+            pressure::overload(run, capacity, rate).await?;
+        }
         Ok(capacity)
     }
 
@@ -150,6 +170,9 @@ impl Scenario {
         match self {
             Self::Standard | Self::HeavyLoad | Self::SmallMemory | Self::SlowStore => {}
             Self::Steady => steady::watch(run, Duration::from_secs(details.seconds)).await?,
+            Self::HeavyLoadControl | Self::Overload => {
+                return steady::watch(run, Duration::from_secs(details.seconds)).await.map(|()| Vec::new());
+            }
             Self::PointReads => return point_reads::during(run, Duration::from_secs(details.seconds), create()).await,
             Self::UncommittedBefore => return uncommitted::before(run, views, details.uncommitted).await,
             Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, details.uncommitted).await,

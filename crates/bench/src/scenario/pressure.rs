@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
-use crate::report::thousands;
+use crate::report::{seconds, thousands};
 use crate::run::Run;
 
 /// Long enough for flushes and compaction to take their share.
@@ -13,6 +13,9 @@ const SETTLING: Duration = Duration::from_secs(4);
 const MEASURING: Duration = Duration::from_secs(10);
 const BEFORE_THE_JUMP: Duration = Duration::from_secs(10);
 const AT_THE_TOP: Duration = Duration::from_secs(20);
+const OVERLOADED_FOR: Duration = Duration::from_secs(60);
+const RECOVERED_WITHIN: Duration = Duration::from_secs(180);
+const PROMISE: Duration = Duration::from_secs(5);
 /// This many changes are kept waiting, so that the cluster is never idle.
 const BACKLOG: u64 = 1_000_000;
 
@@ -34,6 +37,28 @@ pub(super) async fn saturate(run: &Run, time: Duration) {
         let sent = run.load.sent();
         run.load.burst(BACKLOG.saturating_sub(run.load.due() - sent)).await;
     }
+}
+
+/// Offers 150% of `capacity` for a minute, and then `rate`. Returns once staleness has been within the promise for a while.
+pub(super) async fn overload(run: &Run, capacity: f64, rate: u64) -> Result<()> {
+    run.load.set_rate((capacity * 1.5) as u64);
+    sleep(OVERLOADED_FOR).await;
+    run.load.set_rate(rate);
+    let eased = Instant::now();
+    ensure!(run.staleness_now() > PROMISE, "the overload didn't leave the cluster behind");
+    let mut last_late = eased;
+    while last_late.elapsed() < 2 * PROMISE {
+        let since = Instant::now();
+        sleep(Duration::from_secs(1)).await;
+        let staleness = run.staleness_during(since..Instant::now()).max;
+        if staleness > PROMISE {
+            last_late = Instant::now();
+            ensure!(last_late - eased <= RECOVERED_WITHIN, "{RECOVERED_WITHIN:?} later, staleness is {staleness:.1?}");
+        }
+    }
+    let most = run.staleness_during(eased..last_late).max;
+    println!("overload_staleness_max_s={} recovered_after_s={}", seconds(most), seconds(last_late - eased));
+    Ok(())
 }
 
 /// Does `work` while the load goes from 20% of `capacity` to 90%, and back.

@@ -16,7 +16,7 @@ const LINES: u32 = 10;
 /// Carries the load for `time`, and prints a line for each tenth of it. Barriers and commits are the slowest.
 pub(super) async fn watch(run: &Run, time: Duration) -> Result<()> {
     println!(
-        "seconds staleness_s interval_ms barrier_ms commit_ms objects_a_worker manifest_kib_a_worker rss_mib files store_mib"
+        "seconds staleness_s interval_ms barrier_ms commit_ms objects_a_worker commits_a_second manifest_kib_a_worker rss_mib files store_mib"
     );
     let (began, workers) = (Instant::now(), run.cluster.workers() as f64);
     let mut last = text(&run.cluster.query("SELECT current_epoch()").await?[0], 0)?.to_owned();
@@ -26,19 +26,21 @@ pub(super) async fn watch(run: &Run, time: Duration) -> Result<()> {
         let sql = format!(
             "SELECT max(epoch), extract(epoch FROM max(barrier_at) - min(barrier_at)) / nullif(max(epoch) - min(epoch), 0), \
              max(barrier_seconds), extract(epoch FROM max(committed_at - barrier_at)), avg(object_count), \
-             avg(manifest_bytes) FROM seamline.commits WHERE epoch >= {last}"
+             avg(manifest_bytes), (count(*) - 1) / nullif(extract(epoch FROM max(barrier_at) - min(barrier_at)), 0) \
+             FROM seamline.commits WHERE epoch >= {last}"
         );
         let commits = run.cluster.query(&sql).await?.remove(0);
         let figure = |column| commits.get(column).and_then(|text| text.parse().ok()).unwrap_or(f64::NAN);
         last = commits.get(0).map_or(last, String::from);
         print!(
-            "{:>7} {:>11} {:>11.0} {:>10.0} {:>9.0} {:>16.1} {:>21.0}",
+            "{:>7} {:>11} {:>11.0} {:>10.0} {:>9.0} {:>16.1} {:>16.2} {:>21.0}",
             began.elapsed().as_secs(),
             seconds(run.staleness_during(since..Instant::now()).max),
             figure(1) * 1000.0,
             figure(2) * 1000.0,
             figure(3) * 1000.0,
             figure(4) / workers,
+            figure(6),
             figure(5) / workers / 1024.0,
         );
         if let Some(processes) = run.cluster.processes() {
