@@ -39,6 +39,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
+| [upstream-schemas](upstream-schemas.md) | PostgreSQL's answer or an error: types that we lack, values that we can't hold, and DDL that isn't logged |
 | [subscriptions](subscriptions.md) | `SUBSCRIBE` from the backlog, under a lease; and `VERIFY` |
 | [security](security.md) | who gets in |
 | [console](console.md) | the console, and what a view costs |

@@ -389,3 +389,19 @@
 
 - **Found by** PostgreSQL's own tests. It calls a set-returning function after an `ORDER BY` that doesn't read it.
 - **Why the checks missed it.** None had both in one query. Test: `cases/ties.txt`.
+
+## A followed table differed from PostgreSQL's while it showed as running
+
+- **Found by** hand, with everyday schemas: `char(5)` `'US'` didn't equal `'US'`, `max` of an enum went by its text, a widened `varchar` lost
+  rows, `ALTER ... TYPE int USING n * 100` and a renamed label left old values, a parent lacked its children's rows, and a row with `infinity`
+  was missing.
+- **Causes.** Types that we lack were plain text. The catalog was compared by type alone, once a second, after the fact. A rejected row was
+  left out, as a bad Kafka message is.
+- **Why the checks missed it.** They used our own types, and asserted the missing row as the intended result. None applied DDL that keeps a type.
+- **Fix.** [upstream-schemas.md](upstream-schemas.md). Tests: `test_cdc_schemas.py`, and the fuzzer `test_cdc_fuzz.py`.
+
+## Following a table without a key made its owner's updates fail
+
+- **Cause.** PostgreSQL refuses to update a published table that has no replica identity. We knew, and only gave a notice.
+- **Why the checks missed it.** Their keyless tables were only inserted into.
+- **Fix.** Such a table is refused, and one that loses its key leaves the publication. Test: `test_a_table_whose_updates_would_fail_is_never_published`.

@@ -12,6 +12,7 @@ import psycopg
 import pytest
 
 from harness import Upstream, in_background, patiently, refused, until
+from harness.following import agree, await_error, catch_up
 from harness.keys import Keys
 from harness.postgres import program
 
@@ -33,28 +34,9 @@ def upstream():
 
 def mirror(cluster, upstream, name, columns, *filling):
     """Creates a table on both sides, with `filling` run upstream in between."""
-    upstream.sql(f"CREATE TABLE {name} ({columns})", *filling)
+    identity = "DEFAULT" if "PRIMARY KEY" in columns else "FULL"
+    upstream.sql(f"CREATE TABLE {name} ({columns}); ALTER TABLE {name} REPLICA IDENTITY {identity}", *filling)
     cluster.sql(f"CREATE TABLE {name} ({columns}) {upstream.source(name)}")
-
-
-def catch_up(cluster, upstream):
-    """Waits until every table that runs holds all that has been committed upstream."""
-    [[now]] = upstream.sql("SELECT pg_current_wal_lsn() - '0/0'")
-    behind = f"""SELECT count(*) FROM seamline.sources s LEFT JOIN seamline.source_offsets o USING (table_name)
-        WHERE state <> 'stopped' AND (last_offset IS NULL OR last_offset < {now} OR state <> 'running')"""
-    until(lambda: patiently(cluster.value, behind) == 0, "the tables have caught up")
-
-
-def agree(cluster, upstream, *queries):
-    catch_up(cluster, upstream)
-    for query in queries:
-        ours, theirs = patiently(cluster.sql, query), upstream.sql(query)
-        assert sorted(repr(tuple(row)) for row in ours) == sorted(map(repr, theirs)), query
-
-
-def await_error(cluster, table, state):
-    query = f"SELECT error FROM seamline.sources WHERE table_name = '{table}' AND state = '{state}'"
-    return until(lambda: cluster.sql(query), f"{table} is {state}")[0].error
 
 
 def leftovers(upstream):
@@ -75,6 +57,7 @@ def pgbench(upstream):
 
 def test_balances_add_up_at_every_read_while_pgbench_writes_and_nodes_fail(cluster, upstream):
     subprocess.run([program("pgbench"), "-i", "-q", upstream.url], check=True, capture_output=True)
+    upstream.sql("ALTER TABLE pgbench_history REPLICA IDENTITY FULL")
     sums = [f"SELECT coalesce(sum({name[0]}balance), 0) AS total FROM pgbench_{name}" for name in list(PGBENCH)[:3]]
     sums.append("SELECT coalesce(sum(delta), 0) FROM pgbench_history")
     seen, reading = set(), [True]
@@ -113,7 +96,8 @@ def test_balances_add_up_at_every_read_while_pgbench_writes_and_nodes_fail(clust
 def test_a_table_that_is_added_later_joins_without_gap_or_overlap_whenever_it_crashes(cluster, upstream):
     """Neither has a key, so a row that came twice would stay twice."""
     mirror(cluster, upstream, "a", "n int")
-    upstream.sql("CREATE TABLE b (n int)", "INSERT INTO b SELECT 0 FROM generate_series(1, 400000)")
+    upstream.sql("CREATE TABLE b (n int); ALTER TABLE b REPLICA IDENTITY FULL")
+    upstream.sql("INSERT INTO b SELECT 0 FROM generate_series(1, 400000)")
     writing = [True]
 
     def write():
@@ -223,7 +207,7 @@ def test_unchanged_large_values_and_truncation(cluster, upstream):
 
 def test_a_table_without_a_key_keeps_its_equal_rows(cluster, upstream):
     filling = "INSERT INTO t SELECT i % 3, nullif(i % 2, 0) FROM generate_series(1, 30) i"
-    mirror(cluster, upstream, "t", "n int, s text", "ALTER TABLE t REPLICA IDENTITY FULL", filling)
+    mirror(cluster, upstream, "t", "n int, s text", filling)
     pairs = "SELECT a.n, count(*) FROM t a JOIN t b ON a.n = b.n GROUP BY a.n"
     equals = "SELECT a.n, count(*) FROM t a JOIN t b ON a.n = b.n AND a.s = b.s GROUP BY a.n"
     cluster.sql(f"CREATE MATERIALIZED VIEW v AS {pairs}", f"CREATE MATERIALIZED VIEW w AS {equals}")
@@ -235,7 +219,7 @@ def test_a_table_without_a_key_keeps_its_equal_rows(cluster, upstream):
         assert sorted(cluster.sql(f"SELECT * FROM {view}")) == sorted(upstream.sql(query))
 
 
-def test_every_type_arrives_as_it_is_and_a_value_that_does_not_fit_is_kept_aside(cluster, upstream):
+def test_every_type_arrives_as_it_is_and_a_value_that_does_not_fit_is_listed(cluster, upstream):
     columns = """id int, k text, f float8, r real, n numeric, d numeric(9, 2), y bytea, day date, at timestamptz,
         span interval, doc jsonb, u uuid, list int[], flag boolean, PRIMARY KEY (k, id)"""
     values = """E'é\\t\\\\N', 0.1::float8 + 0.2, 'NaN', 1e-30, 12.345, '\\x00ff', '2024-02-01', now(),
@@ -245,10 +229,11 @@ def test_every_type_arrives_as_it_is_and_a_value_that_does_not_fit_is_kept_aside
     agree(cluster, upstream, "SELECT * FROM t")
 
     upstream.sql("UPDATE t SET day = 'infinity' WHERE id = 3", "UPDATE t SET flag = false WHERE id = 4")
-    agree(cluster, upstream, "SELECT * FROM t WHERE id <> 3")
-    assert cluster.sql("SELECT * FROM t WHERE id = 3") == []
+    catch_up(cluster, upstream)
+    with refused("22000", "infinity"):
+        cluster.sql("SELECT * FROM t WHERE id <> 3")
     [reject] = cluster.sql("SELECT * FROM t_rejected")
-    assert (reject.key, "infinity" in reject.reason) == (b'{"id":"3","k":""}', True)
+    assert (reject.key, reject.column_name, "infinity" in reject.reason) == ('{"id":"3","k":""}', "day", True)
     upstream.sql("UPDATE t SET day = NULL WHERE id = 3")
     agree(cluster, upstream, "SELECT * FROM t")
 

@@ -63,6 +63,8 @@ impl Fed {
                     FROM {rows} GROUP BY 1, 2"
             ),
             Part::View => format!("SELECT * FROM {self}_view"),
+            // There must be none.
+            Part::Rejects if self.system == System::Postgres => format!("SELECT 0, row_count FROM {self}_rejected"),
             Part::Rejects => format!("SELECT split_part(producer, '/', 2), count(*) FROM {self}_rejected GROUP BY 1"),
         }
     }

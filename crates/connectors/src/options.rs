@@ -18,7 +18,7 @@ pub struct Defined {
     /// The slot that it names, if any.
     pub slot: Option<Slot>,
     /// What the user should know.
-    pub notice: Option<String>,
+    pub notices: Vec<String>,
 }
 
 pub struct Options {

@@ -1,6 +1,6 @@
 //! Rows as text, on their way to being columns; and the rejects that don't get there.
 //!
-//! Values are read a column at a time, by the rules of SQL. A value that its column refuses costs only its own row.
+//! Values are read a column at a time, by the rules of SQL. A value that its column refuses affects only its own row.
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -38,19 +38,8 @@ pub struct Rows {
     deletes: Vec<bool>,
 }
 
-/// Why a row can't be written.
-pub struct Fault {
-    pub reason: String,
-    /// Whether it isn't even clear which row is meant.
-    in_identity: bool,
-}
-
-/// What becomes of the row that a faulty one was to replace.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Predecessor {
-    Stays,
-    Goes,
-}
+/// The values that their columns can't hold, by row and column, each with the reason.
+pub type Faults = BTreeMap<(usize, usize), String>;
 
 impl Rows {
     pub fn new(target: Target) -> Self {
@@ -61,6 +50,10 @@ impl Rows {
 
     pub fn target(&self) -> &Target {
         &self.target
+    }
+
+    pub fn types(&self) -> &[Type] {
+        &self.types
     }
 
     pub fn identifies(&self, column: usize) -> bool {
@@ -111,53 +104,54 @@ impl Rows {
         if let Cell::Text(range) = self.cell(row, column) { Some(&self.text[range.clone()]) } else { None }
     }
 
+    pub fn is_deletion(&self, row: usize) -> bool {
+        self.deletes[row]
+    }
+
+    pub fn is_unchanged(&self, row: usize, column: usize) -> bool {
+        matches!(self.cell(row, column), Cell::Unchanged)
+    }
+
     pub fn clear(&mut self) {
         self.text.clear();
         self.truncate(0);
     }
 
-    /// The write of all rows that can be written, and what is wrong with the others.
-    pub fn decode(&self, predecessor: Predecessor) -> Result<(Replay, BTreeMap<usize, Fault>)> {
-        let mut faults = BTreeMap::new();
-        let mut arrays: Vec<_> = (0..self.types.len()).map(|column| self.column(column, &mut faults)).collect();
-
-        let (mut keeps, mut deletes, mut unchanged) = (Vec::<bool>::new(), Vec::new(), Vec::new());
-        for row in 0..self.len() {
-            let mut gaps = (0..self.types.len()).filter(|&it| matches!(self.cell(row, it), Cell::Unchanged)).peekable();
-            if gaps.peek().is_some() && keeps.last() != Some(&true) {
-                let reason = "it keeps values of a row that was rejected".into();
-                faults.entry(row).or_insert(Fault { reason, in_identity: false });
-            }
-            let fault = faults.get(&row);
-            keeps.push(fault.is_none_or(|fault| predecessor == Predecessor::Goes && !fault.in_identity));
-            if keeps[row] {
-                unchanged.extend(gaps.filter(|_| fault.is_none()).map(|column| (deletes.len(), column)));
-                deletes.push(self.deletes[row] || fault.is_some());
-            }
-        }
-        if deletes.len() < self.len() {
-            let keeps = BooleanArray::from(keeps);
-            arrays = arrays.iter().map(|array| filter(array, &keeps)).collect::<Result<_, _>>()?;
-        }
-
-        // As with a deletion, the NULLs of a row that is yet to be completed don't count.
-        let mut incomplete = deletes.clone();
-        unchanged.iter().for_each(|&(row, _)| incomplete[row] = true);
-        let put = self.target.put(arrays, incomplete).map_err(|(_, error)| error)?;
-        let deletes = if deletes.contains(&true) { deletes } else { Vec::new() };
-        Ok((Replay { truncates: false, put: Put { deletes, ..put }, unchanged }, faults))
+    /// The columns, with NULL in place of each value that is at fault.
+    pub fn parse(&self) -> (Vec<ArrayRef>, Faults) {
+        let mut faults = Faults::new();
+        ((0..self.types.len()).map(|column| self.column(column, &mut faults)).collect(), faults)
     }
 
-    /// A column, with NULL in place of each value that is at fault.
-    fn column(&self, index: usize, faults: &mut BTreeMap<usize, Fault>) -> ArrayRef {
-        let (column, in_identity) = (&self.target.relation.columns[index], self.identifies[index]);
-        let mut blame = |row, reason: &str| {
-            let reason = format!("column \"{}\": {reason}", column.name);
-            faults.entry(row).or_insert(Fault { reason, in_identity }).in_identity |= in_identity;
-        };
+    /// The write of the rows that it `keeps`, given their parsed columns. A row with unchanged values that are not at
+    /// fault may be kept only together with the deletion before it.
+    pub fn replay(&self, mut columns: Vec<ArrayRef>, faults: &Faults, keeps: impl Fn(usize) -> bool) -> Result<Replay> {
+        let keeps = BooleanArray::from(Vec::from_iter((0..self.len()).map(keeps)));
+        // As with a deletion, the NULLs of a row that is incomplete don't count against NOT NULL.
+        let (mut deletes, mut incomplete, mut unchanged) = (Vec::new(), Vec::new(), Vec::new());
+        for row in keeps.values().set_indices() {
+            let gaps =
+                (0..self.types.len()).filter(|&it| self.is_unchanged(row, it) && !faults.contains_key(&(row, it)));
+            let gaps_before = unchanged.len();
+            unchanged.extend(gaps.map(|column| (deletes.len(), column)));
+            let has_fault = faults.range((row, 0)..(row + 1, 0)).next().is_some();
+            incomplete.push(self.deletes[row] || has_fault || unchanged.len() > gaps_before);
+            deletes.push(self.deletes[row]);
+        }
+        if deletes.len() < self.len() {
+            columns = columns.iter().map(|array| filter(array, &keeps)).collect::<Result<_, _>>()?;
+        }
+        let put = self.target.put(columns, incomplete).map_err(|(_, error)| error)?;
+        let deletes = if deletes.contains(&true) { deletes } else { Vec::new() };
+        Ok(Replay { truncates: false, put: Put { deletes, ..put }, unchanged })
+    }
+
+    fn column(&self, index: usize, faults: &mut Faults) -> ArrayRef {
+        let column = &self.target.relation.columns[index];
+        let mut blame = |row, reason: &str| drop(faults.insert((row, index), reason.to_owned()));
         let mut values: Vec<_> = (0..self.len()).map(|row| self.get(row, index)).collect();
         for row in (0..self.len()).filter(|&row| column.not_null && values[row].is_none()) {
-            if in_identity || !self.deletes[row] && matches!(self.cell(row, index), Cell::Null) {
+            if self.identifies[index] || !self.deletes[row] && matches!(self.cell(row, index), Cell::Null) {
                 blame(row, "it is missing or null, which it must not be");
             }
         }
@@ -177,6 +171,11 @@ impl Rows {
     }
 }
 
+/// A reason as a rejects table stores it.
+pub fn shortened(reason: &str) -> String {
+    reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].replace('\0', "\\0")
+}
+
 /// A message that went to no table of its own.
 pub struct Reject {
     pub producer: String,
@@ -189,11 +188,10 @@ pub struct Reject {
 /// The write that adds `rejects` to those of a table, if there are any.
 pub fn write_rejects(table: RelationId, rejects: &mut Vec<Reject>) -> Option<Write> {
     let rejects = Some(take(rejects)).filter(|rejects| !rejects.is_empty())?;
-    let reason = |it: &Reject| it.reason[..it.reason.floor_char_boundary(MAX_REASON_BYTES)].replace('\0', "\\0");
     let columns: Vec<ArrayRef> = vec![
         Arc::new(StringArray::from_iter_values(rejects.iter().map(|it| &it.producer))),
         Arc::new(Int64Array::from_iter_values(rejects.iter().map(|it| it.offset as i64))),
-        Arc::new(StringArray::from_iter_values(rejects.iter().map(reason))),
+        Arc::new(StringArray::from_iter_values(rejects.iter().map(|it| shortened(&it.reason)))),
         Arc::new(BinaryArray::from_iter(rejects.iter().map(|it| it.key.as_deref()))),
         Arc::new(BinaryArray::from_iter(rejects.iter().map(|it| it.message.as_deref()))),
         Arc::new(TimestampMicrosecondArray::from_value(chrono::Utc::now().timestamp_micros(), rejects.len())),

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 
 use crate::cluster::{Acknowledgement, Snapshot};
-use crate::source::SourceState;
+use crate::source::{Secret, SourceState};
 use crate::write::Write;
 use crate::{Epoch, RelationId, Result};
 
@@ -51,6 +51,9 @@ pub trait Inlet: Send + Sync {
 
     /// See [`Command::DetachSource`](crate::cluster::Command::DetachSource). Returns once that is committed.
     async fn detach(&self, table: RelationId, store: String) -> Result<()>;
+
+    /// Replaces a source's settings, and returns once that is committed.
+    async fn set_settings(&self, table: RelationId, settings: Secret) -> Result<()>;
 
     /// Takes a slot that is gone from its database out of the catalog.
     async fn forget_slot(&self, name: &str) -> Result<()>;

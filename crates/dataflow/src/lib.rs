@@ -31,7 +31,7 @@ pub use host::panics::is_panic_contained;
 pub use host::spending::Spending;
 pub use host::{Host, Tuning};
 pub use read::news::news;
-pub use read::{read, storage, try_put};
+pub use read::{read, read_unchecked, storage, try_put};
 pub use request::{Caller, Request, Response, serve};
 pub use runtime::brake::Brake;
 pub use runtime::scans::Scans;

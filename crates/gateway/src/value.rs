@@ -36,7 +36,7 @@ type Located<T> = Result<T, (usize, Error)>;
 pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<ArrayRef> {
     let parse = |texts: Vec<Option<String>>| ty.parse(texts.iter().map(Option::as_deref));
     let array: ArrayRef = match (format, ty) {
-        (Format::Text, _) | (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json) => {
+        (Format::Text, _) | (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json | Type::Foreign(_)) => {
             return ty.parse(each::<_, Vec<_>>(values, text)?);
         }
         (_, Type::Jsonb) => {
@@ -74,7 +74,7 @@ pub fn read(ty: Type, format: Format, values: &[Option<&[u8]>]) -> Located<Array
 pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &mut String, out: &mut BytesMut) {
     scratch.clear();
     match (format, ty) {
-        (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json) => {
+        (_, Type::Text | Type::Varchar(_) | Type::Name | Type::Json | Type::Foreign(_)) => {
             out.put_slice(array.as_string::<i32>().value(row).as_bytes())
         }
         (Format::Text, _) => {

@@ -29,4 +29,4 @@ pub use statement::explain::Explain;
 pub use statement::verify::Verification;
 pub use statement::write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};
 pub use statement::{Statement, Subscription};
-pub use value::{Element, Interval, Lists, Object, Type, parse_char, print_char};
+pub use value::{Element, Foreign, Interval, Lists, Object, Type, parse_char, print_char};

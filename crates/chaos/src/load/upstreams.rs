@@ -60,6 +60,7 @@ impl Upstreams {
             "CREATE TABLE keyed (id bigint PRIMARY KEY, {COLUMNS}, note text);
             ALTER TABLE keyed ALTER note SET STORAGE EXTERNAL;
             CREATE TABLE every (id bigint, {COLUMNS});
+            ALTER TABLE every REPLICA IDENTITY FULL;
             CREATE TABLE progress (lane bigint PRIMARY KEY, steps bigint)"
         );
         sessions[0].batch_execute(&tables).await.context("creating tables in PostgreSQL")?;

@@ -17,7 +17,7 @@ use seamline_sql::{Target, Type};
 
 use super::json::{self, Reason};
 use super::settings::{Format, Settings};
-use crate::rows::{Predecessor, Reject, Rows, write_rejects};
+use crate::rows::{Reject, Rows, write_rejects};
 
 /// The last offset taken of each partition.
 pub type Offsets = BTreeMap<i32, u64>;
@@ -93,9 +93,13 @@ impl Decoder {
         if self.offsets.is_empty() {
             return Ok(None);
         }
-        let (table, (replay, faults)) = (self.rows.target().table, self.rows.decode(Predecessor::Stays)?);
-        for (row, fault) in faults {
-            self.rejects.push(self.reject(&self.origins[row], fault.reason));
+        let (table, (columns, faults)) = (self.rows.target().table, self.rows.parse());
+        // Each row's first fault is the one that stays.
+        let rejected = BTreeMap::from_iter(faults.iter().rev().map(|(&(row, column), reason)| (row, (column, reason))));
+        let replay = self.rows.replay(columns, &faults, |row| !rejected.contains_key(&row))?;
+        for (row, (column, reason)) in rejected {
+            let reason = format!("column \"{}\": {reason}", self.rows.target().relation.columns[column].name);
+            self.rejects.push(self.reject(&self.origins[row], reason));
         }
         self.rows.clear();
         self.origins.clear();

@@ -58,7 +58,7 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     let trouble = probe.await.map_err(|_| panicked())??;
     let notice =
         trouble.map(|error| format!("the source is down, and will be tried until it is up: {}", error.message));
-    Ok(Defined { relation: table, slot: None, notice })
+    Ok(Defined { relation: table, slot: None, notices: Vec::from_iter(notice) })
 }
 
 pub async fn run(job: Job, table: RelationId) {

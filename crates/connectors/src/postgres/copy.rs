@@ -9,12 +9,15 @@ use seamline_core::inlet::Batch;
 use seamline_sql::Target;
 
 use super::connection::{Connection, Purpose};
+use super::link::Link;
 use super::mirror::{Mirror, PRODUCER};
+use super::rejects::Rejects;
 use super::settings::Database;
-use super::shape::{Link, Reason};
+use super::shape::Reason;
 use super::slot;
 use super::wire::{self, Value, violation};
 use crate::job::{DOWN, Job};
+use crate::vault::Vault;
 
 const BATCH_BYTES: usize = 4 << 20;
 
@@ -27,11 +30,11 @@ pub async fn copy(
     link: &Link,
 ) -> Result<Result<(), Reason>> {
     let mut connection = Connection::open(database, Purpose::Replication).await?;
-    let oid = link.oid;
+    let oid = link.shape.oid;
     let Some(shape) = slot::shapes(&mut connection, &oid.to_string()).await?.pop() else {
-        return Ok(Err(format!("{} has been dropped", link.name)));
+        return Ok(Err(format!("{} has been dropped", link.shape.name)));
     };
-    if let Err(reason) = link.check(&shape) {
+    if let Err(reason) = link.for_copy(&shape) {
         return Ok(Err(reason));
     }
     slot::publish(&mut connection, slot, &shape).await?;
@@ -50,15 +53,23 @@ pub async fn copy(
     if connection.column(&is_intact).await? != ["t"] {
         return Err(DOWN.error(format!("{} was rewritten just as its copy began", shape.name)));
     }
+    // The rows are right for the shape in this snapshot, so that is what later ones are compared with.
+    let copied = slot::shapes(&mut connection, &oid.to_string()).await?.pop();
+    let copied = copied.filter(|it| it.name == shape.name && it.publications.contains_key(slot));
+    let link = match copied.map(|copied| link.for_copy(&copied)) {
+        Some(Ok(link)) => link,
+        _ => return Err(DOWN.error(format!("{} was altered just as its copy began", shape.name))),
+    };
+    job.inlet.set_settings(target.table, Vault::default().seal(&link)).await?;
     job.report(target.table, None);
 
-    let columns: Vec<_> = link.column_names().map(escape_identifier).collect();
+    let columns: Vec<_> = link.shape.columns.iter().map(|column| escape_identifier(&column.name)).collect();
     connection.ask(&format!("SELECT {} FROM ONLY {}", columns.join(", "), shape.name)).await?;
-    let mut mirror = Mirror::new(target);
+    let mut mirror = Mirror::new(target.clone(), Rejects::new(&target));
     mirror.truncate();
     while let Some(row) = connection.row().await? {
         let values = Some(wire::row(&row)?).filter(|values| values.len() == columns.len()).ok_or_else(violation)?;
-        mirror.push(offset, false, values.into_iter().map(|value| value.map_or(Value::Null, Value::Text)));
+        mirror.push(false, values.into_iter().map(|value| value.map_or(Value::Null, Value::Text)));
         if mirror.bytes() >= BATCH_BYTES {
             drop(job.admit(Batch { writes: mirror.cut()?, offsets: Vec::new() }).await?);
         }

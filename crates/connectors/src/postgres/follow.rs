@@ -18,16 +18,18 @@ use super::connection::{Connection, Purpose, Reader, Writer};
 use super::log::{Log, Misfit};
 use super::settings::Database;
 use super::spool::{PART_BYTES, Spool};
+use super::validate::Validator;
 use super::wire::{Event, Lsn};
 use crate::job::Job;
 
 const BATCH_BYTES: usize = 2 << 20;
-const BATCH_TIME: Duration = Duration::from_millis(25);
+const BATCH_TIME: Duration = Duration::from_millis(50);
 const CONFIRM_EVERY: Duration = Duration::from_millis(250);
 
-pub struct Follow<'a> {
+pub struct Follow<'a, 'session> {
     pub job: &'a Job,
     pub scratch: &'a Path,
+    pub validator: &'a Mutex<Validator<'session>>,
     /// The tables that have been copied, and become readable once they are level.
     pub unready: Vec<RelationId>,
     /// Whether the slot must stay where it is, as a copy that is under way will need the log from its own start.
@@ -36,7 +38,7 @@ pub struct Follow<'a> {
     pub busy: &'a Mutex<()>,
 }
 
-impl Follow<'_> {
+impl Follow<'_, '_> {
     /// Asks for the log from where it is needed.
     pub async fn connect(database: &Database, slot: &str, log: &Log) -> Result<Connection> {
         let mut connection = Connection::open(database, Purpose::Replication).await?;
@@ -47,7 +49,7 @@ impl Follow<'_> {
     }
 
     /// Goes on until a table can't.
-    pub async fn run(&self, Connection { reader, writer }: Connection, log: Log) -> Result<Misfit> {
+    pub async fn run(&self, Connection { reader, writer }: Connection, log: Log) -> Result<Vec<Misfit>> {
         let (committed, level) = (AtomicU64::new(log.position()), Notify::new());
         let (admitted, mut unacknowledged) = mpsc::unbounded_channel::<(Shared<Acknowledgement>, Lsn)>();
         let acknowledge = async {
@@ -83,7 +85,7 @@ impl Follow<'_> {
         mut log: Log,
         admitted: &mpsc::UnboundedSender<(Shared<Acknowledgement>, Lsn)>,
         level: &Notify,
-    ) -> Result<Misfit> {
+    ) -> Result<Vec<Misfit>> {
         let (mut spool, mut due) = (Spool::new(self.job, self.scratch), pin!(sleep(Duration::ZERO)));
         loop {
             if log.is_level() && !log.has_moved() && !log.in_transaction() {
@@ -97,12 +99,16 @@ impl Follow<'_> {
                 () = &mut due, if may_cut => {}
                 message = reader.event() => {
                     if let Some(misfit) = log.take(Event::parse(&message?)?)? {
-                        return Ok(misfit);
+                        return Ok(vec![misfit]);
                     } else if log.in_transaction() && log.bytes() >= PART_BYTES {
                         spool.push(log.cut()?).await?;
                     }
                     continue;
                 }
+            }
+            let misfits = self.validator.lock().await.check(&log.take_evidence()).await?;
+            if !misfits.is_empty() {
+                return Ok(misfits);
             }
             let last = log.cut()?;
             spool.prepare(&last).await?;

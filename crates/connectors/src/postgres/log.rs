@@ -6,15 +6,16 @@
 //! only if that committed at or after its own. So there is neither gap nor overlap, whenever a table joins; and once
 //! the log has passed the greatest offset, all tables stand at the same one, and are *level*.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use seamline_core::inlet::Batch;
 use seamline_core::{RelationId, Result};
-use seamline_sql::Target;
 
+use super::link::Link;
 use super::mirror::{Mirror, PRODUCER};
-use super::shape::{Link, Reason};
-use super::wire::{Event, Lsn, violation};
+use super::shape::Reason;
+use super::wire::{Event, Lsn, Value, violation};
 
 struct Follower {
     link: Link,
@@ -35,6 +36,16 @@ pub struct Log {
     /// Where the transaction that is under way commits.
     transaction: Option<Lsn>,
     bytes: usize,
+    evidence: Evidence,
+}
+
+/// What must be checked against upstream's catalog before some transactions are admitted.
+#[derive(Default)]
+pub struct Evidence {
+    /// The ids of the transactions.
+    pub transactions: Vec<u32>,
+    /// The enum labels in their rows that the links lack, by table and column.
+    pub new_labels: BTreeSet<(RelationId, usize, String)>,
 }
 
 /// A table that can't follow any further, and why.
@@ -42,14 +53,21 @@ pub struct Misfit(pub RelationId, pub Reason);
 
 impl Log {
     /// Of tables that each have an offset. There must be one at least.
-    pub fn new(tables: impl Iterator<Item = (Target, Link, Lsn)>) -> Self {
+    pub fn new(tables: impl Iterator<Item = (Mirror, Link, Lsn)>) -> Self {
         let (mut followers, mut position, mut level_at) = (BTreeMap::<_, Vec<_>>::new(), Lsn::MAX, 0);
-        for (target, link, offset) in tables {
+        for (mirror, link, offset) in tables {
             (position, level_at) = (position.min(offset), level_at.max(offset));
-            let mirror = Mirror::new(target);
-            followers.entry(link.oid).or_default().push(Follower { link, mirror, offset, places: None });
+            followers.entry(link.shape.oid).or_default().push(Follower { link, mirror, offset, places: None });
         }
-        Self { followers, position, cut_at: position, level_at, transaction: None, bytes: 0 }
+        Self {
+            followers,
+            position,
+            cut_at: position,
+            level_at,
+            transaction: None,
+            bytes: 0,
+            evidence: Evidence::default(),
+        }
     }
 
     pub fn position(&self) -> Lsn {
@@ -77,7 +95,10 @@ impl Log {
     /// After a misfit, nothing more may be cut.
     pub fn take(&mut self, event: Event) -> Result<Option<Misfit>> {
         match (event, self.transaction) {
-            (Event::Begin(commit), None) => self.transaction = Some(commit),
+            (Event::Begin(commit, id), None) => {
+                self.transaction = Some(commit);
+                self.evidence.transactions.push(id);
+            }
             (Event::Commit(end), Some(_)) | (Event::Passed(end), None) => {
                 (self.position, self.transaction) = (self.position.max(end), None);
             }
@@ -92,22 +113,35 @@ impl Log {
                     takers(&mut self.followers, table, commit).for_each(|follower| follower.mirror.truncate());
                 }
             }
-            (Event::Change { table, at, old, new }, Some(commit)) => {
+            (Event::Change { table, old, new }, Some(commit)) => {
                 let width = old.iter().chain(&new).map(Vec::len).min().unwrap_or(0);
-                for Follower { mirror, places, .. } in takers(&mut self.followers, table, commit) {
+                for Follower { link, mirror, places, .. } in takers(&mut self.followers, table, commit) {
                     let places = match places {
                         Some(Ok(places)) if places.iter().all(|&place| place < width) => places,
                         Some(Err(reason)) => return Ok(Some(Misfit(mirror.table(), reason.clone()))),
                         _ => return Err(violation()),
                     };
+                    for (index, (column, &place)) in link.shape.columns.iter().zip(&*places).enumerate() {
+                        if let (Some(labels), Some(Value::Text(label))) =
+                            (&column.labels, new.as_ref().map(|it| it[place]))
+                            && !labels.contains_key(label)
+                        {
+                            self.evidence.new_labels.insert((mirror.table(), index, label.to_owned()));
+                        }
+                    }
                     let before = mirror.bytes();
-                    mirror.change(at, places, old.as_deref(), new.as_deref());
+                    mirror.change(places, old.as_deref(), new.as_deref());
                     self.bytes += mirror.bytes() - before;
                 }
             }
             _ => return Err(violation()),
         }
         Ok(None)
+    }
+
+    /// About the transactions that have been taken since the last call.
+    pub fn take_evidence(&mut self) -> Evidence {
+        take(&mut self.evidence)
     }
 
     /// All that has been taken since the last call. Inside a transaction it has no offsets, and must not commit alone.

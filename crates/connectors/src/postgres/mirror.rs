@@ -1,28 +1,27 @@
 //! One table's changes, gathered until they are cut into a batch.
 
-use std::collections::BTreeMap;
 use std::mem::take;
 
 use seamline_core::write::{Replay, Write};
 use seamline_core::{RelationId, Result};
-use seamline_sql::Target;
+use seamline_sql::{Target, Type};
 
-use super::wire::{Lsn, Value};
-use crate::rows::{Predecessor, Reject, Rows, write_rejects};
+use super::rejects::Rejects;
+use super::wire::Value;
+use crate::rows::{Faults, Rows};
 
 /// The producer under which a table's offset is kept.
 pub const PRODUCER: &str = "lsn";
 
 pub struct Mirror {
     rows: Rows,
-    /// Where in the log each row is from.
-    origins: Vec<Lsn>,
+    rejects: Rejects,
     truncates: bool,
 }
 
 impl Mirror {
-    pub fn new(target: Target) -> Self {
-        Self { rows: Rows::new(target), origins: Vec::new(), truncates: false }
+    pub fn new(target: Target, rejects: Rejects) -> Self {
+        Self { rows: Rows::new(target), rejects, truncates: false }
     }
 
     pub fn table(&self) -> RelationId {
@@ -35,14 +34,12 @@ impl Mirror {
 
     pub fn truncate(&mut self) {
         self.rows.clear();
-        self.origins.clear();
         self.truncates = true;
     }
 
     /// Adds a row, or a deletion, with a value for each column.
-    pub fn push<'a>(&mut self, at: Lsn, delete: bool, values: impl Iterator<Item = Value<'a>>) {
+    pub fn push<'a>(&mut self, delete: bool, values: impl Iterator<Item = Value<'a>>) {
         self.rows.push(delete);
-        self.origins.push(at);
         for (column, value) in values.enumerate() {
             match value {
                 Value::Text(text) => self.rows.set(column, text),
@@ -53,9 +50,9 @@ impl Mirror {
     }
 
     /// Adds an insert, an update or a delete. The table's columns lie at `places` in its rows.
-    pub fn change(&mut self, at: Lsn, places: &[usize], old: Option<&[Value]>, new: Option<&[Value]>) {
+    pub fn change(&mut self, places: &[usize], old: Option<&[Value]>, new: Option<&[Value]>) {
         let Some(new) = new else {
-            return old.into_iter().for_each(|old| self.push(at, true, places.iter().map(|&place| old[place])));
+            return old.into_iter().for_each(|old| self.push(true, places.iter().map(|&place| old[place])));
         };
         // An old row has the key, and maybe more, that the new one leaves out.
         let filled = |place: usize| match (new[place], old.map(|old| old[place])) {
@@ -69,38 +66,48 @@ impl Mirror {
         };
         let is_in_bag = old.is_some() && self.rows.target().relation.is_bag();
         if is_in_bag || places.iter().enumerate().any(displaces) {
-            self.push(at, true, places.iter().map(|&place| before(place)));
+            self.push(true, places.iter().map(|&place| before(place)));
         }
-        self.push(at, false, places.iter().map(|&place| filled(place)));
+        self.push(false, places.iter().map(|&place| filled(place)));
     }
 
     /// The writes of all that has been added since the last call.
     pub fn cut(&mut self) -> Result<Vec<Write>> {
-        if self.origins.is_empty() && !self.truncates {
+        if self.rows.len() == 0 && !self.truncates {
             return Ok(Vec::new());
         }
-        // A row that is known to be out of date is worse than none.
-        let (replay, faults) = self.rows.decode(Predecessor::Goes)?;
-        let mut rejects = faults.into_iter().map(|(row, fault)| self.reject(row, fault.reason)).collect();
-        let replay = Write::Replay(Replay { truncates: take(&mut self.truncates), ..replay });
+        let (rows, truncates) = (&self.rows, take(&mut self.truncates));
+        let (columns, mut faults) = rows.parse();
+        reject_inexact(rows, &mut faults);
+        // A row whose key can't be held isn't stored, so its successor can't get unchanged values from it.
+        let mut is_stored = vec![true; rows.len()];
+        faults.keys().filter(|&&(_, column)| rows.identifies(column)).for_each(|&(row, _)| is_stored[row] = false);
+        for row in (1..rows.len()).filter(|&row| !is_stored[row - 1]) {
+            let lost = (0..columns.len()).filter(|&column| rows.is_unchanged(row, column));
+            let reason = "the log omits it, and the row's earlier key was rejected";
+            faults.extend(lost.map(|column| ((row, column), reason.into())));
+        }
+        let replay = Write::Replay(Replay { truncates, ..rows.replay(columns, &faults, |row| is_stored[row])? });
+        let rejects = self.rejects.update(truncates, rows, &faults)?;
         self.rows.clear();
-        self.origins.clear();
-        Ok([replay].into_iter().chain(write_rejects(self.table(), &mut rejects)).collect())
+        Ok([replay].into_iter().chain(rejects).collect())
     }
+}
 
-    fn reject(&self, row: usize, reason: String) -> Reject {
-        let columns = self.rows.target().relation.columns.iter().enumerate();
-        let object = |only_key: bool| {
-            let columns = columns.clone().filter(|&(index, _)| !only_key || self.rows.target().key().contains(&index));
-            let values: BTreeMap<_, _> = columns.map(|(index, it)| (&it.name, self.rows.get(row, index))).collect();
-            serde_json::to_vec(&values).ok().filter(|_| !values.is_empty())
+/// Adds the values that their columns would take, but not as they are.
+fn reject_inexact(rows: &Rows, faults: &mut Faults) {
+    for (column, &ty) in rows.types().iter().enumerate() {
+        let is_key = rows.target().key().contains(&column);
+        let is_inexact = |text: &&str| match ty {
+            Type::Decimal { scale, .. } => {
+                text.split_once('.').is_some_and(|(_, digits)| digits.trim_end_matches('0').len() > scale.into())
+            }
+            // A key is stored without the sign of its zero.
+            _ => *text == "-0",
         };
-        Reject {
-            producer: PRODUCER.into(),
-            offset: self.origins[row],
-            reason,
-            key: object(true),
-            message: object(false),
+        if matches!(ty, Type::Decimal { .. }) || is_key && matches!(ty, Type::Real | Type::Double) {
+            let inexact = (0..rows.len()).filter_map(|row| Some((row, rows.get(row, column).filter(is_inexact)?)));
+            faults.extend(inexact.map(|(row, text)| ((row, column), format!("type {ty} would round {text}"))));
         }
     }
 }

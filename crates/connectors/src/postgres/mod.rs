@@ -9,8 +9,10 @@
 mod connection;
 mod copy;
 mod follow;
+mod link;
 mod log;
 mod mirror;
+mod rejects;
 mod session;
 mod settings;
 mod shape;
@@ -19,6 +21,7 @@ mod spool;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod validate;
 mod wire;
 
 use std::time::Duration;
@@ -29,6 +32,7 @@ use seamline_core::catalog::Relation;
 use seamline_core::source::Slot;
 
 use self::connection::{Connection, Purpose, within};
+use self::link::Link;
 pub use self::session::run;
 use self::settings::Database;
 use crate::options::{Defined, Options, invalid};
@@ -40,6 +44,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 
 pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) -> Result<Defined> {
     let (database, name) = (Database::new(&mut options)?, options.required("table")?);
+    let in_c = options.choice("collation", &["C"])?.is_some();
     options.no_more()?;
     let look = async {
         // For this purpose, so that it fails if the user may not replicate.
@@ -52,18 +57,8 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     // Upstream's own SQLSTATE would seem to the client to be about its session here.
     let shape = within(PATIENCE, look).await.map_err(|error| invalid(error.message))?.pop();
     let shape = shape.ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))?;
-    if table.columns.is_empty() {
-        shape.lend_columns(&mut table);
-    }
-    let link = shape.link(&table).map_err(invalid)?;
+    let (link, notices) = Link::new(&mut table, &shape, in_c).map_err(invalid)?;
 
-    let notice = shape.is_insert_only().then(|| {
-        let name = &shape.name;
-        format!(
-            "{name} has no key, so PostgreSQL will refuse to update or delete its rows, \
-            unless its REPLICA IDENTITY is FULL"
-        )
-    });
     // Only the slot has the password, so that a newer table can give it anew for all.
     let (link, slot) = (Vault::default().seal(&link), format!("seamline_{:016x}", rand::random::<u64>()));
     let owner = vault.owner().await?;
@@ -71,6 +66,6 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     Ok(Defined {
         relation: table,
         slot: Some(Slot { database: database.identity(), owner, settings: vault.seal(&database) }),
-        notice,
+        notices,
     })
 }

@@ -15,11 +15,13 @@ use tokio::time::sleep;
 use super::connection::within;
 use super::copy::copy;
 use super::follow::Follow;
-use super::log::{Log, Misfit};
-use super::mirror::PRODUCER;
+use super::link::Link;
+use super::log::{Evidence, Log, Misfit};
+use super::mirror::{Mirror, PRODUCER};
+use super::rejects::Rejects;
 use super::settings::Database;
-use super::shape::Link;
 use super::slot::{Keeper, position_in_use};
+use super::validate::Validator;
 use super::wire::Lsn;
 use crate::job::{Job, RETRY_AFTER, contained, offsets};
 
@@ -33,6 +35,7 @@ const ACCESS_RULE_VIOLATION: &str = "42";
 struct Table {
     target: Target,
     link: Link,
+    rejects: Rejects,
     /// None until it has been copied.
     offset: Option<Lsn>,
 }
@@ -103,7 +106,8 @@ impl<'a> Session<'a> {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
             let link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
             let offset = offsets(snapshot, id).await?.get(PRODUCER).copied();
-            tables.push(Table { target: Target::new(id, relation), link, offset });
+            let target = Target::new(id, relation);
+            tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, offset });
         }
         Ok(Self { job, slot, database, tables, epoch: snapshot.epoch() })
     }
@@ -122,51 +126,54 @@ impl<'a> Session<'a> {
             }
             return Ok(Vec::new());
         }
-        keeper.publish_only(&self.tables.iter().map(|table| table.link.oid).collect()).await?;
+        keeper.publish_only(&self.tables.iter().map(|table| table.link.shape.oid).collect()).await?;
         let start = keeper.position().await?;
         let lost = self.copied().filter(|&(_, offset)| start.is_none_or(|start| start > offset));
         let reason = format!("the slot {} is gone, or no longer has the log that this table needs", self.slot);
-        let lost: Vec<_> = lost.map(|(table, _)| Misfit(table.target.table, reason.clone())).collect();
-        if lost.is_empty() { self.misfits(keeper).await } else { Ok(lost) }
-    }
-
-    async fn misfits(&self, keeper: &mut Keeper) -> Result<Vec<Misfit>> {
-        let shapes = keeper.published().await?;
-        let misfit = |(Table { target, link, .. }, _): (&Table, _)| {
-            let shape = shapes.iter().find(|shape| shape.oid == link.oid);
-            let shape = shape.ok_or_else(|| format!("{} has been dropped, or is no longer published", link.name));
-            Some(Misfit(target.table, shape.and_then(|shape| link.check(shape)).err()?))
-        };
-        Ok(self.copied().filter_map(misfit).collect())
+        Ok(lost.map(|(table, _)| Misfit(table.target.table, reason.clone())).collect())
     }
 
     /// Returns when it is time for another session, with the tables that must be stopped first.
     async fn work(&self, keeper: &mut Keeper, scratch: &Path) -> Result<Vec<Misfit>> {
+        let links = self.copied().map(|(table, _)| (table.target.table, table.link.clone())).collect();
+        let mut validator = Validator::new(self.job, keeper, self.slot, links).await?;
+        let misfits = validator.check(&Evidence::default()).await?;
+        if !misfits.is_empty() {
+            return Ok(misfits);
+        }
+        let validator = Mutex::new(validator);
         let (to_copy, busy) = (self.tables.iter().find(|table| table.offset.is_none()), Mutex::new(()));
         let others = async {
             let ended = tokio::select! {
-                misfits = self.watch(keeper) => misfits,
+                misfits = watch(&validator) => misfits,
                 misfit = self.copy(to_copy) => Ok(Vec::from_iter(misfit)),
                 changed = self.outdated(to_copy) => changed.map(|()| Vec::new()),
             };
             (ended, busy.lock().await)
         };
         tokio::select! {
-            misfit = self.follow(scratch, to_copy.is_some(), &busy) => Ok(vec![misfit?]),
+            misfits = self.follow(scratch, to_copy.is_some(), &validator, &busy) => misfits,
             (ended, _) = others => ended,
         }
     }
 
-    async fn follow(&self, scratch: &Path, keeps_log: bool, busy: &Mutex<()>) -> Result<Misfit> {
+    async fn follow(
+        &self,
+        scratch: &Path,
+        keeps_log: bool,
+        validator: &Mutex<Validator<'_>>,
+        busy: &Mutex<()>,
+    ) -> Result<Vec<Misfit>> {
         if self.copied().next().is_none() {
             return pending().await;
         }
-        let log = Log::new(self.copied().map(|(table, offset)| (table.target.clone(), table.link.clone(), offset)));
+        let mirror = |table: &Table| Mirror::new(table.target.clone(), table.rejects.clone());
+        let log = Log::new(self.copied().map(|(table, offset)| (mirror(table), table.link.clone(), offset)));
         let connection = within(CHECK_PATIENCE, Follow::connect(&self.database, self.slot, &log)).await?;
         self.tables.iter().for_each(|table| self.job.report(table.target.table, None));
         let unready = self.copied().map(|(table, _)| &table.target).filter(|target| !target.relation.is_ready());
         let unready = unready.map(|target| target.table).collect();
-        Follow { job: self.job, scratch, unready, keeps_log, busy }.run(connection, log).await
+        Follow { job: self.job, scratch, validator, unready, keeps_log, busy }.run(connection, log).await
     }
 
     /// Tries until it has succeeded or never will, without troubling the tables that follow the log meanwhile.
@@ -184,17 +191,6 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Its questions also show whether the database is there at all, which a quiet log doesn't.
-    async fn watch(&self, keeper: &mut Keeper) -> Result<Vec<Misfit>> {
-        loop {
-            sleep(CHECK_EVERY).await;
-            let misfits = within(CHECK_PATIENCE, self.misfits(keeper)).await?;
-            if !misfits.is_empty() {
-                return Ok(misfits);
-            }
-        }
-    }
-
     /// Waits until the set of tables has changed. But a copy is broken off only if its own table is gone.
     async fn outdated(&self, copying: Option<&Table>) -> Result<()> {
         let (own, mut epoch): (BTreeSet<_>, _) = (self.tables.iter().map(|it| it.target.table).collect(), self.epoch);
@@ -206,6 +202,17 @@ impl<'a> Session<'a> {
                 return Ok(());
             }
             epoch = snapshot.epoch();
+        }
+    }
+}
+
+/// Checks the tables while the log is quiet. That also shows whether the database is there at all.
+async fn watch(validator: &Mutex<Validator<'_>>) -> Result<Vec<Misfit>> {
+    loop {
+        sleep(CHECK_EVERY).await;
+        let misfits = validator.lock().await.check(&Evidence::default()).await?;
+        if !misfits.is_empty() {
+            return Ok(misfits);
         }
     }
 }

@@ -1,190 +1,144 @@
-//! Whether a table can mirror one upstream, and go on doing so.
-//!
-//! The [`Link`] between the two is fixed when the table is created. Upstream may be renamed, and gain or lose other
-//! columns; but a linked column keeps its name and its type, and the key stays the key, or else the table stops.
+//! A table upstream as PostgreSQL's catalog describes it, and the type that each of its columns has here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::catalog::{Kind, Relation};
-use seamline_sql::Type;
+use seamline_sql::{Foreign, Type};
 use serde::{Deserialize, Serialize};
 
-use super::wire::Layout;
-
-const VARCHAR: u32 = 1043;
-const TEXT: u32 = 25;
+const BPCHAR: u32 = 1042;
+const BPCHAR_ARRAY: u32 = 1014;
+const INET: u32 = 869;
 
 /// Why a table can't follow.
 pub type Reason = String;
 
-/// A table upstream, as its catalog has it.
-#[derive(Deserialize)]
+/// A table upstream. `shape.sql` computes it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Shape {
     pub oid: u32,
     /// With its schema, and quoted as need be.
     pub name: String,
     /// Not a view, partitioned, unlogged or temporary.
     is_plain: bool,
-    is_owned: bool,
+    pub is_owned: bool,
+    has_children: bool,
     /// `pg_class.relreplident`.
     identity: char,
-    /// The columns of the index that is its replica identity, or else of its primary key.
-    key: BTreeSet<String>,
-    columns: Vec<Column>,
+    /// `pg_class.relfilenode`, which changes when the table is rewritten or truncated.
+    pub file: u32,
+    /// The index that is its replica identity, or else its primary key.
+    pub key_index: Option<u32>,
+    /// The columns of that index.
+    pub key: BTreeSet<String>,
+    /// The publications that have it, each with a version that changes if it is altered, or the table added anew.
+    pub publications: BTreeMap<String, String>,
+    pub columns: Vec<Column>,
 }
 
-#[derive(Deserialize)]
-struct Column {
-    name: String,
-    number: i16,
-    ty: (u32, i32),
-    type_name: String,
-    is_generated: bool,
-}
-
-/// Which table upstream a table mirrors, and which column each of its own.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Link {
-    pub oid: u32,
-    /// Its name when the link was made.
+/// A column upstream.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Column {
     pub name: String,
-    columns: Vec<LinkedColumn>,
-    key: BTreeSet<String>,
+    pub number: i16,
+    /// Changes with every `ALTER` of the column.
+    pub version: String,
+    pub is_generated: bool,
+    /// Whether older rows take its value from the catalog (`atthasmissing`). Any rewrite of the table clears this.
+    pub has_stored_default: bool,
+    /// The OID of its default expression, which `ALTER ... TYPE` creates anew.
+    pub default: Option<u32>,
+    pub type_oid: u32,
+    /// Its type under any domains.
+    base_oid: u32,
+    pub base_name: String,
+    pub collation: Collation,
+    /// An enum's labels, each with a version that changes if it is renamed.
+    pub labels: Option<BTreeMap<String, String>>,
+    /// The types that its values are made of, and the relations that define the composite ones.
+    pub part_types: Vec<u32>,
+    pub part_relations: Vec<u32>,
+    /// Whether its values print as the names of objects (`regclass`), which change without a trace in the log.
+    prints_names: bool,
+    /// Changes with any enum or composite type among those parts, except for the enum that has `labels`.
+    pub parts_version: String,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct LinkedColumn {
-    name: String,
-    number: i16,
-    ty: (u32, i32),
+/// How a column's collation differs from `C`.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Collation {
+    /// It doesn't, or the column has none.
+    C,
+    /// Only in that letters outside ASCII have a case (`C.UTF-8`).
+    CodePoints,
+    /// In its order too.
+    Linguistic,
+    /// In its equality too.
+    Nondeterministic,
 }
 
 impl Shape {
     /// The query for the shapes of the tables whose OIDs this SQL lists.
     pub fn query(oids: &str) -> String {
-        format!(
-            "SELECT json_build_object('oid', c.oid::int8, 'name', format('%I.%I', n.nspname, c.relname),
-                'is_plain', c.relkind = 'r' AND c.relpersistence = 'p', 'is_owned', pg_has_role(c.relowner, 'USAGE'),
-                'identity', c.relreplident,
-                'key', ARRAY(SELECT a.attname FROM pg_index i JOIN pg_attribute a ON a.attrelid = i.indrelid
-                    WHERE i.indrelid = c.oid AND i.indimmediate AND a.attnum = ANY(i.indkey[0:i.indnkeyatts - 1])
-                    AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END),
-                'columns', ARRAY(SELECT json_build_object('name', attname, 'number', attnum,
-                    'ty', ARRAY[atttypid::int8, atttypmod], 'type_name', format_type(atttypid, atttypmod),
-                    'is_generated', attgenerated <> '')
-                    FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
-            FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid IN ({oids})"
-        )
+        include_str!("shape.sql").replace("$OIDS", oids)
     }
 
-    /// Whether PostgreSQL refuses to update or delete its rows while it is published.
-    pub fn is_insert_only(&self) -> bool {
-        self.identity != 'f' && self.key.is_empty()
+    /// The same table with only these columns.
+    pub fn with_columns(&self, columns: Vec<Column>) -> Self {
+        Self { columns, ..self.clone() }
     }
 
-    /// Gives a table all columns that are in the log, and the key. Where their own type won't do, they are text.
-    pub fn lend_columns(&self, table: &mut Relation) {
-        let mut key = Vec::new();
-        for theirs in self.columns.iter().filter(|column| !column.is_generated) {
-            let is_key = self.key.contains(&theirs.name);
-            let ty = Type::named(&theirs.type_name).ok().or(Type::from_oid(theirs.ty.0));
-            let ty = ty.filter(|&ty| can_hold(ty, theirs.ty, is_key) && (!is_key || ty.can_be_key()));
-            let mut column = ty.unwrap_or(Type::Text).column_named(theirs.name.clone());
-            column.not_null = is_key;
-            key.extend(is_key.then_some(table.columns.len()));
-            table.columns.push(column);
-        }
-        table.kind = Kind::Table { key };
+    /// Whether the log has the whole old row of an update or a delete.
+    pub fn has_full_identity(&self) -> bool {
+        self.identity == 'f'
     }
 
-    pub fn link(&self, table: &Relation) -> Result<Link, Reason> {
-        let (Kind::Table { key }, name) = (&table.kind, &self.name) else { unreachable!("a source feeds a table") };
+    /// Fails if the log would lack some of its rows, or if publishing it would make PostgreSQL refuse writes to it.
+    pub fn check_followable(&self) -> Result<(), Reason> {
+        let name = &self.name;
         if !self.is_plain {
-            return Err(format!("{name} is not a plain, logged table"));
-        } else if table.columns.is_empty() {
-            return Err(format!("{name} has no columns"));
-        } else if !self.is_owned {
-            return Err(format!("only the owner of {name} may publish it"));
-        }
-        let mut columns = Vec::new();
-        for (index, own) in table.columns.iter().enumerate() {
-            let theirs = self.columns.iter().find(|column| column.name == own.name);
-            let theirs = theirs.ok_or_else(|| format!("{name} has no column \"{}\"", own.name))?;
-            if theirs.is_generated {
-                return Err(format!("column \"{}\" of {name} is generated, and so is not in the log", own.name));
-            } else if !can_hold(Type::of(own), theirs.ty, key.contains(&index)) {
-                let (column, ty) = (&own.name, &theirs.type_name);
-                return Err(format!("column \"{column}\" of {name} is {ty}: give it that type here too, or text"));
-            }
-            columns.push(LinkedColumn { name: own.name.clone(), number: theirs.number, ty: theirs.ty });
-        }
-        let key = key.iter().map(|&index| table.columns[index].name.clone()).collect();
-        let link = Link { oid: self.oid, name: name.clone(), columns, key };
-        link.check(self).map(|()| link)
-    }
-}
-
-impl Link {
-    pub fn column_names(&self) -> impl Iterator<Item = &str> {
-        self.columns.iter().map(|column| column.name.as_str())
-    }
-
-    /// Whether it holds for the table as it is now. This finds the changes that leave no trace in the log.
-    pub fn check(&self, shape: &Shape) -> Result<(), Reason> {
-        for own in &self.columns {
-            let theirs = shape.columns.iter().find(|column| column.number == own.number && column.name == own.name);
-            self.check_column(own, theirs.map(|column| column.ty))?;
-        }
-        if !shape.is_plain || shape.identity == 'n' {
-            return Err(format!("{} is unlogged, or has the replica identity NOTHING", shape.name));
-        }
-        self.check_key(shape.identity == 'f' && self.key.is_empty(), &shape.key)
-    }
-
-    /// Where each of its columns lies in the log's rows, if it holds for those.
-    pub fn places(&self, layout: &Layout) -> Result<Vec<usize>, Reason> {
-        let identity = layout.columns.iter().filter(|column| column.in_identity).map(|column| column.name.clone());
-        let place = |own: &LinkedColumn| {
-            let place = layout.columns.iter().position(|column| column.name == own.name);
-            self.check_column(own, place.map(|place| layout.columns[place].ty)).map(|()| place.unwrap_or_default())
-        };
-        let places = self.columns.iter().map(place).collect::<Result<_, _>>()?;
-        self.check_key(layout.is_full, &identity.collect()).map(|()| places)
-    }
-
-    fn check_column(&self, own: &LinkedColumn, now: Option<(u32, i32)>) -> Result<(), Reason> {
-        // Between these, PostgreSQL changes a column's type only if all its values fit as they are.
-        let is_string = |(oid, _): (u32, i32)| oid == VARCHAR || oid == TEXT;
-        match now {
-            Some(ty) if ty == own.ty || is_string(ty) && is_string(own.ty) => Ok(()),
-            Some(_) => Err(format!("the type of column \"{}\" of {} has changed", own.name, self.name)),
-            None => Err(format!("column \"{}\" of {} has been dropped or renamed", own.name, self.name)),
-        }
-    }
-
-    fn check_key(&self, has_whole_rows: bool, theirs: &BTreeSet<String>) -> Result<(), Reason> {
-        let list = |key: &BTreeSet<String>| match Vec::from_iter(key.iter().cloned()).join(", ") {
-            columns if columns.is_empty() => "no key".to_owned(),
-            columns => format!("the key ({columns})"),
-        };
-        match has_whole_rows || *theirs == self.key {
-            true => Ok(()),
-            false => Err(format!("{} has {}, but this table has {}", self.name, list(theirs), list(&self.key))),
+            Err(format!("{name} is not a plain, logged table"))
+        } else if self.has_children {
+            Err(format!("other tables inherit from {name}; follow those, and join them with UNION ALL"))
+        } else if self.identity == 'n' || self.key.is_empty() && !self.has_full_identity() {
+            Err(format!(
+                "{name} has no key that is its replica identity, so PostgreSQL would refuse to update or delete its rows \
+                 while it is followed; give it a primary key that is not deferrable, \
+                 or run ALTER TABLE {name} REPLICA IDENTITY FULL"
+            ))
+        } else {
+            Ok(())
         }
     }
 }
 
-/// Whether values of their type keep their meaning in ours. One that is too large is rejected when it comes.
-fn can_hold(own: Type, (oid, modifier): (u32, i32), is_key: bool) -> bool {
-    use Type::*;
-    let scale = |modifier: i32| (modifier >= 4).then_some((modifier - 4) & 0x7ff);
-    match (own, Type::from_oid(oid)) {
-        (Text | Varchar(_), _) => true,
-        (SmallInt | Int | BigInt | Numeric | Decimal { .. }, Some(SmallInt | Int | BigInt)) => true,
-        // Rounding would make two keys one.
-        (Decimal { .. }, Some(Numeric)) if is_key => {
-            scale(modifier).is_some_and(|it| Some(it) <= scale(own.modifier()))
+impl Column {
+    /// The type here that behaves as its own does. With `in_c`, the user has asked for any text in the `C` collation.
+    pub fn local_type(&self, in_c: bool) -> Result<Type, Reason> {
+        let native = Type::named(&self.base_name).ok().or(Type::from_oid(self.base_oid));
+        let length = self.base_name.strip_prefix("character(").and_then(|it| it.strip_suffix(')')?.parse().ok());
+        let unfit = |why: &str| Err(format!("is {}{why}", self.base_name));
+        let ty = match (self.base_oid, native) {
+            _ if self.prints_names => return unfit(", whose values change with the names of other objects"),
+            _ if self.labels.is_some() => Type::Foreign(Foreign::Enum),
+            (BPCHAR, _) if let Some(length) = length => Type::Foreign(Foreign::Char(length)),
+            (BPCHAR, _) => return unfit(" without a length"),
+            (INET, _) => Type::Foreign(Foreign::Inet),
+            (BPCHAR_ARRAY, _) => Type::Foreign(Foreign::Other),
+            // Upstream enforces the length, and may raise it at any time.
+            (_, Some(Type::Varchar(_))) => Type::Varchar(None),
+            // Ours has no lower bound of 0.
+            (_, Some(Type::Vector(_))) => Type::Foreign(Foreign::Other),
+            // A user's type may have the name of one of PostgreSQL's.
+            (oid, Some(ty)) if Type::from_oid(oid).is_some() => ty,
+            _ => Type::Foreign(Foreign::Other),
+        };
+        match (self.collation, ty) {
+            (Collation::C | Collation::CodePoints, _) => Ok(ty),
+            _ if in_c => Ok(ty),
+            (Collation::Linguistic, Type::Text | Type::Varchar(_)) => Ok(Type::Foreign(Foreign::Collated)),
+            (_, Type::Text | Type::Varchar(_)) => Ok(Type::Foreign(Foreign::Nondeterministic)),
+            _ => unfit(" in a collation other than C, which the option collation = 'C' would override"),
         }
-        (_, theirs) => theirs.is_some_and(|theirs| theirs.oid() == own.oid()),
     }
 }

@@ -40,6 +40,11 @@ impl Keeper {
         Ok(Self { connection, literal, identifier: escape_identifier(slot) })
     }
 
+    /// The connection, for questions about the database.
+    pub fn connection(&mut self) -> &mut Connection {
+        &mut self.connection
+    }
+
     /// Ends the connections that still use the slot, or a temporary one for a copy.
     pub async fn evict(&mut self) -> Result<()> {
         let users = format!(

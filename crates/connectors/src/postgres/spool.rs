@@ -90,7 +90,8 @@ impl<'a> Spool<'a> {
         let target = Target::new(table, relation.clone());
         // Whole rows, so that a part is as large as what it undoes.
         let read = Read { relation: table, selection: Selection::default(), columns: target.columns.clone() };
-        let (mut batches, mut part, mut bytes) = (stream::iter(snapshot.read(read).await?).flatten(), Vec::new(), 0);
+        let (mut batches, mut part, mut bytes) =
+            (stream::iter(snapshot.read_unchecked(read).await?).flatten(), Vec::new(), 0);
         while let Some(rows) = batches.try_next().await? {
             bytes += Changes::of(&rows, 1).bytes();
             let deletion = target.put(rows.columns().to_vec(), vec![true; rows.num_rows()]);

@@ -2,20 +2,39 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int32Type;
 use seamline_core::RelationId;
 use seamline_core::inlet::Batch;
+use seamline_core::source::Secret;
 use seamline_core::write::Write;
 use seamline_sql::Target;
+use serde_json::json;
 
+use super::link::Link;
 use super::log::Log;
+use super::mirror::Mirror;
+use super::rejects::Rejects;
 use super::wire::{self, Event, Lsn};
+use crate::options::Options;
 use crate::tests::{mutants, table};
 
 /// A log for tables `(id int PRIMARY KEY, note text)` that all mirror the one with the OID 7, from these offsets.
 fn log(offsets: &[Lsn]) -> Log {
-    let link = r#"{"oid": 7, "name": "t", "key": ["id"],
-        "columns": [{"name": "id", "number": 1, "ty": [23, -1]}, {"name": "note", "number": 2, "ty": [25, -1]}]}"#;
-    let target = table("id int PRIMARY KEY, note text");
+    let column = |name, number, oid, base_name| {
+        json!({"name": name, "number": number, "version": "1", "is_generated": false, "has_stored_default": false,
+            "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
+            "part_types": [], "part_relations": [], "prints_names": false, "parts_version": ""})
+    };
+    let shape = json!({"oid": 7, "name": "t", "is_plain": true, "is_owned": true, "has_children": false, "identity": "d",
+        "file": 1, "key": ["id"], "publications": {}, "columns": [column("id", 1, 23, "integer"), column("note", 2, 25, "text")]});
+    let mut relation = (*table("id int PRIMARY KEY, note text").relation).clone();
+    let (link, _) = Link::new(&mut relation, &serde_json::from_value(shape).unwrap(), false).unwrap();
+    relation.source = Some(Options::new(Vec::new()).unwrap().into_source(
+        "",
+        Secret(String::new()),
+        Some("slot".into()),
+        String::new(),
+    ));
     Log::new(offsets.iter().zip(0..).map(|(&offset, id)| {
-        (Target::new(RelationId(id), target.relation.clone()), serde_json::from_str(link).unwrap(), offset)
+        let target = Target::new(RelationId(id), relation.clone().into());
+        (Mirror::new(target.clone(), Rejects::new(&target)), link.clone(), offset)
     }))
 }
 
@@ -34,7 +53,7 @@ fn relation(id_type: u8) -> Vec<u8> {
 /// The insert of a one-digit key, whose commit starts at `commit` and is 10 long.
 fn transaction(id: u8, commit: Lsn) -> [Vec<u8>; 3] {
     [
-        message(&[b"B", &commit.to_be_bytes()]),
+        message(&[b"B", &commit.to_be_bytes(), &[0; 12]]),
         message(&[b"I\0\0\0\x07N\0\x02t\0\0\0\x01", &[b'0' + id], b"n"]),
         message(&[b"C\0", &commit.to_be_bytes(), &(commit + 10).to_be_bytes()]),
     ]

@@ -9,9 +9,9 @@ pub type Lsn = u64;
 pub enum Event<'a> {
     /// Everything before this has been sent.
     Passed(Lsn),
-    /// A transaction, and where the record of its commit starts.
-    Begin(Lsn),
-    /// And where that ends.
+    /// A transaction: where the record of its commit starts, and its id.
+    Begin(Lsn, u32),
+    /// The end of the transaction, and where that record ends.
     Commit(Lsn),
     /// The columns that a table's rows have from now on.
     Relation(u32, Layout),
@@ -19,7 +19,6 @@ pub enum Event<'a> {
     /// An old row has NULL in the columns outside the replica identity.
     Change {
         table: u32,
-        at: Lsn,
         old: Option<Vec<Value<'a>>>,
         new: Option<Vec<Value<'a>>>,
     },
@@ -37,8 +36,7 @@ pub struct Layout {
 pub struct Attribute {
     pub name: String,
     pub in_identity: bool,
-    /// The type's OID and modifier.
-    pub ty: (u32, i32),
+    pub type_oid: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,7 +53,7 @@ impl<'a> Event<'a> {
         let (kind, at) = (cursor.byte()?, cursor.lsn()?);
         match kind {
             b'k' => Ok(Self::Passed(at)),
-            b'w' => cursor.take(16).and_then(|_| cursor.event(at)),
+            b'w' => cursor.take(16).and_then(|_| cursor.event()),
             _ => Err(violation()),
         }
     }
@@ -93,9 +91,9 @@ pub fn violation() -> Error {
 struct Cursor<'a>(&'a [u8]);
 
 impl<'a> Cursor<'a> {
-    fn event(&mut self, at: Lsn) -> Result<Event<'a>> {
+    fn event(&mut self) -> Result<Event<'a>> {
         Ok(match self.byte()? {
-            b'B' => Event::Begin(self.lsn()?),
+            b'B' => Event::Begin(self.lsn()?, self.take(8).and_then(|_| self.word())?),
             b'C' => Event::Commit(self.take(9).and_then(|_| self.lsn())?),
             b'R' => {
                 let (table, _schema, _name, identity) = (self.word()?, self.name()?, self.name()?, self.byte()?);
@@ -110,7 +108,7 @@ impl<'a> Cursor<'a> {
                         (_, values) => old = Some(values),
                     }
                 }
-                Event::Change { table, at, old, new }
+                Event::Change { table, old, new }
             }
             b'T' => {
                 let (count, _options) = (self.word()?, self.byte()?);
@@ -122,8 +120,8 @@ impl<'a> Cursor<'a> {
     }
 
     fn attribute(&mut self) -> Result<Attribute> {
-        let (flags, name) = (self.byte()?, self.name()?.into());
-        Ok(Attribute { name, in_identity: flags & 1 == 1, ty: (self.word()?, self.word()? as i32) })
+        let (flags, name, type_oid, _modifier) = (self.byte()?, self.name()?.into(), self.word()?, self.word()?);
+        Ok(Attribute { name, in_identity: flags & 1 == 1, type_oid })
     }
 
     fn tuple(&mut self) -> Result<Vec<Value<'a>>> {

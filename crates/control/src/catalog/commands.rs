@@ -43,6 +43,10 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             });
             Ok((detached.map(|(id, _)| Definition::AdoptSource(id)).collect(), Outcome::default()))
         }
+        Command::SetSourceSettings(id, settings) => {
+            let exists = catalog.get(id).is_some_and(|table| table.source.is_some());
+            Ok((Vec::from_iter(exists.then_some(Definition::SetSourceSettings(id, settings))), Outcome::default()))
+        }
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Replace(view) => replace(catalog, view),
         Command::Rename { name, noun, if_exists, column, to } => {
@@ -201,7 +205,7 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
 }
 
 fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_not_exists: bool) -> Result<Decision> {
-    let rejects = Relation::of_rejects(&table.name);
+    let rejects = table.rejects();
     let mut set_slot = None;
     if let Some((name, slot)) = table.source.as_mut().and_then(|source| source.slot.as_mut()).zip(slot) {
         let is_shared = |(name, other): &(&String, &Slot)| {

@@ -15,7 +15,7 @@ pub use self::relation::{Column, Kind, Noun, Relation};
 pub use self::view::{Placement, Reference, Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Supply;
-use crate::source::{Slot, Source, SourceState};
+use crate::source::{Secret, Slot, Source, SourceState, rejects_of};
 use crate::subscription::Retention;
 use crate::user::User;
 
@@ -52,6 +52,8 @@ pub enum Definition {
     SetUser(String, Option<User>),
     /// Has a relation's changes kept for subscribers.
     Retain(RelationId, Retention),
+    /// Replaces what a table's connector knows of its source.
+    SetSourceSettings(RelationId, Secret),
 }
 
 /// The users' tables and views at one epoch. The built-in tables are not listed.
@@ -131,6 +133,12 @@ impl Catalog {
         self.iter().filter(move |(_, table)| table.source.as_deref().is_some_and(follows) && table.failure().is_none())
     }
 
+    /// Whether this is the [rejects table](Relation::rejects) of a table that follows a database.
+    pub fn lists_unheld_values(&self, id: RelationId) -> bool {
+        let previous = self.relations.range(..id).next_back();
+        previous.is_some_and(|(&table, relation)| rejects_of(table) == id && relation.follows_database())
+    }
+
     /// The id that the next relation gets.
     pub fn next_id(&self) -> RelationId {
         self.next_id
@@ -200,6 +208,9 @@ impl Catalog {
                 let state = self.relations[id].source.as_ref().map(|source| source.state.clone());
                 let Some(SourceState::Detached { store, was }) = state else { panic!("{id:?} isn't detached") };
                 self.set_owner(*id, &store).state = *was;
+            }
+            Definition::SetSourceSettings(id, settings) => {
+                self.relation_mut(*id).source.as_mut().expect("a table with a source").settings = settings.clone();
             }
             Definition::SetSlot(name, Some(slot)) => {
                 drop(Arc::make_mut(&mut self.slots).insert(name.clone(), slot.clone()))

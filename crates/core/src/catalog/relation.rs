@@ -86,18 +86,22 @@ impl Relation {
         Self { name, columns, kind: Kind::View(View { index: Some(index), ..view }), source: None }
     }
 
-    /// The table that takes what the source with this name can't decode. Its id is [`rejects_of`](crate::source::rejects_of).
-    pub fn of_rejects(source: &str) -> Self {
+    /// The table that lists what this table's source can't decode. Its id is [`rejects_of`](crate::source::rejects_of).
+    ///
+    /// For a topic it is a history of messages. For a database it has the values that are upstream now and that this
+    /// table can't hold, by the row's key and the column; while there are any, this table can't be read.
+    pub fn rejects(&self) -> Self {
         const SUFFIX: &str = "_rejected";
         const MAX_NAME_BYTES: usize = 63;
-        let columns = [
-            ("producer", DataType::Utf8, "text"),
-            ("source_offset", DataType::Int64, "bigint"),
-            ("reason", DataType::Utf8, "text"),
-            ("key", DataType::Binary, "bytea"),
-            ("message", DataType::Binary, "bytea"),
-            ("rejected_at", DataType::Timestamp(TimeUnit::Microsecond, None), "timestamp with time zone"),
-        ];
+        let text = |name| (name, DataType::Utf8, "text");
+        let (bigint, bytea) = (|name| (name, DataType::Int64, "bigint"), |name| (name, DataType::Binary, "bytea"));
+        let (columns, key) = if self.follows_database() {
+            (vec![text("key"), text("column_name"), text("reason"), bigint("row_count")], vec![0, 1])
+        } else {
+            let time = ("rejected_at", DataType::Timestamp(TimeUnit::Microsecond, None), "timestamp with time zone");
+            let origin = [text("producer"), bigint("source_offset")];
+            (origin.into_iter().chain([text("reason"), bytea("key"), bytea("message"), time]).collect(), Vec::new())
+        };
         let column = |(name, data_type, sql_type): (&str, _, &str)| Column {
             name: name.into(),
             data_type,
@@ -106,9 +110,9 @@ impl Relation {
             default: None,
         };
         Self {
-            name: format!("{}{SUFFIX}", &source[..source.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())]),
-            columns: columns.map(column).into(),
-            kind: Kind::Table { key: Vec::new() },
+            name: format!("{}{SUFFIX}", &self.name[..self.name.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())]),
+            columns: columns.into_iter().map(column).collect(),
+            kind: Kind::Table { key },
             source: None,
         }
     }
@@ -174,8 +178,12 @@ impl Relation {
 
     /// Whether it mirrors a table without a key. A deletion then names a row by all its values, and removes one copy.
     pub fn is_bag(&self) -> bool {
-        matches!(&self.kind, Kind::Table { key } if key.is_empty())
-            && self.source.as_ref().is_some_and(|source| source.slot.is_some())
+        matches!(&self.kind, Kind::Table { key } if key.is_empty()) && self.follows_database()
+    }
+
+    /// Whether it is a table that mirrors one in another database.
+    pub fn follows_database(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.slot.is_some())
     }
 
     /// The tables and views that it reads.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Noun, Relation};
-use crate::source::{Slot, SourceState};
+use crate::source::{Secret, Slot, SourceState};
 use crate::subscription::Retention;
 use crate::user::{Role, UserChange};
 use crate::{Generation, RelationId};
@@ -33,6 +33,8 @@ pub enum Command {
     DetachSource(RelationId, String),
     /// Resumes all detached sources as this cluster's own. For a cluster that has been moved.
     AdoptSources,
+    /// Replaces what a table's connector knows of its source. One that is gone is skipped.
+    SetSourceSettings(RelationId, Secret),
     /// Removes a slot that no table follows.
     ForgetSlot(String),
     /// Adds a view, in place of any of the same name and kind, which nothing may depend on. A materialized one has a
@@ -99,6 +101,7 @@ impl Command {
             | Self::HoldCommits(_)
             | Self::DetachSource(..)
             | Self::AdoptSources
+            | Self::SetSourceSettings(..)
             | Self::User(..) => Role::Admin,
             Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) | Self::HoldForSource(..) => {
                 Role::Admin

@@ -71,6 +71,11 @@ pub trait Snapshot: Send + Sync {
     /// Fails with `NOT_READY` for an unfinished view, and with its query's error for a view that has one.
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
 
+    /// The same of a table's stored rows, even while its source makes it unreadable. This is for its connector.
+    async fn read_unchecked(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
+        self.read(read).await
+    }
+
     /// A relation's changes from the epoch `since` to this one; or without, all its rows. It ends with progress to this one.
     ///
     /// Fails as [`Self::read`] does, and with `SNAPSHOT_TOO_OLD` if the changes are not retained.

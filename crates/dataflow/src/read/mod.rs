@@ -15,7 +15,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::{Read, Stored};
-use seamline_core::source::SourceState;
+use seamline_core::source::{SourceState, rejects_of};
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, RelationId, Result, SqlState};
 
@@ -29,6 +29,8 @@ use crate::{Caller, Host, Request, serve};
 /// The most rows in a batch that a read returns.
 const BATCH_ROWS: usize = 8192;
 
+const DATA_EXCEPTION: SqlState = SqlState::new("22000");
+
 /// The selected rows of a relation at `commit`, whose catalog is `catalog`: one stream for each worker that has any.
 pub async fn read(
     host: &Host,
@@ -37,9 +39,20 @@ pub async fn read(
     catalog: &Catalog,
     read: Read,
 ) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
+    Reader::new(host, caller).check(commit, catalog, read.relation).await?;
+    Ok(read_unchecked(host, caller, commit, catalog, read))
+}
+
+/// The same, whether or not the relation is ready and free of errors.
+pub fn read_unchecked(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    commit: &Commit,
+    catalog: &Catalog,
+    read: Read,
+) -> Vec<BoxStream<'static, Result<RecordBatch>>> {
     let reader = Reader::new(host, caller);
     let (mut graphs, partition_count) = (Graphs::default(), commit.ownership.partition_count());
-    reader.check(commit, catalog, read.relation).await?;
     let Access { relation, selector, columns } = Access::best(catalog, &mut graphs, &read, partition_count);
     let stream_of = |owner: usize| {
         let member = &commit.members[owner];
@@ -49,7 +62,7 @@ pub async fn read(
             .try_flatten()
             .boxed()
     };
-    Ok(owners(&selector, commit).into_iter().map(stream_of).collect())
+    owners(&selector, commit).into_iter().map(stream_of).collect()
 }
 
 /// Fails if the rows that `put` would replace can't be read at `commit`.
@@ -150,14 +163,34 @@ impl Reader {
         for view in with_all_upstream(catalog, relation) {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;
             for member in commit.members.iter().filter(|member| member.failing.contains(&view)) {
-                let everything = PageRead::first(member, errors_of(view), Selector::default(), vec![0, 1]);
-                if let Some((errors, _)) = self.pages(member, everything).boxed().try_next().await? {
-                    let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
-                    return Err(SqlState::new(state).error(message));
+                match catalog.get(view).filter(|table| table.follows_database()) {
+                    Some(table) => self.check_rejects(member, view, table).await?,
+                    None => self.check_errors(member, view).await?,
                 }
             }
         }
         Ok(())
+    }
+
+    /// Fails with one of the errors that this member holds for a view, if it has any.
+    async fn check_errors(&self, member: &Member, view: RelationId) -> Result<()> {
+        let everything = PageRead::first(member, errors_of(view), Selector::default(), vec![0, 1]);
+        let Some((errors, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
+        let [state, message] = [0, 1].map(|column| errors.columns[column].as_string::<i32>().value(0));
+        Err(SqlState::new(state).error(message))
+    }
+
+    /// Fails if this member lists any value upstream that a followed table can't hold.
+    async fn check_rejects(&self, member: &Member, id: RelationId, table: &Relation) -> Result<()> {
+        let everything = PageRead::first(member, rows_of(rejects_of(id)), Selector::default(), vec![0, 1, 2]);
+        let Some((rejects, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
+        let [key, column, reason] = [0, 1, 2].map(|column| rejects.columns[column].as_string::<i32>().value(0));
+        let row = if table.is_bag() { "a row".to_owned() } else { format!("the row {key}") };
+        Err(DATA_EXCEPTION.error(format!(
+            "table \"{}\" can't hold column \"{column}\" of {row} upstream: {reason}. Change or delete that row, \
+             or follow the column as text; the table's rejects list all such values",
+            table.name
+        )))
     }
 
     /// A member's selected rows, in batches that aren't empty. A page is asked for only once the last has been taken.

@@ -24,7 +24,8 @@ impl Dataflow {
             let backfills = view.build.iter().flat_map(|build| &build.backfills);
             positions.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
         }
-        let failing = self.state.with_runs_in(ERRORS);
+        let mut failing = self.state.with_runs_in(ERRORS);
+        failing.extend(self.catalog.iter().map(|(id, _)| id).filter(|&id| self.may_have_rejects(id)));
         self.state.checkpoint(postcard::to_stdvec(&positions).expect("writing to memory").into(), failing)
     }
 

@@ -27,6 +27,7 @@ impl Dataflow {
             Definition::SetSourceState(..)
             | Definition::DetachSource(..)
             | Definition::AdoptSource(_)
+            | Definition::SetSourceSettings(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),

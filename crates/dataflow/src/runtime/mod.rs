@@ -23,6 +23,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use arrow::array::TimestampMicrosecondArray;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
+use seamline_core::source::rejects_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
     Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
@@ -274,9 +275,14 @@ impl Dataflow {
         self.state.keep_histories(barrier.epoch, &kept);
     }
 
-    /// Whether it is a view for which this worker holds rows that may be errors.
+    /// Whether this worker holds rows that may make reads of the relation fail.
     fn may_fail(&self, id: RelationId) -> bool {
-        self.views.contains_key(&id) && !self.state.trace(errors_of(id)).is_blank()
+        self.views.contains_key(&id) && !self.state.trace(errors_of(id)).is_blank() || self.may_have_rejects(id)
+    }
+
+    /// Whether it follows a database, and this worker may list values upstream that it can't hold.
+    fn may_have_rejects(&self, id: RelationId) -> bool {
+        self.catalog.lists_unheld_values(rejects_of(id)) && !self.state.trace(rows_of(rejects_of(id))).is_blank()
     }
 
     /// Has the state keep what the backfills have yet to see, at the end of `epoch`.

@@ -29,13 +29,13 @@ impl Session {
             self.notice(format!("relation \"{name}\" already exists, skipping"));
             return Ok(());
         }
-        let Defined { relation, slot, notice } =
+        let Defined { relation, slot, notices } =
             interrupt.guard(seamline_connectors::define(relation, options, &self.vault)).await?;
         let is_ready = relation.is_ready();
         let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists };
         // This can't be interrupted: until it returns, there is no id to drop.
         let Some(&table) = self.command(command, &Interrupt::default()).await?.first() else { return Ok(()) };
-        notice.into_iter().for_each(|notice| self.notice(notice));
+        notices.into_iter().for_each(|notice| self.notice(notice));
         if is_ready || self.settings.background_ddl() {
             return Ok(());
         }

@@ -8,7 +8,7 @@ use futures::{FutureExt, Stream, stream};
 use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
 use seamline_core::inlet::{Batch, Inlet};
-use seamline_core::source::SourceState;
+use seamline_core::source::{Secret, SourceState};
 use seamline_core::{Epoch, RelationId, Result};
 
 use super::producers::confirm_home;
@@ -111,6 +111,10 @@ impl Inlet for Seated {
 
     async fn detach(&self, table: RelationId, store: String) -> Result<()> {
         self.command(Command::DetachSource(table, store)).await
+    }
+
+    async fn set_settings(&self, table: RelationId, settings: Secret) -> Result<()> {
+        self.command(Command::SetSourceSettings(table, settings)).await
     }
 
     async fn forget_slot(&self, name: &str) -> Result<()> {

@@ -220,6 +220,12 @@ impl Snapshot for Pinned {
         Ok(streams.into_iter().map(|stream| self.pinning(stream)).collect())
     }
 
+    async fn read_unchecked(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
+        let Snapshots { host, caller, .. } = &*self.pin.snapshots;
+        let streams = seamline_dataflow::read_unchecked(host, caller, &self.commit, &self.catalog, read);
+        Ok(streams.into_iter().map(|stream| self.pinning(stream)).collect())
+    }
+
     async fn news(&self, relation: RelationId, since: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>> {
         let Snapshots { host, caller, .. } = &*self.pin.snapshots;
         let reading = seamline_dataflow::news(host, caller, &self.commit, &self.catalog, relation, since);

@@ -6,10 +6,10 @@ use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{INVALID_TEXT, NULL_NOT_ALLOWED};
-use crate::value::Type;
 use crate::value::array::{self, Item};
 use crate::value::json::{self, Json, Kind};
 use crate::value::rows::{Rows, reader};
+use crate::value::{Foreign, Type};
 
 /// Those that find parts give them as JSON, or as text if that is the type of their result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -260,6 +260,7 @@ fn strip_nulls(value: Json) -> Result<String> {
 fn from(ty: Type, text: &str) -> Result<String> {
     Ok(match ty {
         Type::Json | Type::Jsonb => text.into(),
+        Type::Foreign(foreign @ Foreign::Other) => return Err(foreign.refusal("conversion to JSON")),
         Type::Boolean => (text == "t").to_string(),
         Type::Timestamp | Type::TimestampTz => json::quote(&text.replacen(' ', "T", 1).replace("+00", "+00:00")),
         _ if ty.is_number() && Json::parse(text).is_ok() => text.into(),

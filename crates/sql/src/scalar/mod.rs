@@ -274,6 +274,8 @@ impl Scalar {
     pub fn key(self) -> Self {
         match self.ty {
             ty @ (Type::Real | Type::Double) => Self::call(Function::Key, vec![self], ty),
+            // It has no key, so this call fails, wherever a query needs one.
+            Type::Foreign(foreign) if !foreign.has_equality() => Self::call(Function::Key, vec![self], Type::Bytea),
             Type::Numeric | Type::Interval | Type::Char | Type::Jsonb | Type::Array(_) | Type::Vector(_) => {
                 Self::call(Function::Key, vec![self], Type::Bytea)
             }

@@ -40,6 +40,8 @@ impl Target {
             Some((_, relation)) if relation.source.is_some() => {
                 Err(SqlState::WRONG_KIND.error(format!("cannot change table \"{name}\", as its source writes to it")))
             }
+            Some((table, _)) if catalog.lists_unheld_values(table) => Err(SqlState::WRONG_KIND
+                .error(format!("cannot change table \"{name}\": its rows go when the values upstream are changed"))),
             Some((table, relation)) => Ok(Self::new(table, relation.clone())),
         }
     }
@@ -73,7 +75,8 @@ impl Target {
                 }
             }
             // So that 0 and -0 are one key.
-            let stored = if is_key { Scalar::from(Var { id: 0, ty }).key() } else { Var { id: 0, ty }.into() };
+            let is_normalized = is_key && ty.can_be_key();
+            let stored = if is_normalized { Scalar::from(Var { id: 0, ty }).key() } else { Var { id: 0, ty }.into() };
             stored.evaluate(&[array], rows).map_err(|error| (0, error))
         });
         Ok(Put { table: self.table, rows: batch_of(columns.collect::<Result<_, _>>()?, rows), deletes })

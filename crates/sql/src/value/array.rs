@@ -165,6 +165,7 @@ impl Type {
     pub(crate) fn array(self) -> Result<Self> {
         match self {
             Self::Array(_) | Self::Vector(_) => Err(unsupported("an array of more than one dimension")),
+            Self::Foreign(foreign) => Err(foreign.refusal("an array")),
             // They would be shown as numbers.
             Self::Oid(kind) if kind != Object::Any => Err(unsupported(format!("an array of {self}"))),
             _ => Ok(Self::Array(Element(self.oid()))),

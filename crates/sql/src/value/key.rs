@@ -29,6 +29,7 @@ pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
                 |range: Range<usize>| range.flat_map(|index| keys.row(index).data()).copied().collect::<Vec<_>>();
             rows.each(|row| Ok(lists.rows[row].clone().map(joined)))
         }
+        Type::Foreign(foreign) => Err(foreign.refusal("comparing values")),
         _ => Ok(array.clone()),
     }
 }

@@ -8,6 +8,7 @@ mod accept;
 pub mod array;
 pub mod datetime;
 pub mod exponential;
+mod foreign;
 mod interval;
 pub mod json;
 mod key;
@@ -25,6 +26,7 @@ use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub use self::array::{Element, Lists};
+pub use self::foreign::Foreign;
 pub use self::interval::Interval;
 pub use self::key::key;
 pub use self::numeric::{Numeric, Rounding, power_of_ten};
@@ -113,6 +115,8 @@ pub enum Type {
     Name,
     /// `"char"`: one byte or none, stored as it is printed.
     Char,
+    /// A followed table's type that Seamline lacks. Clients see it as `text`.
+    Foreign(Foreign),
 }
 
 impl Type {
@@ -205,7 +209,7 @@ impl Type {
             Self::Double => DataType::Float64,
             Self::Numeric | Self::Interval => DataType::LargeBinary,
             Self::Decimal { precision, scale, .. } => DataType::Decimal128(precision, scale as i8),
-            Self::Text | Self::Varchar(_) | Self::Name | Self::Char => DataType::Utf8,
+            Self::Text | Self::Varchar(_) | Self::Name | Self::Char | Self::Foreign(_) => DataType::Utf8,
             Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) => DataType::Utf8,
             Self::Bytea | Self::Uuid => DataType::Binary,
             Self::Date => DataType::Date32,
@@ -223,7 +227,7 @@ impl Type {
             Self::Real => (700, 1021, 4, "float4", "real"),
             Self::Double => (701, 1022, 8, "float8", "double precision"),
             Self::Numeric | Self::Decimal { .. } => (1700, 1231, -1, "numeric", "numeric"),
-            Self::Text => (25, 1009, -1, "text", "text"),
+            Self::Text | Self::Foreign(_) => (25, 1009, -1, "text", "text"),
             Self::Varchar(_) => (1043, 1015, -1, "varchar", "character varying"),
             Self::Name => (19, 1003, 64, "name", "name"),
             Self::Char => (18, 1002, 1, "char", "\"char\""),
@@ -294,6 +298,7 @@ impl Type {
             ("timestamptz" | "timestamp with time zone", [] | [6]) => Self::TimestampTz,
             ("interval", []) => Self::Interval,
             (name, []) if let Some(ty) = Self::all().find(|ty| ty.short_name() == name.trim_matches('"')) => ty,
+            (name, modifiers) if let Some(foreign) = Foreign::named(name, modifiers) => Self::Foreign(foreign),
             (name, _) if MISSING_TYPES.split(' ').any(|ty| name.split(' ').next() == Some(ty)) => {
                 return Err(unsupported(format!("type {written}")));
             }
@@ -354,7 +359,7 @@ impl Type {
 
     /// Whether stored values sort as SQL's do, and can be compared at all.
     pub(crate) fn is_ordered(self) -> bool {
-        !matches!(self, Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_))
+        !matches!(self, Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) | Self::Foreign(_))
     }
 
     /// Some value of it, as text.
@@ -384,6 +389,7 @@ impl fmt::Display for Type {
             Self::Decimal { precision, scale, declared: true } => write!(f, "numeric({precision},{scale})"),
             Self::Varchar(Some(length)) => write!(f, "character varying({length})"),
             Self::Array(element) => write!(f, "{}[]", element.ty()),
+            Self::Foreign(foreign) => foreign.fmt(f),
             _ => f.write_str(self.entry().4),
         }
     }

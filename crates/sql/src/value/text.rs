@@ -35,6 +35,7 @@ impl Type {
             Self::Decimal { .. } => self.column(values, |text| parse_numeric(text)?.to_scaled(self)),
             Self::Text | Self::Varchar(_) | Self::Name => self.column(values, |text| self.fit(text)),
             Self::Char => self.column(values, |text| Ok(print_char(parse_char(text)))),
+            Self::Foreign(foreign) => self.column(values, |text| Ok(foreign.stored(self.fit(text)?).into_owned())),
             Self::Bytea => self.column(values, parse_bytes),
             Self::Date => self.column(values, |text| Ok((parse_timestamp(self, text)? / DAY) as i32)),
             Self::Timestamp | Self::TimestampTz => self.column(values, |text| parse_timestamp(self, text)),
@@ -69,6 +70,7 @@ impl Type {
             | Self::Varchar(_)
             | Self::Name
             | Self::Char
+            | Self::Foreign(_)
             | Self::Json
             | Self::Jsonb
             | Self::Array(_)

@@ -7,7 +7,7 @@ use seamline_core::Result;
 use crate::bind::Binder;
 use crate::error::{CANNOT_COERCE, TYPE_MISMATCH};
 use crate::scalar::{Function, Scalar, Strings};
-use crate::value::{Object, Type};
+use crate::value::{Foreign, Object, Type};
 
 /// An expression, which may still be waiting for its context to give it a type.
 #[derive(Clone)]
@@ -137,6 +137,10 @@ pub fn common_type<'a>(values: impl IntoIterator<Item = &'a Value>, construct: &
         }
     }
     Ok(match common.unwrap_or(Type::Text) {
+        // PostgreSQL would leave the literal unpadded, or bring it to the type's own form.
+        Type::Foreign(foreign) if has_text && !matches!(foreign, Foreign::Enum | Foreign::Collated) => {
+            return Err(foreign.refusal(&format!("{construct} with a literal")));
+        }
         Type::Decimal { precision, scale, .. } if has_null && !has_text => Type::inferred(precision, scale),
         ty if has_text || has_null => ty.unbounded(),
         ty => ty,
@@ -154,6 +158,7 @@ impl Binder<'_> {
             (Some(Type::Oid(kind)), _) if kind != Object::Any && to.is_text() => {
                 return Ok(self.name_of(kind, value.settle())?.cast(to));
             }
+            (Some(from), _) if from != to => from.refuse_foreign("an implicit conversion")?,
             _ => {}
         }
         Ok(match value {
@@ -190,7 +195,11 @@ impl Binder<'_> {
     }
 
     /// Converts as `CAST` does.
-    pub(in crate::bind) fn cast(&mut self, value: Value, to: Type) -> Result<Scalar> {
+    pub(in crate::bind) fn cast(&mut self, mut value: Value, to: Type) -> Result<Scalar> {
+        to.refuse_foreign("a cast")?;
+        if let Some(Type::Foreign(foreign)) = value.ty().filter(|_| to.is_text()) {
+            value = self.foreign_as_text(foreign, value.settle())?.into();
+        }
         if let Type::Varchar(Some(length)) = to {
             let text = self.convert(value, Type::Varchar(None))?.cast(Type::Text);
             return Ok(Scalar::call(
@@ -206,6 +215,17 @@ impl Binder<'_> {
             return Err(CANNOT_COERCE.error(format!("cannot cast type {} to {}", value.type_name(), to.unbounded())));
         }
         self.convert(value, to)
+    }
+
+    /// PostgreSQL's cast to `text`, which for some types is not their printed form.
+    fn foreign_as_text(&mut self, foreign: Foreign, value: Scalar) -> Result<Scalar> {
+        let definition = match foreign {
+            Foreign::Collated | Foreign::Nondeterministic => return Err(foreign.refusal("a cast")),
+            Foreign::Char(_) => "rtrim(a, ' ')",
+            Foreign::Inet => "a || CASE WHEN a LIKE '%/%' THEN '' WHEN a LIKE '%:%' THEN '/128' ELSE '/32' END",
+            Foreign::Enum | Foreign::Other => "a",
+        };
+        self.substitute(definition, vec![value.cast(Type::Text)])
     }
 
     /// An expression that must be a boolean, as the argument of `construct`.

@@ -102,6 +102,9 @@ impl Binder<'_> {
                     _ => Function::Least,
                 };
                 let ty = values[0].ty;
+                if function != Function::Coalesce {
+                    ty.refuse_foreign(name)?;
+                }
                 Ok(Scalar::call(function, values, ty))
             }
             ("nullif", [value, other]) => {

@@ -28,7 +28,7 @@ use super::{Binder, Parameter, bounded_value};
 use crate::error::{AMBIGUOUS_COLUMN, UNDEFINED_PARAMETER, unsupported};
 use crate::parse::{fold, is_reserved};
 use crate::scalar::{Comparison, Function, Scalar};
-use crate::value::{Numeric, Type};
+use crate::value::{Foreign, Numeric, Type};
 
 pub fn unnest(mut expr: &Expr) -> &Expr {
     while let Expr::Nested(inner) = expr {
@@ -187,7 +187,9 @@ impl Binder<'_> {
                     "\"C\"" | "\"POSIX\"" | "\"default\"" | "default"
                 ) =>
             {
-                self.scalar(expr)
+                let (value, is_default) = (self.scalar(expr)?, collation.to_string().contains("default"));
+                let is_collated = value.ty.foreign().is_some_and(Foreign::is_collated);
+                Ok(if is_collated && !is_default { value.cast(Type::Text) } else { value })
             }
             Expr::Extract { field, expr, .. } => {
                 let arguments =

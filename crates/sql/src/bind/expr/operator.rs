@@ -150,6 +150,10 @@ impl Binder<'_> {
             let symbol = COMPARISONS.iter().find(|entry| entry.1 == comparison).map_or("=", |entry| entry.0);
             return Err(undefined(symbol, &[left, right]));
         };
+        let is_equality = matches!(comparison, Comparison::Equal | Comparison::NotEqual | Comparison::Same);
+        if let Some(foreign) = ty.foreign().filter(|foreign| !(is_equality && foreign.has_equality())) {
+            return Err(foreign.refusal("this comparison"));
+        }
         let [left, right] =
             [left, right].map(|side| if let Value::Typed(side) = side { Ok(side) } else { self.convert(side, known) });
         let (left, right) = (left?, right?);

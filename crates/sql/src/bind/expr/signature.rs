@@ -62,6 +62,9 @@ pub fn describe(name: &str, arguments: &[Value]) -> String {
 
 pub fn undefined(name: &str, arguments: &[Value]) -> Error {
     let call = describe(name, arguments);
+    if let Some(foreign) = arguments.iter().find_map(|value| value.ty()?.foreign()) {
+        return foreign.refusal(&call);
+    }
     UNDEFINED_FUNCTION.error(match call.strip_prefix("operator ") {
         Some(operation) => format!("operator does not exist: {operation}"),
         None => format!("{call} does not exist"),

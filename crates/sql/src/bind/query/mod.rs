@@ -26,6 +26,7 @@ pub fn sorted_by(value: Scalar, item: &OrderByExpr) -> Result<Sort> {
         matches!(item.options.sort, Some(OrderBySort::Using(_))) || item.with_fill.is_some(),
         "ORDER BY ... USING",
     )])?;
+    value.ty.refuse_foreign("ORDER BY")?;
     let descending = item.options.sort == Some(OrderBySort::Desc);
     Ok(Sort { key: value.key(), descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
 }

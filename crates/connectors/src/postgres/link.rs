@@ -1,0 +1,193 @@
+//! Whether a table can mirror one upstream, and go on doing so. No I/O.
+//!
+//! PostgreSQL's log has no DDL, and some DDL changes values without logging a row: `ALTER ... TYPE ... USING`, a renamed
+//! enum label, a column that is dropped and added again. So a [`Link`] keeps the [`Shape`] for which the table's rows are
+//! right, and each later shape must be shown to leave those rows as they are. In doubt, it is taken not to.
+
+use std::collections::BTreeSet;
+
+use seamline_core::catalog::{Kind, Relation};
+use seamline_sql::{Foreign, Type};
+use serde::{Deserialize, Serialize};
+
+use super::shape::{Collation, Column, Reason, Shape};
+use super::wire::Layout;
+
+/// `text` and `varchar`. PostgreSQL changes a column from one to the other without touching its values.
+const STRINGS: [u32; 2] = [25, 1043];
+
+/// The table upstream that a table mirrors.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    /// As it was last seen, with only the columns that are followed, in this table's order.
+    pub shape: Shape,
+    /// This table's key: the one upstream, or none.
+    key: BTreeSet<String>,
+    /// Whether all text is read in the `C` collation.
+    in_c: bool,
+}
+
+impl Link {
+    /// Links a new table, and settles its columns. One without any gets all that are in the log, and the key.
+    /// Also returns what its user should know.
+    pub fn new(table: &mut Relation, shape: &Shape, in_c: bool) -> Result<(Self, Vec<String>), Reason> {
+        let (name, mut notices) = (&shape.name, Vec::new());
+        shape.check_followable()?;
+        if !shape.is_owned {
+            return Err(format!("only the owner of {name} may publish it"));
+        }
+        let is_listed = !table.columns.is_empty();
+        if !is_listed {
+            let (generated, logged): (Vec<_>, Vec<_>) = shape.columns.iter().partition(|column| column.is_generated);
+            let omitted =
+                |it: &Column| format!("column \"{}\" is left out: it is generated, and so not logged", it.name);
+            notices.extend(generated.into_iter().map(omitted));
+            table.columns = logged.iter().map(|column| Type::Text.column_named(column.name.clone())).collect();
+            let key = (0..logged.len()).filter(|&index| shape.key.contains(&logged[index].name));
+            table.kind = Kind::Table { key: key.collect() };
+        }
+        let Kind::Table { key } = &table.kind else { unreachable!("a source feeds a table") };
+        let mut columns = Vec::new();
+        for (index, own) in table.columns.iter_mut().enumerate() {
+            let theirs = shape.columns.iter().find(|column| column.name == own.name);
+            let theirs = theirs.ok_or_else(|| format!("{name} has no column \"{}\"", own.name))?;
+            let is_key = key.contains(&index);
+            let ty = column_type(theirs, is_listed.then(|| Type::of(own)), is_key, in_c)
+                .map_err(|why| format!("column \"{}\" of {name} {why}", own.name))?;
+            notices
+                .extend(ty.foreign().map(|it| format!("column \"{}\" has the type {it}: {}", own.name, it.advice())));
+            (own.data_type, own.sql_type, own.not_null) = (ty.data_type(), ty.to_string(), own.not_null || is_key);
+            columns.push(theirs.clone());
+        }
+        if columns.is_empty() {
+            return Err(format!("{name} has no columns"));
+        } else if !in_c && columns.iter().any(|column| column.collation == Collation::CodePoints) {
+            notices
+                .push("text has the C collation here: it sorts as upstream, but only ASCII letters have a case".into());
+        }
+        let key = key.iter().map(|&index| table.columns[index].name.clone()).collect();
+        let link = Self { shape: shape.with_columns(columns), key, in_c };
+        Ok((link.for_copy(shape)?, notices))
+    }
+
+    /// The link for a table that is copied from upstream as it is `now`, if its columns and its key still fit.
+    pub fn for_copy(&self, now: &Shape) -> Result<Self, Reason> {
+        now.check_followable()?;
+        let columns = self.shape.columns.iter().map(|then| {
+            let same = now.columns.iter().find(|column| column.number == then.number && column.name == then.name);
+            let same = same.ok_or_else(|| self.lost(then))?;
+            match (then.local_type(self.in_c), same.local_type(self.in_c)) {
+                (Ok(before), Ok(after)) if behave_alike(before, after) => Ok(same.clone()),
+                _ => Err(self.retyped(then)),
+            }
+        });
+        let shape = now.with_columns(columns.collect::<Result<_, _>>()?);
+        self.check_key(now.has_full_identity() && self.key.is_empty(), &now.key)?;
+        Ok(Self { shape, ..self.clone() })
+    }
+
+    /// The link for upstream as it is `now`, if no row can have changed since the last one, except through the log.
+    pub fn advance(&self, now: &Shape, publication: &str) -> Result<Self, Reason> {
+        let (next, then, name) = (self.for_copy(now)?, &self.shape, &now.name);
+        if now.publications.get(publication) != then.publications.get(publication) {
+            return Err(format!("the publication {publication} was altered, and may have missed changes to {name}"));
+        }
+        // With another identity, the log itself shows a time without a key.
+        let is_key_unlogged = !self.key.is_empty() && (then.has_full_identity() || now.has_full_identity());
+        if is_key_unlogged && now.key_index != then.key_index {
+            return Err(format!("the key of {name} was created anew, so its rows may not always have been unique"));
+        }
+        for (before, after) in then.columns.iter().zip(&next.shape.columns) {
+            let column = format!("column \"{}\" of {name}", after.name);
+            let keeps =
+                |(label, version): (&String, _)| after.labels.as_ref().and_then(|it| it.get(label)) == Some(version);
+            if !is_same_type(before.type_oid, after.type_oid) {
+                return Err(self.retyped(before));
+            } else if now.file != then.file && may_be_converted(before, after) {
+                return Err(format!("{column} was altered and the table rewritten, which the log doesn't show"));
+            } else if !before.labels.iter().flatten().all(keeps) {
+                return Err(format!("a label of the enum in {column} was renamed"));
+            } else if before.parts_version != after.parts_version {
+                return Err(format!("a type that is part of {column} was altered"));
+            }
+        }
+        Ok(next)
+    }
+
+    /// Where each of its columns lies in the log's rows, if it holds for those.
+    pub fn places(&self, layout: &Layout) -> Result<Vec<usize>, Reason> {
+        let identity = layout.columns.iter().filter(|column| column.in_identity).map(|column| column.name.clone());
+        let place = |own: &Column| match layout.columns.iter().position(|column| column.name == own.name) {
+            Some(place) if is_same_type(own.type_oid, layout.columns[place].type_oid) => Ok(place),
+            Some(_) => Err(self.retyped(own)),
+            None => Err(self.lost(own)),
+        };
+        let places: Vec<_> = self.shape.columns.iter().map(place).collect::<Result<_, _>>()?;
+        // The log names columns and doesn't number them, but it keeps their order, which shows if names were swapped.
+        let mut in_order = Vec::from_iter(self.shape.columns.iter().zip(&places));
+        in_order.sort_by_key(|(column, _)| column.number);
+        let swapped = in_order.windows(2).find(|pair| pair[0].1 > pair[1].1).map(|pair| &pair[0]);
+        if let Some((column, _)) = swapped.or(in_order.iter().find(|(column, place)| **place >= column.number as usize))
+        {
+            return Err(self.lost(column));
+        }
+        self.check_key(layout.is_full, &identity.collect()).map(|()| places)
+    }
+
+    fn lost(&self, column: &Column) -> Reason {
+        format!("column \"{}\" of {} has been dropped or renamed", column.name, self.shape.name)
+    }
+
+    fn retyped(&self, column: &Column) -> Reason {
+        format!("the type of column \"{}\" of {} has changed", column.name, self.shape.name)
+    }
+
+    fn check_key(&self, has_whole_rows: bool, theirs: &BTreeSet<String>) -> Result<(), Reason> {
+        let list = |key: &BTreeSet<String>| match Vec::from_iter(key.iter().cloned()).join(", ") {
+            columns if columns.is_empty() => "no key".to_owned(),
+            columns => format!("the key ({columns})"),
+        };
+        match has_whole_rows || *theirs == self.key {
+            true => Ok(()),
+            false => Err(format!("{} has {}, but this table has {}", self.shape.name, list(theirs), list(&self.key))),
+        }
+    }
+}
+
+/// The type here of a column upstream. A `listed` type is a cast, which must keep every value: one that it can't is rejected.
+fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) -> Result<Type, Reason> {
+    use Type::*;
+    if theirs.is_generated {
+        return Err("is generated, and so is not in the log; leave it out, and compute it in a view".into());
+    }
+    let local = theirs.local_type(in_c).map_err(|why| format!("{why}; or list the table's columns without it"))?;
+    match (listed, local) {
+        (None, _) if is_key && !local.can_be_key() && local.foreign().is_none() => Ok(Foreign(self::Foreign::Other)),
+        (None, _) | (Some(Text | Varchar(_)), Foreign(_)) => Ok(local),
+        (Some(Varchar(_)), Text | Varchar(_)) => Ok(Varchar(None)),
+        (Some(own @ (Text | Varchar(_))), _)
+        | (Some(own @ (SmallInt | Int | BigInt | Numeric | Decimal { .. })), SmallInt | Int | BigInt) => Ok(own),
+        (Some(own), _) if own == local || own.oid() == local.oid() && own.foreign().is_none() => Ok(own),
+        _ => Err(format!("is {}: give it that type here too, or text", theirs.base_name)),
+    }
+}
+
+/// Whether a query gives the same answer for a value of either type.
+fn behave_alike(a: Type, b: Type) -> bool {
+    match (a, b) {
+        (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
+        (Type::Decimal { scale: a, .. }, Type::Decimal { scale: b, .. }) => a == b,
+        _ => a == b,
+    }
+}
+
+fn is_same_type(a: u32, b: u32) -> bool {
+    a == b || STRINGS.contains(&a) && STRINGS.contains(&b)
+}
+
+/// Whether a rewrite of its table may have given a column new values. That takes an `ALTER ... TYPE`, which changes the
+/// column's version; but so does clearing its stored default, which any rewrite does, keeping the default's OID.
+fn may_be_converted(before: &Column, after: &Column) -> bool {
+    let was_cleared = before.has_stored_default && before.default.is_some() && before.default == after.default;
+    before.version != after.version && !was_cleared
+}

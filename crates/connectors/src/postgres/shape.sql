@@ -1,0 +1,78 @@
+-- One `Shape` for each table whose OID the last line lists. A row's xmin is the transaction that last wrote it.
+SELECT json_build_object(
+    'oid', c.oid::int8,
+    'name', format('%I.%I', n.nspname, c.relname),
+    'is_plain', c.relkind = 'r' AND c.relpersistence = 'p',
+    'is_owned', pg_has_role(c.relowner, 'USAGE'),
+    'has_children', EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
+    'identity', c.relreplident,
+    'file', c.relfilenode::int8,
+    'key_index', i.indexrelid::int8,
+    'key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY(i.indkey[0:i.indnkeyatts - 1])),
+    'publications', (
+        SELECT coalesce(json_object_agg(p.pubname, concat(p.xmin, ':', r.oid)), '{}')
+        FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE r.prrelid = c.oid),
+    'columns', ARRAY(
+        SELECT json_build_object(
+            'name', a.attname,
+            'number', a.attnum,
+            'version', a.xmin::text,
+            'is_generated', a.attgenerated <> '',
+            'has_stored_default', a.atthasmissing,
+            'default', (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = c.oid AND adnum = a.attnum),
+            'type_oid', a.atttypid::int8,
+            'base_oid', base.oid::int8,
+            'base_name', format_type(base.oid, base.modifier),
+            'collation', CASE
+                WHEN a.attcollation = 0 THEN 'c'
+                WHEN NOT l.collisdeterministic THEN 'nondeterministic'
+                WHEN locale.name IN ('C', 'POSIX') THEN 'c'
+                WHEN locale.name ~* '^C\.utf-?8$' THEN 'code_points'
+                ELSE 'linguistic' END,
+            'labels', CASE WHEN base.typtype = 'e' THEN (
+                SELECT coalesce(json_object_agg(enumlabel, concat(oid, ':', xmin)), '{}')
+                FROM pg_enum WHERE enumtypid = base.oid) END,
+            'part_types', parts.types,
+            'part_relations', parts.relations,
+            'prints_names', parts.print_names,
+            'parts_version', md5(concat(
+                (SELECT string_agg(concat(oid, ':', xmin), ',' ORDER BY oid)
+                    FROM pg_enum WHERE enumtypid = ANY(parts.types::oid[]) AND enumtypid <> base.oid),
+                (SELECT string_agg(concat(attnum, ':', xmin), ',' ORDER BY attrelid, attnum)
+                    FROM pg_attribute WHERE attrelid = ANY(parts.relations::oid[]) AND attnum > 0))))
+        FROM pg_attribute a
+        LEFT JOIN pg_collation l ON l.oid = a.attcollation
+        -- Through JSON, because these columns differ between versions. An ICU collation gets no name.
+        CROSS JOIN LATERAL (
+            SELECT CASE l.collprovider
+                WHEN 'c' THEN l.collcollate::text
+                WHEN 'd' THEN (
+                    SELECT datcollate::text FROM pg_database d
+                    WHERE datname = current_database() AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c')
+                END AS name) locale
+        -- The type under any domains.
+        CROSS JOIN LATERAL (
+            WITH RECURSIVE chain(oid, modifier) AS (
+                SELECT a.atttypid, a.atttypmod
+                UNION ALL SELECT typbasetype, typtypmod FROM chain JOIN pg_type t USING (oid) WHERE typtype = 'd')
+            SELECT oid, modifier, typtype FROM chain JOIN pg_type USING (oid) WHERE typtype <> 'd') base
+        -- That type and those that it is made of: elements, fields and the bounds of ranges.
+        CROSS JOIN LATERAL (
+            WITH RECURSIVE part(oid) AS (
+                SELECT base.oid
+                UNION SELECT inside FROM part JOIN pg_type t USING (oid), LATERAL (
+                    VALUES (t.typbasetype), (t.typelem)
+                    UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+                    UNION ALL SELECT rngsubtype FROM pg_range r WHERE t.typtype IN ('r', 'm')
+                        AND t.oid IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid)) found(inside))
+            SELECT array_agg(oid::int8) AS types,
+                coalesce(array_agg(typrelid::int8) FILTER (WHERE typrelid <> 0), '{}') AS relations,
+                bool_or(typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem)') AS print_names
+            FROM part JOIN pg_type USING (oid)) parts
+        WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+        ORDER BY a.attnum))
+FROM pg_class c
+JOIN pg_namespace n ON n.oid = c.relnamespace
+LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate
+    AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
+WHERE c.oid IN ($OIDS)

@@ -1,0 +1,143 @@
+//! Checks the tables' [`Link`]s against upstream's catalog.
+//!
+//! > No batch is admitted before a check that began after its last transaction had become visible upstream.
+//!
+//! So a table never takes an offset beyond DDL that has changed its rows behind the log's back. A check costs one small
+//! prepared query, for a digest of the catalog rows that matter; the shapes are read only when that has changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_core::{RelationId, Result};
+use tokio::time::sleep;
+
+use super::connection::within;
+use super::link::Link;
+use super::log::{Evidence, Misfit};
+use super::shape::Shape;
+use super::slot::Keeper;
+use super::wire::violation;
+use crate::job::Job;
+use crate::vault::Vault;
+
+/// How long upstream may take over one check.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause before asking again whether a transaction is visible. Its commit reaches the log a moment before it is.
+const VISIBILITY_POLL: Duration = Duration::from_millis(2);
+
+/// A snapshot, and a digest of the catalog rows about the relations `$1` and the types `$2`.
+const PREPARE_DIGEST: &str = "PREPARE digest(oid[], oid[]) AS
+    SELECT txid_current_snapshot(), md5(string_agg(concat(kind, xmin), ',' ORDER BY kind, xmin::text)) FROM (
+        SELECT 'c', xmin FROM pg_class WHERE oid = ANY($1)
+        UNION ALL SELECT 'a', xmin FROM pg_attribute WHERE attrelid = ANY($1) AND attnum > 0
+        UNION ALL SELECT 'i', xmin FROM pg_index WHERE indrelid = ANY($1)
+        UNION ALL SELECT 'h', xmin FROM pg_inherits WHERE inhparent = ANY($1)
+        UNION ALL SELECT 'r', xmin FROM pg_publication_rel WHERE prrelid = ANY($1)
+        UNION ALL SELECT 'p', xmin FROM pg_publication
+        UNION ALL SELECT 'e', xmin FROM pg_enum WHERE enumtypid = ANY($2)) rows(kind, xmin)";
+
+/// The checks of one session.
+pub struct Validator<'a> {
+    job: &'a Job,
+    keeper: &'a mut Keeper,
+    slot: &'a str,
+    /// Of the tables that have been copied, as they are committed.
+    links: BTreeMap<RelationId, Link>,
+    /// The digest at the last check that all links passed.
+    valid_digest: Option<String>,
+}
+
+impl<'a> Validator<'a> {
+    pub async fn new(
+        job: &'a Job,
+        keeper: &'a mut Keeper,
+        slot: &'a str,
+        links: BTreeMap<RelationId, Link>,
+    ) -> Result<Self> {
+        within(TIMEOUT, keeper.connection().query(PREPARE_DIGEST)).await?;
+        Ok(Self { job, keeper, slot, links, valid_digest: None })
+    }
+
+    /// Returns the tables that must not take the transactions that `evidence` is of, nor any later ones.
+    pub async fn check(&mut self, evidence: &Evidence) -> Result<Vec<Misfit>> {
+        let digest = within(TIMEOUT, self.digest_after(&evidence.transactions)).await?;
+        if self.valid_digest.as_ref() != Some(&digest) {
+            let shapes = within(TIMEOUT, self.keeper.published()).await?;
+            let misfits = self.advance(&shapes).await?;
+            if !misfits.is_empty() {
+                return Ok(misfits);
+            }
+            self.valid_digest = Some(digest);
+        }
+        // A label that was added and renamed between two checks shows only in the log.
+        let vanished = evidence.new_labels.iter().filter_map(|(table, column, label)| {
+            let shape = &self.links[table].shape;
+            let (column, name) = (&shape.columns[*column], &shape.name);
+            let reason = || format!("a label of the enum in column \"{}\" of {name} was renamed", column.name);
+            column.labels.as_ref().is_none_or(|labels| !labels.contains_key(label)).then(|| Misfit(*table, reason()))
+        });
+        Ok(vanished.collect())
+    }
+
+    /// The digest in a snapshot that sees all of these transactions.
+    async fn digest_after(&mut self, transactions: &[u32]) -> Result<String> {
+        let columns = || self.links.values().flat_map(|link| &link.shape.columns);
+        let tables = self.links.values().map(|link| &link.shape.oid);
+        let relations = array(tables.chain(columns().flat_map(|column| &column.part_relations)));
+        let query = format!("EXECUTE digest({relations}, {})", array(columns().flat_map(|it| &it.part_types)));
+        loop {
+            let row = self.keeper.connection().query(&query).await?.pop().ok_or_else(violation)?;
+            let [snapshot, digest] = <[String; 2]>::try_from(row).map_err(|_| violation())?;
+            if sees_all(&snapshot, transactions).ok_or_else(violation)? {
+                return Ok(digest);
+            }
+            sleep(VISIBILITY_POLL).await;
+        }
+    }
+
+    /// Commits the links that have moved on, since the next comparison must be with the latest shape, even after a crash.
+    async fn advance(&mut self, shapes: &[Shape]) -> Result<Vec<Misfit>> {
+        let mut misfits = Vec::new();
+        for (&table, link) in &mut self.links {
+            let now = shapes.iter().find(|shape| shape.oid == link.shape.oid);
+            let now = now.ok_or_else(|| format!("{} has been dropped, or is no longer published", link.shape.name));
+            match now.and_then(|now| link.advance(now, self.slot)) {
+                Ok(next) if next == *link => {}
+                Ok(next) => {
+                    self.job.inlet.set_settings(table, Vault::default().seal(&next)).await?;
+                    *link = next;
+                }
+                Err(reason) => misfits.push(Misfit(table, reason)),
+            }
+        }
+        Ok(misfits)
+    }
+}
+
+/// An array literal.
+fn array<'a>(oids: impl Iterator<Item = &'a u32>) -> String {
+    format!("'{{{}}}'", Vec::from_iter(BTreeSet::from_iter(oids).into_iter().map(u32::to_string)).join(","))
+}
+
+/// Whether a snapshot, printed as `xmin:xmax:running,...`, sees these committed transactions. The log has only the low 32
+/// bits of their ids, which wrap around.
+fn sees_all(snapshot: &str, transactions: &[u32]) -> Option<bool> {
+    let id = |text: &str| text.parse::<u64>().ok().map(|id| id as u32);
+    let (next, running) = snapshot.split_once(':')?.1.split_once(':')?;
+    let (next, running) = (id(next)?, running.split_terminator(',').map(id).collect::<Option<BTreeSet<_>>>()?);
+    Some(transactions.iter().all(|xid| (xid.wrapping_sub(next) as i32) < 0 && !running.contains(xid)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::sees_all;
+
+    #[test]
+    fn a_snapshot_sees_what_is_neither_running_nor_later_across_the_wraparound() {
+        let snapshot = "4294967290:4294967300:4294967290,4294967299";
+        assert_eq!(sees_all(snapshot, &[4294967289, 4294967291, 2]), Some(true));
+        for unseen in [4294967290, 3, 4, 5] {
+            assert_eq!(sees_all(snapshot, &[2, unseen]), Some(false));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+# Upstream's types and DDL
+
+**Problem.** A followed table must give PostgreSQL's answer or an error. It gave other answers in three ways ([bugs.md](bugs.md)): through types
+that we lack, through values that we can't hold, and through DDL, which PostgreSQL doesn't log. [docs/streams.md](../docs/streams.md#types) says
+what a user sees. Options without figures were only reasoned about.
+
+## Types that we lack
+
+| option | why not |
+| --- | --- |
+| refuse the table | most real schemas have an enum, a `char(n)` or an `en_US` collation |
+| leave the column out | `SELECT *` then differs, and an enum is usually what one groups by |
+| implement them | an enum's order changes with DDL, and collations need upstream's very libc |
+
+Chosen: `Type::Foreign`, stored as printed, with no implicit cast. So every function refuses it without knowing of it, and only what is provably
+the same is allowed: showing it, equality where that is equality of the text, and PostgreSQL's own cast to text.
+
+## Values that we can't hold
+
+Reads must fail at exactly the epochs at which upstream has such a value, through crashes, and a row's repair may omit its other large values.
+
+| option | why not |
+| --- | --- |
+| stop the table | one `infinity`, soon corrected, would cost a new copy and all views |
+| a set of keys in the connector | unbounded: `valid_to = 'infinity'` may be in every row |
+| a hidden column with the error | every reader of a table's layout would have to know of it, and a read would have to scan for it |
+
+Chosen: the rejects table is keyed by row and column, and written in the same batches. The row itself is stored with NULL in that place. A commit
+already lists the views that may have errors; it now lists these tables too, so a read of a sound table costs nothing more. Only columns that have
+had a reject pay for a deletion with each write. An omitted value's reject moves to a new key by the same mechanism as the value does.
+
+## DDL
+
+| option | why not |
+| --- | --- |
+| an event trigger that writes DDL to the log | exact, but it needs a superuser, and puts our code into upstream's every migration |
+| poll the catalog (as before) | for up to a second, a table has old values under a new offset |
+| stop at any change of `relfilenode` | `VACUUM FULL` and `TRUNCATE` change it too |
+
+Chosen: check the catalog *before* each batch is admitted, in a snapshot that sees the batch's transactions. (A commit is sent a moment before it
+is visible.) The `xmin` of catalog rows serves as their version, so a change that was undone again still shows. A conversion is a new file
+*together with* a new version of the column, so the last shape that was seen is committed with the table.
+
+What can still pass unseen, all between two checks: two *new* enum labels that swap names, and a column that borrows the name of its unfollowed
+neighbour of the same type and gives it back.

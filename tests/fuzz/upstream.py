@@ -1,0 +1,241 @@
+"""Random tables in a PostgreSQL database, random DDL and DML for them, and random queries of them."""
+
+from dataclasses import dataclass
+
+#: Too large and too random to be stored inline, so the log omits it from an update that keeps it.
+TOASTED = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 150) i)"
+TOASTED_MATRIX = "(SELECT array_agg(ARRAY[hashint4(i)]) FROM generate_series(1, 1500) i)"
+WORDS = ["''", "'a'", "'B'", "'b'", "'a '", "'US'", "'é'", "'10'", "'9'", "E'a\\t'"]
+DAYS = ["'2024-02-29'", "'1999-12-31'", "'0001-01-01'"]
+ODD_DAYS = ["'infinity'", "'-infinity'", "'0044-03-15 BC'", "'12345-01-01'", "'294276-12-31'"]
+FLOATS = ["'0'", "'0.1'", "'-1.5'", "'1e30'", "'NaN'", "'-Infinity'"]
+#: Stands for any label that the table's enum has at the time.
+LABEL = "(SELECT (enum_range(NULL::{table}_mood))[{pick} % cardinality(enum_range(NULL::{table}_mood)) + 1])"
+
+
+@dataclass(frozen=True)
+class Kind:
+    """A type upstream. Seamline must hold its `values`, and may reject its `odd` ones."""
+
+    name: str
+    values: list
+    odd: list = ()
+    can_be_key: bool = True
+
+
+KINDS = [
+    Kind("smallint", ["'0'", "'-7'", "'32767'"]),
+    Kind("int", ["'0'", "'9'", "'10'", "'-2147483648'"]),
+    Kind("bigint", ["'9'", "'10'", "'9223372036854775807'"]),
+    Kind("boolean", ["'t'", "'f'"]),
+    Kind("real", FLOATS, ["'-0'"]),
+    Kind("float8", FLOATS, ["'-0'"]),
+    Kind("numeric", ["'1.5'", "'1.50'", "'9'", "'10'", "'1e-20'", "'1e45'"], ["'NaN'", "'Infinity'"]),
+    Kind("numeric(6, 2)", ["'1.5'", "'-0.01'", "'9999.99'"], ["'NaN'"]),
+    Kind("numeric(50, 3)", ["'1.5'", "'1e45'"], ["'NaN'"]),
+    Kind("numeric(3, -1)", ["'120'", "'-10'"]),
+    Kind("text", [*WORDS, TOASTED]),
+    Kind("varchar(5)", WORDS),
+    Kind("char(4)", WORDS),
+    Kind('"char"', ["'a'", "'B'", "''"]),
+    Kind("name", WORDS),
+    Kind('text COLLATE "en-x-icu"', WORDS),
+    Kind('varchar(9) COLLATE "POSIX"', WORDS),
+    Kind("text COLLATE caseless", WORDS),
+    Kind("bytea", ["''", "'\\x00ff'", "'a'"]),
+    Kind("uuid", ["'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'", "'00000000000000000000000000000000'"]),
+    Kind("date", DAYS, [*ODD_DAYS, "'5874897-12-31'"]),
+    Kind("timestamp", [*DAYS, "'2024-01-01 12:00:00.123456'"], ODD_DAYS),
+    Kind("timestamp(0)", [*DAYS, "'2024-01-01 12:00:00.6'"], ODD_DAYS),
+    Kind("timestamptz", [*DAYS, "'2024-01-01 12:00+05:30'"], ODD_DAYS),
+    Kind("time", ["'09:00'", "'10:00:00.5'", "'24:00'"]),
+    Kind("interval", ["'1 day'", "'24 hours'", "'-1 year 2 days -3 s'"], ["'178000000 years'", "'-2562047788 hours'"]),
+    Kind("interval day", ["'1 day'", "'1 month'"]),
+    Kind("json", ["'{\"b\": 1,  \"a\": 2, \"a\": 3}'", "'null'", "'1.0'"], ["'\"\\u0000\"'"], can_be_key=False),
+    Kind("jsonb", ["'{\"b\": [1], \"a\": null}'", "'1.0'", "'1.00'", "'\"é\"'"], ["'1e400'"]),
+    Kind("int[]", ["'{}'", "'{1,NULL}'", "'{10}'", "'{9}'"], ["'{{1},{2}}'", "'[0:1]={1,2}'", TOASTED_MATRIX]),
+    Kind("text[]", ["'{}'", "'{a,\"b c\",NULL,\"NULL\"}'"], ["'{{a}}'"]),
+    Kind("varchar(3)[]", ["'{a}'", "'{B,b}'"]),
+    Kind("char(3)[]", ["'{a}'", "'{B,b}'"]),
+    Kind("numeric(4, 1)[]", ["'{1}'", "'{1.25,NULL}'"], ["'{NaN}'"]),
+    Kind("date[]", ["'{2024-01-01}'"], ["'{infinity}'"]),
+    Kind("inet", ["'::1'", "'10.0.0.9'", "'10.0.0.10/8'"]),
+    Kind("cidr", ["'10.0.0.0/8'", "'9.0.0.1'"]),
+    Kind("money", ["'9'", "'10'"]),
+    Kind("varbit", ["'01'", "'1'"]),
+    Kind("oid", ["'9'", "'4294967295'"]),
+    Kind("point", ["'(1,2)'"], can_be_key=False),
+    Kind("int4range", ["'[1,2]'", "'[1,3)'", "'empty'"]),
+    Kind("cents", ["'9'", "'10'"]),
+    Kind("code", WORDS[:4]),
+    Kind("deadline", DAYS, ODD_DAYS),
+    Kind("{table}_mood", [LABEL]),
+    Kind("{table}_mood", [LABEL]),
+    Kind("{table}_mood[]", [f"ARRAY[{LABEL}]"]),
+    Kind("{table}_pair", [f"jsonb_populate_record(NULL::{{table}}_pair, jsonb_build_object('m', {LABEL}))"]),
+]
+
+#: What the kinds need in the database.
+SHARED_TYPES = """CREATE DOMAIN amount AS int; CREATE DOMAIN cents AS amount CHECK (VALUE >= 0);
+    CREATE DOMAIN code AS char(3); CREATE DOMAIN deadline AS date;
+    CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"""
+
+#: `{a}` and `{b}` are columns, `{x}` is a literal of `{a}`'s type.
+QUERIES = [
+    *(f"SELECT {{a}} FROM {{t}} WHERE {{a}} {operator} {{x}}" for operator in ["=", "<>", "<", ">=", "LIKE"]),
+    *(f"SELECT {{a}} {operator} {{b}} FROM {{t}}" for operator in ["=", "<", "||", "IS DISTINCT FROM"]),
+    *(f"SELECT {call} FROM {{t}}" for call in ["length({a})", "upper({a})", "concat({a}, '.')", "to_json({a})"]),
+    *(f"SELECT {call} FROM {{t}}" for call in ["{a}::text", "{a}::varchar(2)", "{a} || '.'", "{a} / 7", "{a} IS NULL"]),
+    *(f"SELECT {call} FROM {{t}}" for call in ["coalesce({a}, {x})", "{a} IN ({x}, NULL)", "nullif({a}, {x})"]),
+    *(f"SELECT {call} FROM {{t}}" for call in ["count(DISTINCT {a})", "max({a}::text)", "ARRAY[{a}]", "{a}[1]"]),
+    "SELECT {a} = (SELECT max({a}) FROM {t}) FROM {t}",
+    "SELECT greatest({a}, {x}) = {x} FROM {t}",
+    'SELECT min({a} COLLATE "C") FROM {t}',
+    "SELECT {a}, rank() OVER (ORDER BY {a}) FROM {t}",
+    "SELECT {a}, count(*) OVER (PARTITION BY {a}) FROM {t}",
+    "SELECT count(*) FROM {t} GROUP BY {a}",
+    "SELECT count(*) FROM {t} l JOIN {t} r ON l.{a} = r.{b}",
+    "SELECT count(*) FROM {t} l JOIN {t} r USING ({a})",
+    "SELECT count(*) FROM (SELECT {a} FROM {t} UNION SELECT {b} FROM {t}) u",
+    "SELECT {a} FROM {t} UNION ALL SELECT {b} FROM {t}",
+    "SELECT {a} > ALL (SELECT {a} FROM {t} WHERE {a} <> {x}) FROM {t}",
+    "SELECT {a} IN (SELECT {b} FROM {t}) FROM {t}",
+]
+
+
+class Table:
+    """A table upstream. It knows which errors its history would excuse in a table that follows it."""
+
+    def __init__(self, random, name):
+        self.random, self.name, self.count = random, name, 0
+        self.columns = {f"c{number}": random.choice(KINDS) for number in range(random.randint(1, 5))}
+        usable = [column for column, kind in self.columns.items() if kind.can_be_key]
+        self.key = random.choice([["id"], ["id"], ["id", *usable[:1]], usable[:1], []])
+        self.columns["id"] = Kind("int", [f"'{number}'" for number in range(12)])
+        self.followed = list(self.columns)
+        #: Whether it has had DDL after which it needn't be followed.
+        self.may_stop = False
+        #: Whether a value may have been written that Seamline needn't hold.
+        self.may_reject = False
+        #: Whether such values are still being written.
+        self.takes_odd = random.random() < 0.4
+
+    def fill(self, template):
+        return template.replace("{table}", self.name).replace("{pick}", str(self.random.randrange(100)))
+
+    def fresh(self, prefix):
+        self.count += 1
+        return f"{prefix}{self.count}"
+
+    def value(self, column):
+        kind, is_key = self.columns[column], column in self.key
+        if not is_key and self.random.random() < 0.15:
+            return "NULL"
+        is_odd = self.takes_odd and kind.odd and self.random.random() < 0.2
+        self.may_reject |= bool(is_odd)
+        return self.fill(self.random.choice(kind.odd if is_odd else kind.values))
+
+    def create(self):
+        name, columns = self.name, [f"{column} {self.fill(kind.name)}" for column, kind in self.columns.items()]
+        key = [f"PRIMARY KEY ({', '.join(self.key)})"] if self.key else []
+        identity = "DEFAULT" if self.key and self.random.random() < 0.8 else "FULL"
+        return f"""CREATE TYPE {name}_mood AS ENUM ('sad', 'ok', 'happy'); CREATE TYPE {name}_pair AS (n int, m {name}_mood);
+            CREATE TABLE {name} ({", ".join(["unused int", *columns, *key])}); ALTER TABLE {name} REPLICA IDENTITY {identity}"""
+
+    def write(self):
+        """One statement, which PostgreSQL may well refuse."""
+        random, name = self.random, self.name
+        some = f"WHERE id % {random.randint(1, 5)} = {random.randint(0, 1)}"
+        one = f"WHERE ctid = (SELECT min(ctid) FROM {name} {some})"
+        column, draw = random.choice(list(self.columns)), random.random()
+        if draw < 0.5:
+            values = ", ".join(map(self.value, self.columns))
+            return f"INSERT INTO {name} ({', '.join(self.columns)}) VALUES ({values})"
+        if draw < 0.88:
+            return f"UPDATE {name} SET {column} = {self.value(column)} {random.choice([some, one])}"
+        return f"DELETE FROM {name} {random.choice([some, one, one])}"
+
+    def add_column(self, column=None):
+        column, kind = column or self.fresh("added"), self.random.choice(KINDS[:12])
+        self.columns[column] = kind
+        default = self.random.choice([kind.values[0], f"CASE WHEN random() < 2 THEN {kind.values[0]}::{kind.name} END"])
+        return f"ALTER TABLE {self.name} ADD {column} {kind.name} DEFAULT {default}"
+
+    def harmless_ddl(self):
+        """DDL that changes no value. It stops nothing, if Seamline has seen the table since the DDL before."""
+        name, column = self.name, self.random.choice(self.followed)
+        kinds = [self.columns[column].name for column in self.followed]
+        choices = [
+            f"ALTER TABLE {name} ADD {self.fresh('extra')} int DEFAULT {self.random.choice(['7', 'random()'])}",
+            f"ALTER TABLE {name} ADD {self.fresh('twice')} bigint GENERATED ALWAYS AS (id * 2) STORED",
+            f"ALTER TABLE {name} DROP IF EXISTS unused",
+            f"ALTER TABLE {name} ALTER unused TYPE bigint USING 5",
+            f"ALTER TABLE {name} ALTER {column} SET STATISTICS 10",
+            f"ALTER TABLE {name} REPLICA IDENTITY FULL",
+            f"ALTER TABLE {name} RENAME TO {name}_moved; ALTER TABLE {name}_moved RENAME TO {name}",
+            f"CREATE INDEX ON {name} ({column})",
+            f"VACUUM FULL {name}",
+            f"TRUNCATE {name}",
+        ]
+        if "{table}_mood[]" not in kinds and "{table}_pair" not in kinds:
+            choices += [f"ALTER TYPE {name}_mood ADD VALUE '{self.fresh('label')}' BEFORE 'ok'"] * 2
+        short = [column for column in self.followed if self.columns[column].name == "varchar(5)" and column not in self.key]
+        if short and self.random.random() < 0.5:
+            self.columns[short[0]] = wider = Kind(self.random.choice(["varchar(50)", "text"]), [*WORDS, "'no longer short'"])
+            return f"ALTER TABLE {name} ALTER {short[0]} TYPE {wider.name}"
+        return self.random.choice(choices)
+
+    def harmful_ddl(self):
+        """Transactions that may change what queries give without a row in the log."""
+        self.may_stop = True
+        random, name = self.random, self.name
+        column, other = random.choice(self.followed), random.choice(self.followed)
+        kind, alter, label, child = self.columns[column], f"ALTER TABLE {name}", self.fresh("label"), self.fresh(f"{name}_child")
+        constant = kind.values[-1] if kind.values[-1].startswith("'") else "NULL"
+        swap = f"{alter} RENAME {column} TO spare; {alter} RENAME {other} TO {column}; {alter} RENAME spare TO {other}"
+        rename = f"ALTER TYPE {name}_mood RENAME VALUE '{{}}' TO '{{}}'".format
+        moods = [f"UPDATE {name} SET {it} = '{label}'" for it in self.followed if self.columns[it].name == "{table}_mood"]
+        publication = f"""DO $$ BEGIN EXECUTE format('ALTER PUBLICATION %I {{}} TABLE {name}',
+            (SELECT min(pubname) FROM pg_publication)); END $$""".format
+
+        def retype(new, using):
+            self.columns[column], self.may_reject = new, True
+            return [f"{alter} ALTER {column} TYPE {self.fill(new.name)} {using}"]
+
+        def widen():
+            wider = {
+                "smallint": KINDS[1],
+                "int": KINDS[2],
+                "real": KINDS[5],
+                "numeric(6, 2)": random.choice([KINDS[6], Kind("numeric(9, 2)", ["'1234567.5'", "'1'"])]),
+                "char(4)": Kind("char(6)", WORDS),
+                "timestamp": KINDS[23],
+                "text": KINDS[15],
+            }
+            return retype(wider.get(kind.name, KINDS[10]), "")
+
+        return random.choice([
+            lambda: [f"{alter} ALTER {column} TYPE {self.fill(kind.name)} USING {constant}"],
+            lambda: [f"{alter} ALTER id TYPE int USING id + 1"],
+            lambda: retype(random.choice(KINDS), "USING NULL"),
+            widen,
+            widen,
+            lambda: [f"{alter} DROP {column}; {alter} ADD {column} {self.fill(kind.name)} DEFAULT {constant}"],
+            lambda: [swap, self.write(), *random.choice([[], [swap]])],
+            lambda: [rename("sad", label), self.write(), *random.choice([[], [rename(label, "sad")]])],
+            lambda: [f"ALTER TYPE {name}_mood ADD VALUE '{label}'", *moods, rename(label, f"{label}x")],
+            lambda: [f"ALTER TYPE {name}_pair ADD ATTRIBUTE {self.fresh('field')} int"],
+            lambda: [f"CREATE TABLE {child} () INHERITS ({name}); INSERT INTO {child} SELECT * FROM ONLY {name}"],
+            lambda: [publication("DROP"), self.write(), self.write(), publication("ADD")],
+            lambda: [
+                f"{alter} DROP CONSTRAINT {name}_pkey; INSERT INTO {name} SELECT * FROM {name}",
+                f"DELETE FROM {name} WHERE ctid = (SELECT max(ctid) FROM {name})",
+                f"DELETE FROM {name} l USING {name} r WHERE l.ctid > r.ctid AND l::text = r::text",
+                f"{alter} ADD PRIMARY KEY ({', '.join(self.key or ['id'])})",
+            ],
+        ])()  # fmt: skip
+
+    def query(self):
+        a, b = self.random.choice(self.followed), self.random.choice([*self.followed, None])
+        literals = [value for value in self.columns[a].values if value.startswith(("'", "E'"))] or ["'ok'"]
+        return self.random.choice(QUERIES).format(t=self.name, a=a, b=b or a, x=self.random.choice(literals))

@@ -1,0 +1,154 @@
+"""Random types, DDL and DML in followed tables: every read gives PostgreSQL's answer, or an error that has a cause.
+
+Each seed follows 16 tables. For 100 fresh seeds: `CDC_FUZZ=100 pytest tests/test_cdc_fuzz.py -n 4`. To repeat some:
+`CDC_FUZZ=17..20`.
+"""
+
+import contextlib
+import os
+from collections import Counter
+from random import Random, SystemRandom
+
+import psycopg
+import pytest
+
+from fuzz.upstream import SHARED_TYPES, Table
+from harness import Upstream, patiently
+from harness.following import catch_up
+
+TABLES, ROUNDS, QUERIES_A_ROUND = 16, 8, 8
+UNREADABLE, REJECTED = "55000", "22000"
+
+
+def seeds(wanted):
+    if ".." in wanted:
+        return range(*map(int, wanted.split("..")))
+    # All of pytest's processes must draw the same.
+    run = os.environ.get("PYTEST_XDIST_TESTRUNUID")
+    first = (Random(run) if run else SystemRandom()).randrange(10**9)
+    return range(first, first + int(wanted))
+
+
+def printed(connection, query):
+    """A query's rows as the server prints them, in any order; or its SQLSTATE."""
+    try:
+        result = connection.execute(query).pgresult
+    except psycopg.errors.CannotConnectNow:
+        raise
+    except psycopg.DatabaseError as error:
+        assert error.sqlstate and not error.sqlstate.startswith("XX"), f"{query}: {error}"
+        return error.sqlstate
+    return Counter(tuple(result.get_value(row, at) for at in range(result.nfields)) for row in range(result.ntuples))
+
+
+class Run:
+    def __init__(self, cluster, upstream, seed):
+        self.cluster, self.upstream, self.random = cluster, upstream, Random(seed)
+        self.theirs = cluster.clients.enter_context(upstream.connect())
+        self.ours = cluster.clients.enter_context(cluster.connect())
+        self.tables = [Table(self.random, f"t{number}") for number in range(TABLES)]
+        #: For each table, its rows after each transaction since the last check, with the log's end at that time.
+        self.states = {}
+        self.tally = Counter()
+
+    def apply(self, table, transaction):
+        try:
+            self.theirs.execute(transaction)
+        except psycopg.DatabaseError:
+            return
+        print(f"{transaction};")
+        self.remember(table)
+
+    def remember(self, table):
+        [lsn] = self.theirs.execute("SELECT pg_current_wal_lsn() - '0/0'").fetchone()
+        self.states.setdefault(table.name, []).append((lsn, printed(self.theirs, self.everything(table))))
+
+    def everything(self, table, suffix=""):
+        return f"SELECT {', '.join(table.followed)} FROM {table.name}{suffix}"
+
+    def follow(self):
+        self.theirs.execute(SHARED_TYPES)
+        self.ours.execute("SET background_ddl = true")
+        for table in self.tables:
+            self.apply(table, table.create())
+            for _ in range(8):
+                self.apply(table, table.write())
+            if self.random.random() < 0.3:
+                self.apply(table, table.add_column())
+                table.followed = list(table.columns)
+            # A table without a list of columns follows this one too.
+            self.apply(table, f"ALTER TABLE {table.name} DROP unused")
+            self.ours.execute(f"CREATE TABLE {table.name} {self.upstream.source(table.name)}")
+            self.ours.execute(f"CREATE MATERIALIZED VIEW {table.name}_view AS SELECT * FROM {table.name}")
+        catch_up(self.cluster, self.upstream)
+        self.cluster.await_ready(*(f"{table.name}_view" for table in self.tables))
+        for table in self.tables:
+            self.apply(table, f"ALTER TABLE {table.name} ADD unused int")
+
+    def change(self, table, is_watched):
+        random = self.random
+        transactions = ["; ".join(table.write() for _ in range(random.choice([1, 1, 3]))) for _ in range(4)]
+        if (draw := random.random()) < 0.5:
+            ddl = table.harmful_ddl() if draw < 0.1 else [table.harmless_ddl()]
+            if random.random() < 0.3 and not ddl[0].startswith("VACUUM"):
+                ddl[0] = f"{table.write()}; {ddl[0]}; {table.write()}"
+            transactions[2:2] = ddl
+        for transaction in transactions:
+            self.apply(table, transaction)
+            if is_watched:
+                self.check_on_the_way(table)
+
+    def check_on_the_way(self, table):
+        """What is read must be a state that upstream has had, and none from before the table's offset."""
+        offset = f"SELECT last_offset FROM seamline.source_offsets WHERE table_name = '{table.name}'"
+        offset, rows = self.ours.execute(offset).fetchone(), printed(self.ours, self.everything(table))
+        states = self.states[table.name]
+        first = max((at for at, (lsn, _) in enumerate(states) if offset and lsn <= offset[0]), default=0)
+        assert rows in [UNREADABLE, REJECTED, *(state for _, state in states[first:])], table.name
+
+    def check(self, table):
+        theirs = printed(self.theirs, self.everything(table))
+        excused = [UNREADABLE] * table.may_stop + [REJECTED] * table.may_reject
+        for suffix in ["", "_view"]:
+            ours = printed(self.ours, self.everything(table, suffix))
+            assert ours == theirs or ours in excused, (table.name, self.cluster.sql("TABLE seamline.sources"))
+        self.tally[ours if ours in excused else "equal"] += 1
+        if ours == REJECTED:
+            self.check_rejects_exist(table)
+        for query in (table.query() for _ in range(QUERIES_A_ROUND if ours == theirs else 0)):
+            ours, theirs = printed(self.ours, query), printed(self.theirs, query)
+            if isinstance(ours, Counter) and isinstance(theirs, Counter):
+                assert ours == theirs, query
+                self.tally["queries"] += 1
+        self.states[table.name] = self.states[table.name][-1:]
+
+    def check_rejects_exist(self, table):
+        """Each reject must be about a value that upstream still has."""
+        for key, column, count in self.cluster.sql(f"SELECT key, column_name, row_count FROM {table.name}_rejected"):
+            pairs = ", ".join(f"'{it}', concat({it})" for it in table.key)
+            query = f"SELECT count({column}) FROM {table.name} WHERE jsonb_build_object({pairs}) = %s"
+            assert self.theirs.execute(query, [key]).fetchone()[0] >= count, (table.name, key, column)
+
+    def play(self):
+        self.follow()
+        for number in range(ROUNDS):
+            # While the workers are paused, several changes fall between two checks of the catalog.
+            is_paused = self.random.random() < 0.3
+            with self.cluster.paused(*self.cluster.workers) if is_paused else contextlib.nullcontext():
+                for table in self.tables:
+                    if number == ROUNDS - 1 and not table.may_stop:
+                        table.takes_odd = table.may_reject = False
+                        self.apply(table, f"DELETE FROM {table.name}")
+                    self.change(table, not is_paused and self.random.random() < 0.3)
+            catch_up(self.cluster, self.upstream)
+            for table in self.tables:
+                patiently(self.check, table)
+
+
+@pytest.mark.parametrize("seed", seeds(os.environ.get("CDC_FUZZ", "0..2")))
+def test_a_followed_table_gives_postgresqls_answer_or_an_error(launch, seed):
+    with Upstream() as upstream:
+        run = Run(launch(workers=2), upstream, seed)
+        run.play()
+    print(run.tally)
+    assert run.tally["equal"] > TABLES and run.tally["queries"] > TABLES
