@@ -405,3 +405,17 @@
 - **Cause.** PostgreSQL refuses to update a published table that has no replica identity. We knew, and only gave a notice.
 - **Why the checks missed it.** Their keyless tables were only inserted into.
 - **Fix.** Such a table is refused, and one that loses its key leaves the publication. Test: `test_a_table_whose_updates_would_fail_is_never_published`.
+## Weights wrap
+
+- **Symptom.** `count(*)` of a four-way self-join of 65,536 rows on one key was 0, as the true count is 2^64.
+- **Why the checks missed it.** They compare with PostgreSQL or with a model that forms every pair, so no test could have
+  more rows than a machine can list. The engine can: it stores equal rows once, with a weight.
+- **Cause.** Weights are 64-bit and wrap on purpose, so that only a result can overflow and not the way to it. Nothing
+  checked the result.
+- **Options.** A checked multiplication misses sums that grow a little in each epoch, and its error can't be retracted, as
+  a join sees changes and not totals. A 128-bit running total of the weights that a join emits can be retracted, but it
+  drifts for good once a wrapped weight has been joined again.
+- **Fix.** Each many-to-many join has a second flow that multiplies the two inputs' row counts for each key. That is a
+  function of the stored state, so it can't drift; the view fails with `22003` while the total is too large, and is right
+  again afterwards (`dataflow/graph/overflow.rs`). A join on a unique key needs no check. Test:
+  `test_a_join_with_more_rows_than_a_bigint_counts_fails_until_it_has_fewer`.

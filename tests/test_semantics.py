@@ -202,3 +202,34 @@ def test_a_bad_row_that_the_query_never_evaluates_does_no_harm(oracle):
         "SELECT sum(CASE WHEN n > 0 THEN 100 / n END) FROM t",
     ]:
         agree_as_a_view(oracle, query)
+
+
+def self_join(ways):
+    return "t t0" + "".join(f" JOIN t t{n} ON t{n}.k = t0.k" for n in range(1, ways))
+
+
+@pytest.mark.parametrize(
+    ("query", "count"),
+    [
+        (f"SELECT count(*) FROM {self_join(4)}", lambda rows: rows**4),
+        (f"SELECT count(*) FROM {self_join(6)}", lambda rows: rows**6),
+        (f"SELECT max(n) FROM (SELECT count(*) n FROM {self_join(4)} GROUP BY t0.k) g", lambda rows: rows**4),
+        (
+            f"WITH j AS (SELECT 1 FROM {self_join(4)}) SELECT count(*) FROM (SELECT * FROM j UNION ALL SELECT * FROM j) u",
+            lambda rows: 2 * rows**4,
+        ),
+    ],
+    ids=["four ways", "six ways", "grouped", "doubled by a union"],
+)
+def test_a_join_with_more_rows_than_a_bigint_counts_fails_until_it_has_fewer(cluster, query, count):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, k int)")
+    cluster.sql("INSERT INTO t SELECT n, 7 FROM generate_series(1, 65536) n")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
+    for rows in [65536, 55109, 55000, 46000, 1000, 60000, 3]:
+        cluster.sql(f"DELETE FROM t WHERE id > {rows}")
+        cluster.sql(f"INSERT INTO t SELECT n, 7 FROM generate_series(1, {rows}) n")
+        if count(rows) < 2**63:
+            assert cluster.sql("SELECT * FROM v") == [(count(rows),)]
+        else:
+            with refused("22003"):
+                cluster.sql("SELECT * FROM v")

@@ -46,12 +46,15 @@ impl Changes {
 
     /// The sum of the weights.
     pub fn net_rows(&self) -> i64 {
-        self.weights.iter().sum()
+        self.weights.iter().fold(0, |sum, &weight| sum.wrapping_add(weight))
     }
 
     /// The changes that undo these.
     pub fn negated(&self) -> Self {
-        Self { columns: self.columns.clone(), weights: self.weights.iter().map(|weight| -weight).collect() }
+        Self {
+            columns: self.columns.clone(),
+            weights: self.weights.iter().map(|weight| weight.wrapping_neg()).collect(),
+        }
     }
 
     /// Some of the columns, without a copy.

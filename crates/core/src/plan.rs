@@ -62,6 +62,8 @@ pub enum Plan {
         on: Vec<(usize, usize)>,
         /// What else a match needs, over the columns of both.
         condition: Option<Expr>,
+        /// How it is run.
+        strategy: JoinStrategy,
     },
     /// The rows whose rank in their group is at most `limit`, with that rank as a last `Int64` column.
     TopN {
@@ -176,6 +178,17 @@ pub enum JoinKind {
     Left,
     /// Each left row is kept once, match or not. In place of the right columns, a `Boolean` says whether it has one.
     Mark,
+}
+
+/// How a join is run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JoinStrategy {
+    /// Both inputs are partitioned by the join key, which is unique in one of them. So the join has no more rows than
+    /// its inputs together.
+    ToOne,
+    /// Both inputs are partitioned by the join key, which may repeat in both. Such a join can have more rows than a
+    /// weight can count, so the engine also keeps its size, and raises an error while that is too large.
+    ManyToMany,
 }
 
 /// How ties are ranked.

@@ -146,6 +146,8 @@ impl Teller<'_> {
                     names = pick(&names, kept.iter().copied()).into_iter().chain(elements).collect();
                 }
                 Transform::Spread | Transform::Broadcast => names.push("shard".into()),
+                Transform::PairCount => names = vec!["pairs".into()],
+                Transform::FailAbove(limit) => return format!("fail while the joins have more than {limit} rows"),
                 Transform::NotNull(_) => {}
             }
         }

@@ -179,7 +179,7 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
                 rows.push(key.into_iter().chain(aggregates.iter().map(|&of| aggregate(of, &group))).collect());
             }
         }
-        Plan::Join { left, right, kind, on, condition } => {
+        Plan::Join { left, right, kind, on, condition, .. } => {
             let (left_key, right_key): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
             let right_rows = group(input(right)?, &right_key);
             for left in input(left)? {

@@ -3,7 +3,7 @@
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan, Ranking, SortKey};
 
 use crate::Op;
 
@@ -79,7 +79,7 @@ impl Planner<'_> {
                 let on = self.columns(fewest_keys..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
                 let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
                 let (left, right) = (self.sift(input), self.sift(right));
-                Plan::Join { left, right, kind, on, condition }
+                Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::ManyToMany }
             }
             Shape::TopN => {
                 let order = self.order();

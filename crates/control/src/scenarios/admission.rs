@@ -1,4 +1,4 @@
-use seamline_core::plan::JoinKind;
+use seamline_core::plan::{JoinKind, JoinStrategy};
 
 use super::views::backfilling;
 use super::*;
@@ -49,7 +49,14 @@ fn only_a_join_of_many_with_many_has_to_show_what_live_changes_cost_it() {
             report.row_count = 10_000;
             report.builds.iter_mut().for_each(|build| build.rows_total = 1_000_000);
         });
-        let join = Plan::Join { left: rows(), right, kind, on: vec![(0, 0)], condition: None };
+        let join = Plan::Join {
+            left: rows(),
+            right,
+            kind,
+            on: vec![(0, 0)],
+            condition: None,
+            strategy: JoinStrategy::ManyToMany,
+        };
         committed_state(story.wait(1000).create_as("v", Some(join)).wait(milliseconds))
     };
     assert_eq!(

@@ -40,6 +40,8 @@ pub struct View {
     pub sql: Sql,
     /// The query as it is run.
     pub plan: Arc<Plan>,
+    /// Sets of its columns in which no two of its rows agree, for planning the queries that read it.
+    pub unique_keys: Vec<Vec<usize>>,
     /// How far it is built.
     pub state: ViewState,
     /// The most upstream rows that its backfill may scan a second, over the whole cluster. 0 pauses it.
@@ -63,6 +65,7 @@ impl View {
         Self {
             sql,
             plan,
+            unique_keys: Vec::new(),
             state: ViewState::Queued,
             rate_limit: None,
             placement,

@@ -124,18 +124,24 @@ impl Lowering<'_> {
         self.whole(totals)
     }
 
-    fn whole(&mut self, id: ArrangementId) -> Input {
+    pub(super) fn whole(&mut self, id: ArrangementId) -> Input {
         (id, Lens::clear(self.layout(id).types().len()))
     }
 
     /// An arrangement of the columns `kept`, keyed by those of them in `key`, whose sums are `measures`.
-    fn totals(&mut self, input: &Stream, kept: &[usize], key: &[usize], measures: Vec<Measure>) -> ArrangementId {
+    pub(super) fn totals(
+        &mut self,
+        input: &Stream,
+        kept: &[usize],
+        key: &[usize],
+        measures: Vec<Measure>,
+    ) -> ArrangementId {
         let layout = Layout::new(kept.iter().map(|&column| input.types[column].clone()).collect(), key, &[]);
         let layout = layout.with_sums(measures.iter().map(|measure| measure.data_type(&input.types)));
         self.arrange(&input.clone().then(Transform::Measure(kept.to_vec(), measures)), layout)
     }
 
-    fn reduce(&mut self, inputs: Vec<Input>, mut readings: Vec<(usize, Reading)>) -> Stream {
+    pub(super) fn reduce(&mut self, inputs: Vec<Input>, mut readings: Vec<(usize, Reading)>) -> Stream {
         let (mut inputs, mut lenses): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let mut types = self.layout(inputs[0]).of_key().types().to_vec();
         let key: Vec<usize> = (0..types.len()).collect();
@@ -157,7 +163,8 @@ impl Lowering<'_> {
             Plan::Project(join, exprs) => (&**join, exprs.clone()),
             join => (join, (0..join.width()).map(Expr::Column).collect()),
         };
-        let Plan::Join { left, right, kind: kind @ (JoinKind::Inner | JoinKind::Left), on, condition } = join else {
+        let Plan::Join { left, right, kind: kind @ (JoinKind::Inner | JoinKind::Left), on, condition, strategy } = join
+        else {
             return None;
         };
         let (left_width, right_width) = (left.width(), right.width());
@@ -205,6 +212,7 @@ impl Lowering<'_> {
             [(totals, Lens::clear(sums.end)), other],
             *kind,
             condition.as_ref().map(|test| test.moved(joined)),
+            *strategy,
         );
         let groups = key_exprs.iter().map(|expr| place(expr).map_or_else(|| expr.moved(joined), Expr::Column));
         let groups = pairs.project(&groups.chain(sums.clone().map(Expr::Column)).collect::<Vec<_>>());

@@ -30,6 +30,7 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         lowered: Vec::new(),
         supplies: &view.wants,
         wants: Vec::new(),
+        pair_counts: Vec::new(),
     };
 
     let rows = lowering.lower(&view.plan);
@@ -39,6 +40,7 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         None => Layout::new(rows.types.clone(), &key, &[]),
     });
     lowering.feed(&rows, rows_of(id));
+    lowering.check_overflow(&view.plan);
     Graph { layouts: lowering.layouts, flows: finish(lowering.flows), index: view.index.clone(), wants: lowering.wants }
 }
 
@@ -62,6 +64,12 @@ pub(super) struct Stream {
 }
 
 impl Stream {
+    /// All rows of `inputs`, which have the same types, or `None` if there are no inputs.
+    pub fn union(inputs: Vec<Self>) -> Option<Self> {
+        let types = inputs.first()?.types.clone();
+        Some(Self { branches: inputs.into_iter().flat_map(|input| input.branches).collect(), types, key: None })
+    }
+
     pub fn then(mut self, transform: Transform) -> Self {
         self.branches.iter_mut().for_each(|(_, transforms)| transforms.push(transform.clone()));
         self
@@ -98,7 +106,7 @@ impl Stream {
 }
 
 pub(super) struct Lowering<'a> {
-    view: RelationId,
+    pub view: RelationId,
     pub upstream: &'a mut dyn FnMut(RelationId) -> Arc<Graph>,
     pub layouts: Vec<Arc<Layout>>,
     flows: Vec<Flow>,
@@ -107,6 +115,8 @@ pub(super) struct Lowering<'a> {
     /// The view's wants as the catalog has them, and those that have arisen so far.
     pub supplies: &'a [Want],
     pub wants: Vec<(Want, ArrangementId)>,
+    /// For each many-to-many join so far, the number of pairs that each of its keys has.
+    pub pair_counts: Vec<Stream>,
 }
 
 impl Lowering<'_> {
@@ -134,14 +144,12 @@ impl Lowering<'_> {
             Plan::Project(input, exprs) => self.lower(input).project(exprs),
             Plan::Unnest { input, kept, lists } => self.lower(input).unnest(kept, lists),
             Plan::Union(inputs) => {
-                let inputs: Vec<_> = inputs.iter().map(|input| self.lower(input)).collect();
-                let types = inputs[0].types.clone();
-                Stream { branches: inputs.into_iter().flat_map(|input| input.branches).collect(), types, key: None }
+                Stream::union(inputs.iter().map(|input| self.lower(input)).collect()).expect("an input")
             }
             Plan::Aggregate { input, keys, aggregates } => self.aggregate(input, keys, aggregates),
-            Plan::Join { left, right, kind, on, condition } => {
+            Plan::Join { left, right, kind, on, condition, strategy } => {
                 let (left, right) = (self.lower(left), self.lower(right));
-                self.join(left, right, *kind, on, condition.clone())
+                self.join(left, right, *kind, on, condition.clone(), *strategy)
             }
             Plan::TopN { input, keys, order, ranking, limit } => {
                 let mut input = self.lower(input);
@@ -252,7 +260,7 @@ impl Lowering<'_> {
         id
     }
 
-    fn feed(&mut self, stream: &Stream, id: ArrangementId) {
+    pub fn feed(&mut self, stream: &Stream, id: ArrangementId) {
         for (flow, transforms) in &stream.branches {
             let sink = Sink { transforms: transforms.clone(), target: self.target(id) };
             self.flows[*flow].sinks.push(sink);

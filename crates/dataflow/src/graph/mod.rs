@@ -14,6 +14,7 @@
 mod aggregate;
 mod join;
 mod lower;
+mod overflow;
 mod want;
 
 use std::collections::BTreeMap;

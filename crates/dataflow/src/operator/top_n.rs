@@ -87,18 +87,18 @@ impl TopN {
     /// Ranks the head of one group, and says whether it reached a row that is out.
     fn rank(&self, group: Range<usize>, order: &Rows, weights: &[i64], ranked: &mut Ranked) -> bool {
         let limit = i64::try_from(self.limit).unwrap_or(i64::MAX);
-        let (mut rank, mut ahead) = (0, 0);
+        let (mut rank, mut ahead) = (0, 0_i64);
         for row in group.clone() {
             let is_tied = row > group.start && order.compare(row - 1, order, row).is_eq();
             rank = match self.ranking {
                 Ranking::Rank | Ranking::DenseRank if is_tied => rank,
                 Ranking::DenseRank => rank + 1,
-                Ranking::Rank | Ranking::RowNumber => ahead + 1,
+                Ranking::Rank | Ranking::RowNumber => ahead.saturating_add(1),
             };
             if rank > limit {
                 return true;
             }
-            ahead += weights[row];
+            ahead = ahead.saturating_add(weights[row]);
             // Copies of a row share a rank, but not a row number.
             let (last, weight) =
                 if self.ranking == Ranking::RowNumber { (ahead.min(limit), 1) } else { (rank, weights[row]) };

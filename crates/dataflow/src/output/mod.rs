@@ -6,6 +6,7 @@
 //! A transform may widen rows without limit. So batches are cut to about `batch_bytes` on the way, and the task yields
 //! between the cuts, which lets its meter stop it.
 
+mod overflow;
 pub mod spread;
 
 use std::collections::BTreeMap;
@@ -66,6 +67,10 @@ pub(crate) enum Transform {
     Spread,
     /// Gives the row once with each of those keys.
     Broadcast,
+    /// Replaces the row by the product of its last two columns: see [`overflow::pair_count`].
+    PairCount,
+    /// Replaces the row by an error if its one column is above this limit, and otherwise drops it.
+    FailAbove(u64),
 }
 
 /// What a row adds to a sum, times its weight.
@@ -110,7 +115,12 @@ struct Buffer {
 type Errors = BTreeMap<(String, String), i64>;
 
 fn note(errors: &mut Errors, error: Error, weight: i64) {
-    *errors.entry((error.state.as_str().to_owned(), error.message)).or_default() += weight;
+    add(errors, (error.state.as_str().to_owned(), error.message), weight);
+}
+
+fn add(errors: &mut Errors, error: (String, String), weight: i64) {
+    let total = errors.entry(error).or_default();
+    *total = total.wrapping_add(weight);
 }
 
 impl<'a> Output<'a> {
@@ -230,7 +240,7 @@ impl<'a> Output<'a> {
         let mut failed = |error, weight| note(&mut errors, error, weight);
         let columns = scalars.iter().map(|scalar| scalar.evaluate_each(compiler, rows, groups, max_bytes, &mut failed));
         let columns = columns.collect::<Option<_>>()?;
-        errors.into_iter().for_each(|(error, weight)| *self.errors.entry(error).or_default() += weight);
+        errors.into_iter().for_each(|(error, weight)| add(&mut self.errors, error, weight));
         Some(columns)
     }
 
@@ -276,6 +286,8 @@ impl<'a> Output<'a> {
             Transform::Project(_) | Transform::Unnest(..) => unreachable!("it may give its rows in parts"),
             Transform::Spread => return spread::one_key(changes),
             Transform::Broadcast => return spread::every_key(&changes),
+            Transform::PairCount => return overflow::pair_count(&changes),
+            Transform::FailAbove(limit) => return overflow::fail_above(&changes, *limit),
             Transform::Measure(kept, measures) => {
                 let kept = kept.iter().map(|&column| changes.columns[column].clone());
                 kept.chain(measures.iter().map(|measure| measure.of(&changes))).collect()

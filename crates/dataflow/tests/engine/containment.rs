@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use seamline_control::Traffic;
 use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement, ViewState};
-use seamline_core::plan::{Aggregate, JoinKind, Plan};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan};
 use seamline_dataflow::Tuning;
 use seamline_model::{Op, PROCESSOR_TIME};
 
@@ -17,7 +17,14 @@ fn scan(table: RelationId) -> Box<Plan> {
 }
 
 fn self_join(table: RelationId) -> Plan {
-    Plan::Join { left: scan(table), right: scan(table), kind: JoinKind::Inner, on: vec![(1, 1)], condition: None }
+    Plan::Join {
+        left: scan(table),
+        right: scan(table),
+        kind: JoinKind::Inner,
+        on: vec![(1, 1)],
+        condition: None,
+        strategy: JoinStrategy::ManyToMany,
+    }
 }
 
 /// Each thousand keys have the same value, so a self-join pairs each with each.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
 use seamline_core::expr::{Pin, Selection};
-use seamline_core::plan::{Aggregate, JoinKind, Plan, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, SortKey};
 use seamline_model::{Op, PROCESSOR_TIME, batch_of};
 
 use crate::cluster::{Cluster, for_seeds};
@@ -53,7 +53,14 @@ fn a_row_at_the_end_of_a_window_leaves_the_others_alone() {
 #[test]
 fn another_match_changes_no_mark() {
     for_seeds(5, |seed| async move {
-        let join = |left, right| Plan::Join { left, right, kind: JoinKind::Mark, on: vec![(1, 1)], condition: None };
+        let join = |left, right| Plan::Join {
+            left,
+            right,
+            kind: JoinKind::Mark,
+            on: vec![(1, 1)],
+            condition: None,
+            strategy: JoinStrategy::ManyToMany,
+        };
         assert_eq!(rows_emitted(seed, join).await, 0);
     });
 }

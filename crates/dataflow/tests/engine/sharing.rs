@@ -4,7 +4,7 @@ use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Ranking, SortKey};
 use seamline_model::{Op, PROCESSOR_TIME};
 
 use crate::cluster::{Cluster, for_seeds};
@@ -24,7 +24,14 @@ fn an_update_of_a_column_that_a_join_does_not_use_forms_no_pairs() {
         };
         write(&mut cluster, 0, 0);
         let (left, right) = (scan(facts), scan(names));
-        let pairs = Plan::Join { left, right, kind: JoinKind::Inner, on: vec![(1, 0)], condition: None };
+        let pairs = Plan::Join {
+            left,
+            right,
+            kind: JoinKind::Inner,
+            on: vec![(1, 0)],
+            condition: None,
+            strategy: JoinStrategy::ToOne,
+        };
         cluster.create_view(Plan::Project(Box::new(pairs), vec![Op::Slow(1).of(&[3])]), None, Placement::Owner);
         cluster.finish_backfills().await;
 

@@ -182,7 +182,7 @@ impl<'a> Binder<'a> {
     pub fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {
         Ok(match syntax {
             Syntax::Control(_) => return Err(SqlState::INTERNAL.error("this statement is for the session")),
-            Syntax::Command(command) => Statement::Command(command.clone()),
+            Syntax::Command(command) => Statement::Command(Command::clone(command)),
             Syntax::Query(query) => {
                 self.now = self.context.epoch_time;
                 let table = self.query(query).and_then(|table| self.with_names(table))?;

@@ -37,7 +37,7 @@ const RESERVED: &str = "all and as asc case create default desc distinct else en
 
 pub enum Syntax {
     Control(Control),
-    Command(Command),
+    Command(Box<Command>),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
     Update(Box<ast::Update>),
@@ -180,7 +180,7 @@ impl<'a> Reader<'a> {
             _ if self.eat("close all") => ("CLOSE CURSOR ALL", Syntax::Control(Control::Close(None))),
             _ if self.eat("close") => ("CLOSE CURSOR", Syntax::Control(Control::Close(Some(self.identifier()?)))),
             _ if self.eat("verify materialized view") => ("VERIFY", Syntax::Verify(self.name()?)),
-            _ if self.eat("flush") => ("FLUSH", Syntax::Command(Command::Flush)),
+            _ if self.eat("flush") => ("FLUSH", Syntax::Command(Box::new(Command::Flush))),
             _ if self.eat("create table") => ("CREATE TABLE", self.create_table()?),
             _ if let Some(replace) = self.eat_create("materialized view") => {
                 ("CREATE MATERIALIZED VIEW", self.create_view(Noun::MaterializedView, replace)?)
@@ -209,13 +209,15 @@ impl<'a> Reader<'a> {
             _ if self.eat("create user") => ("CREATE ROLE", self.create_user()?),
             _ if self.eat("alter user") => ("ALTER ROLE", self.alter_user()?),
             _ if self.eat("drop user") => ("DROP ROLE", self.drop_user()?),
-            _ if self.eat("alter system adopt sources") => ("ALTER SYSTEM", Syntax::Command(Command::AdoptSources)),
+            _ if self.eat("alter system adopt sources") => {
+                ("ALTER SYSTEM", Syntax::Command(Box::new(Command::AdoptSources)))
+            }
             _ if self.eat("alter system set hold_commits") => {
                 let on = parse_boolean(self.assigned()?.as_deref().unwrap_or("off"));
                 let on = on.map_err(|_| {
                     SqlState::INVALID_ARGUMENT.error("parameter \"hold_commits\" requires a Boolean value")
                 })?;
-                ("ALTER SYSTEM", Syntax::Command(Command::HoldCommits(on)))
+                ("ALTER SYSTEM", Syntax::Command(Box::new(Command::HoldCommits(on))))
             }
             _ if VERBS.split(' ').any(|known| known == verb) => {
                 let words = if self.word(1).as_deref() == Some("or") {

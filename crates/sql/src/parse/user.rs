@@ -13,17 +13,17 @@ impl Reader<'_> {
         let (name, (role, verifier)) = (self.user_name()?, self.user_options("CREATE USER")?);
         let verifier = verifier.ok_or_else(|| SqlState::INVALID_ARGUMENT.error("a user needs a PASSWORD"))?;
         let user = User { id: rand::random(), role: role.unwrap_or(Role::Reader), verifier };
-        Ok(Syntax::Command(Command::User(name, UserChange::Create(user))))
+        Ok(Syntax::Command(Box::new(Command::User(name, UserChange::Create(user)))))
     }
 
     pub(super) fn alter_user(&mut self) -> Result<Syntax> {
         let (name, (role, verifier)) = (self.user_name()?, self.user_options("ALTER USER")?);
-        Ok(Syntax::Command(Command::User(name, UserChange::Alter(role, verifier))))
+        Ok(Syntax::Command(Box::new(Command::User(name, UserChange::Alter(role, verifier)))))
     }
 
     pub(super) fn drop_user(&mut self) -> Result<Syntax> {
         let if_exists = self.eat("if exists");
-        Ok(Syntax::Command(Command::User(self.user_name()?, UserChange::Drop { if_exists })))
+        Ok(Syntax::Command(Box::new(Command::User(self.user_name()?, UserChange::Drop { if_exists }))))
     }
 
     fn user_name(&mut self) -> Result<String> {

@@ -12,6 +12,7 @@ mod order;
 mod prune;
 mod push;
 mod ties;
+mod unique;
 mod view;
 
 use std::collections::BTreeSet;

@@ -2,9 +2,11 @@
 
 use recursive::recursive;
 use seamline_core::Result;
+use seamline_core::catalog::{Sql, View};
 use seamline_core::expr::Expr;
-use seamline_core::plan::{self, Operand, Plan, Ranking, SortKey};
+use seamline_core::plan::{self, JoinStrategy, Operand, Plan, Ranking, SortKey};
 
+use super::unique::{UniqueKey, covers};
 use super::{Aggregate, JoinKind, Rel, Sort, Source, Window, keep};
 use crate::error::{too_complex, unmaintainable};
 use crate::scalar::{Comparison, Fold, Id, Scalar, Var, WindowFunction};
@@ -89,7 +91,10 @@ fn join(left: &Rel, right: &Rel, kind: JoinKind, keys: &[(Scalar, Scalar)], test
         JoinKind::Mark(_) => plan::JoinKind::Mark,
     };
     let condition = Scalar::all(tests.to_vec()).map(|test| test.encode(&rows.concat()));
-    Ok(Plan::Join { left: Box::new(left.to_plan()?), right: Box::new(right.to_plan()?), kind, on, condition })
+    let is_to_one = covers(&right.unique_keys(), keys.iter().map(|pair| &pair.1))
+        || covers(&left.unique_keys(), keys.iter().map(|pair| &pair.0));
+    let strategy = if is_to_one { JoinStrategy::ToOne } else { JoinStrategy::ManyToMany };
+    Ok(Plan::Join { left: Box::new(left.to_plan()?), right: Box::new(right.to_plan()?), kind, on, condition, strategy })
 }
 
 /// The left join, and the right rows that have no match.
@@ -135,6 +140,14 @@ fn aggregate(aggregate: &Aggregate, row: &[Var]) -> plan::Aggregate {
 }
 
 impl Rel {
+    /// The view of this query, which was written as `sql`.
+    pub fn to_view(&self, sql: Sql) -> Result<View> {
+        let columns = self.columns();
+        let places = |key: &UniqueKey| key.iter().map(|&id| columns.iter().position(|var| var.id == id)).collect();
+        let unique_keys = self.unique_keys().iter().filter_map(places).collect();
+        Ok(View { unique_keys, ..View::new(sql, self.to_plan()?) })
+    }
+
     /// The plan with the same rows and columns.
     #[recursive]
     pub fn to_plan(&self) -> Result<Plan> {

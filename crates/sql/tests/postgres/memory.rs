@@ -118,7 +118,7 @@ impl Memory {
                     &batch_of(aggregates.iter().map(|call| aggregate(&rows, &groups, *call)).collect(), groups.len()),
                 )
             }
-            Plan::Join { left, right, kind, on, condition } => {
+            Plan::Join { left, right, kind, on, condition, .. } => {
                 let (left, right) = (self.compute(left)?, self.compute(right)?);
                 let (left_on, right_on): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
                 assert!(on.iter().all(|&(a, b)| left.column(a).data_type() == right.column(b).data_type()));

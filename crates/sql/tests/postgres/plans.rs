@@ -2,7 +2,7 @@
 
 use seamline_core::cluster::Command;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan};
 use seamline_core::write::{Action, Edit, Write};
 use seamline_core::{RelationId, SqlState};
 use seamline_sql::{Statement, Type, parse};
@@ -32,6 +32,7 @@ async fn a_view_reads_only_what_it_needs_and_probes_the_side_with_the_key() {
         left: scan(2, &[1, 2]),
         right: scan(3, &[0, 2]),
         kind: JoinKind::Inner,
+        strategy: JoinStrategy::ToOne,
         on: vec![(0, 0)],
         condition: None,
     };

@@ -193,18 +193,18 @@ impl Block {
     #[inline]
     pub(crate) fn weight_of(&self, rows: Range<usize>) -> i64 {
         let weights = self.weights();
-        let sum = |rows: Range<usize>| rows.map(|row| weights.get(row)).sum::<i64>();
+        let sum = |rows: Range<usize>| rows.map(|row| weights.get(row)).fold(0, i64::wrapping_add);
         match weights.constant() {
-            Some(weight) => weight * rows.len() as i64,
+            Some(weight) => weight.wrapping_mul(rows.len() as i64),
             None if rows.len() <= TOTAL_EVERY => sum(rows),
             None => {
                 let totals = self.0.running_totals.get_or_init(|| {
                     let stretches = (0..self.rows() / TOTAL_EVERY).map(|n| sum(n * TOTAL_EVERY..(n + 1) * TOTAL_EVERY));
-                    let add = |total: &mut i64, weight| Some(std::mem::replace(total, *total + weight));
+                    let add = |total: &mut i64, weight| Some(std::mem::replace(total, total.wrapping_add(weight)));
                     stretches.chain([0]).scan(0, add).collect()
                 });
-                let before = |row: usize| totals[row / TOTAL_EVERY] + sum(row - row % TOTAL_EVERY..row);
-                before(rows.end) - before(rows.start)
+                let before = |row: usize| totals[row / TOTAL_EVERY].wrapping_add(sum(row - row % TOTAL_EVERY..row));
+                before(rows.end).wrapping_sub(before(rows.start))
             }
         }
     }
@@ -263,7 +263,7 @@ impl std::ops::AddAssign for Size {
     fn add_assign(&mut self, other: Self) {
         self.rows += other.rows;
         self.unpacked_bytes += other.unpacked_bytes;
-        self.net_rows += other.net_rows;
+        self.net_rows = self.net_rows.wrapping_add(other.net_rows);
         self.retractions += other.retractions;
     }
 }

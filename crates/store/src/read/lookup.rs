@@ -160,7 +160,7 @@ impl Located {
         let mut weights = vec![0; self.key_count];
         for pick in &self.picks {
             for ((key, _), rows) in pick.ranges.iter().zip(pick.rows()) {
-                weights[*key as usize] += pick.block.weight_of(rows);
+                weights[*key as usize] = pick.block.weight_of(rows).wrapping_add(weights[*key as usize]);
             }
         }
         weights

@@ -126,7 +126,7 @@ impl Page {
 
     /// The sum of their weights.
     pub fn net_rows(&self) -> i64 {
-        self.picks.iter().flat_map(|pick| pick.rows().map(|rows| pick.block.weight_of(rows))).sum()
+        self.picks.iter().flat_map(|pick| pick.rows().map(|rows| pick.block.weight_of(rows))).fold(0, i64::wrapping_add)
     }
 
     /// The rows that really are there. They need adding up only if a block has a negative weight.

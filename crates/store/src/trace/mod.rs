@@ -68,7 +68,7 @@ impl Trace {
 
     /// About what its weights add up to.
     pub fn net_rows(&self) -> u64 {
-        self.runs.iter().map(|run| run.size.net_rows).sum::<i64>().max(0) as u64
+        self.runs.iter().map(|run| run.size.net_rows).fold(0, i64::wrapping_add).max(0) as u64
     }
 
     /// About what its rows would take in memory.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, Expr, ObjectName, PrimaryKeyConstraint, TableConstraint,
 };
-use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql, View};
+use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
 use seamline_core::index::Index;
 use seamline_core::{RelationId, Result, SqlState};
@@ -126,7 +126,7 @@ impl Binder<'_> {
         references.sort_by_key(|reference| reference.at.start);
         references.dedup();
         let sql = Sql { text: self.text[view.at.clone()].into(), references };
-        let kind = if self.in_view { Kind::View(View::new(sql, query.rel.to_plan()?)) } else { Kind::PlainView(sql) };
+        let kind = if self.in_view { Kind::View(query.rel.to_view(sql)?) } else { Kind::PlainView(sql) };
         let columns = columns(query.fields.into_iter().map(|field| (field.name, field.ty)))?;
         let (relation, if_not_exists) = (Relation { name, columns, kind, source: None }, view.if_not_exists);
         let command =
