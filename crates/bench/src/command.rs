@@ -111,7 +111,7 @@ fn limit(text: &str) -> Result<Duration, &'static str> {
 
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
 pub fn bench(options: Options) -> Result<ExitCode> {
-    let views = chosen(&options.views)?;
+    let views = chosen(&options.views, options.variant)?;
     if let (Some(dir), Some(seed)) = (&options.export, options.seed) {
         let workload = Workload::new(seed, options.rows).varied(options.variant);
         export(&workload, &views, dir).with_context(|| format!("exporting to {}", dir.display()))?;
@@ -200,8 +200,9 @@ async fn measure_source(source: &str, options: &Options, cores: Option<Cores>) -
 }
 
 /// The timed views with these names, and those that they read.
-fn chosen(names: &[String]) -> Result<Vec<View>> {
-    let all = View::timed();
+fn chosen(names: &[String], variant: Variant) -> Result<Vec<View>> {
+    let mut all = View::timed();
+    all.extend((variant == Variant::Retention).then(View::oldest_bids));
     let mut wanted = Vec::new();
     for name in names {
         let known = || all.iter().map(|view| view.name.as_str()).collect::<Vec<_>>().join(", ");

@@ -11,9 +11,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::Row;
-use crate::workload::{
-    Aggregate, Applied, DAY_SECONDS, Field, NULL, Query, Shape, Stamp, Table, Term, Variant, Workload,
-};
+use crate::workload::{Aggregate, Applied, DAY_SECONDS, Field, NULL, Query, Shape, Stamp, Table, Term, Workload};
 
 const DELETED: u32 = u32::MAX;
 const CHUNK_ROWS: u64 = 1 << 18;
@@ -41,7 +39,7 @@ impl Contents {
     fn after(workload: &Workload, table: Table, applied: &[u64]) -> Self {
         let [least, most] = [applied.iter().min(), applied.iter().max()].map(|count| *count.expect("a producer"));
         assert!(most < u64::from(DELETED), "more changes than a version can count");
-        let only_grows = table == Table::Tracking && workload.variant != Variant::Churn;
+        let only_grows = workload.variant.only_grows(table);
         let (history, keys) = (workload.history(table), workload.keys(table, most));
         let (first, skipped) = if only_grows { (workload.keys(table, least), least) } else { (0, 0) };
         let mut versions = vec![0; history.saturating_sub(first) as usize];
@@ -87,14 +85,17 @@ impl Source<'_> {
                 let alone = |row| {
                     padded(aggregates.iter().map(|aggregate| match *aggregate {
                         Aggregate::Count => 1,
-                        Aggregate::Sum(term) | Aggregate::Min(term) => self.term(term, row),
+                        Aggregate::Sum(term) | Aggregate::Min(term) | Aggregate::Max(term) => self.term(term, row),
                     }))
                 };
                 let merge = |totals: &mut Pair, other: Pair| {
                     for ((total, other), aggregate) in totals.iter_mut().zip(other).zip(aggregates) {
-                        let is_min = matches!(aggregate, Aggregate::Min(_));
-                        *total =
-                            if is_min || other == NULL || *total == NULL { other.min(*total) } else { *total + other };
+                        *total = match aggregate {
+                            _ if other == NULL || *total == NULL => other.min(*total),
+                            Aggregate::Min(_) => other.min(*total),
+                            Aggregate::Max(_) => other.max(*total),
+                            Aggregate::Count | Aggregate::Sum(_) => *total + other,
+                        };
                     }
                 };
                 let pairs = self.chunks().map(|chunk| chunk.map(|row| (self.terms(keys, row), alone(row))));

@@ -119,10 +119,10 @@ impl Workload {
     pub(crate) fn keys(&self, table: Table, changes: u64) -> u64 {
         self.history(table)
             + match table {
-                _ if self.variant == Variant::Churn => 0,
+                _ if matches!(self.variant, Variant::Churn | Variant::Scattered) => 0,
                 Table::Carriers => 0,
-                Table::Shipments | Table::Bids => changes.div_ceil(2),
-                Table::Tracking => changes,
+                _ if self.variant.only_grows(table) => changes,
+                _ => changes.div_ceil(2),
             }
     }
 
@@ -131,14 +131,17 @@ impl Workload {
         let keys = self.keys(table, before);
         let dice = |throw| hash(hash(hash(!self.seed, table as u64), before), throw);
         let inserts = self.keys(table, before + 1) > keys;
+        let expires = !inserts && table != Table::Carriers && self.variant == Variant::Retention;
         let key = if inserts {
             keys
-        } else if table != Table::Carriers && uniform(dice(0), 5) < 4 {
+        } else if expires {
+            before / 2
+        } else if table != Table::Carriers && self.variant != Variant::Scattered && uniform(dice(0), 5) < 4 {
             keys - 1 - uniform(dice(1), keys.div_ceil(20))
         } else {
             uniform(dice(1), keys)
         };
-        let delete = !inserts && table != Table::Carriers && uniform(dice(2), 10) == 0;
+        let delete = expires || !inserts && table != Table::Carriers && uniform(dice(2), 10) == 0;
         Change { stamp: Stamp { key, version: before + 1 }, delete }
     }
 
@@ -207,6 +210,20 @@ mod tests {
         assert_near(inserts, 200_000, 0.5);
         assert_near(deletes, 200_000, 0.05);
         assert_near(recent, 100_000, 0.8 + 0.2 * 0.05);
+    }
+
+    #[test]
+    fn retention_deletes_the_oldest_row_for_each_new_one() {
+        let workload = Workload::new(1, 1000).varied(Variant::Retention);
+        let changes = (0..4).map(|before| workload.change(Table::Tracking, before)).map(|it| (it.stamp.key, it.delete));
+        assert_eq!(Vec::from_iter(changes), [(500, false), (0, true), (501, false), (1, true)]);
+    }
+
+    #[test]
+    fn scattered_changes_favour_no_keys() {
+        let workload = Workload::new(1, 10_000_000).varied(Variant::Scattered);
+        let keys = (0..200_000).map(|before| workload.change(Table::Bids, before).stamp.key);
+        assert_near(keys.filter(|key| (3_800_000..).contains(key)).count(), 200_000, 0.05);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use super::draw::{hash, uniform};
 use super::table::Draw;
-use super::{Aggregate, Field, Kind, Query, Shape, Table, Term, View, Workload};
+use super::{Aggregate, Field, Kind, Query, Shape, Table, Term, Variant, View, Workload};
 use Table::{Bids, Carriers, Shipments, Tracking};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -17,10 +17,15 @@ enum Family {
     TopN,
     ManyGroups,
     LargeJoin,
+    /// The least id and the greatest amount in each of four groups.
+    Extremes,
 }
 
+/// Under [`Variant::Retention`], this many of the views are [`Family::Extremes`], and half of them at most.
+const EXTREMES: usize = 12;
+
 /// Each family's name, its percentage of the views, and the tables that it takes in turn.
-const MIX: [(Family, &str, usize, &[Table]); 7] = [
+const MIX: [(Family, &str, usize, &[Table]); 8] = [
     (Family::FewGroups, "few_groups", 60, &[Bids, Tracking, Shipments]),
     (Family::Filter, "filter", 15, &[Tracking, Shipments, Bids]),
     (Family::SmallJoin, "small_join", 10, &[Tracking, Bids, Shipments]),
@@ -28,6 +33,7 @@ const MIX: [(Family, &str, usize, &[Table]); 7] = [
     (Family::TopN, "top_n", 5, &[Shipments, Bids]),
     (Family::ManyGroups, "many_groups", 3, &[Bids, Tracking]),
     (Family::LargeJoin, "large_join", 2, &[Bids]),
+    (Family::Extremes, "extremes", 0, &[Bids]),
 ];
 
 /// The columns of a table that views filter, sum and group by.
@@ -79,12 +85,14 @@ impl Workload {
     pub fn standing_views(&self, count: usize) -> Vec<Vec<View>> {
         // Each view goes to a family that has none yet, or else to the one furthest below its share.
         let mut families = vec![Vec::new(); MIX.len()];
+        let extremes = if self.variant == Variant::Retention { EXTREMES.min(count / 2) } else { 0 };
+        let (mixed, last) = (count - extremes, MIX.len() - 1);
         for number in 0..count {
             let need = |&at: &usize| {
                 let have = families[at].len();
-                (have == 0, (MIX[at].2 * count) as i64 - have as i64 * 100)
+                (have == 0, (MIX[at].2 * mixed) as i64 - have as i64 * 100)
             };
-            let at = (0..MIX.len()).max_by_key(need).expect("a family");
+            let at = if number < mixed { (0..last).max_by_key(need).expect("a family") } else { last };
             let view = self.standing_view(at, families[at].len(), number);
             families[at].push(view);
         }
@@ -118,6 +126,10 @@ impl Workload {
             Family::ManyGroups => {
                 let aggregates = vec![Aggregate::Min(Term::Field(measure)), Aggregate::Count];
                 (None, Shape::Groups(keys(from, &["shipment_id"]), aggregates))
+            }
+            Family::Extremes => {
+                let aggregates = vec![Aggregate::Min(Term::Field(from.id())), Aggregate::Max(Term::Field(measure))];
+                (None, Shape::Groups(keys(from, roles.groups[0]), aggregates))
             }
             Family::LargeJoin => {
                 let by = ["lane_id", ["status", "equipment"][variant % 2]];
@@ -162,6 +174,7 @@ fn select(Query { from, join, filter, shape }: &Query) -> String {
                 Aggregate::Count => ", count(*) AS n".to_owned(),
                 Aggregate::Sum(of) => format!(", sum({}) AS total", term(of)),
                 Aggregate::Min(of) => format!(", min({}) AS lowest", term(of)),
+                Aggregate::Max(of) => format!(", max({}) AS highest", term(of)),
             });
             format!("SELECT {0}{1} FROM {source} GROUP BY {0}", list(keys), aggregates.collect::<String>())
         }

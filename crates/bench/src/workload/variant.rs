@@ -31,6 +31,10 @@ pub enum Variant {
     HotKey,
     /// Every change is an update or a delete, so the tables don't grow
     Churn,
+    /// The same, but every id is a text, and every key is as likely to change as any other
+    Scattered,
+    /// Every insert is followed by the deletion of the oldest row, and some views keep the least id of large groups
+    Retention,
 }
 
 /// A column that only a variant has.
@@ -52,7 +56,13 @@ impl Extra {
 impl Variant {
     /// What a column's values stand for.
     pub(crate) fn kind(self, field: Field) -> Kind {
-        if self == Self::TextKeys && field.name().ends_with("_id") { Kind::Code } else { field.kind() }
+        let has_text_keys = matches!(self, Self::TextKeys | Self::Scattered);
+        if has_text_keys && field.name().ends_with("_id") { Kind::Code } else { field.kind() }
+    }
+
+    /// Whether a table gets nothing but inserts.
+    pub(crate) fn only_grows(self, table: Table) -> bool {
+        table == Table::Tracking && !matches!(self, Self::Churn | Self::Scattered | Self::Retention)
     }
 
     /// The id of the shipment or bid that has this key. No two keys share one, since each step can be undone.

@@ -51,6 +51,7 @@ pub(crate) enum Aggregate {
     Count,
     Sum(Term),
     Min(Term),
+    Max(Term),
 }
 
 impl Shape {
@@ -113,6 +114,19 @@ impl View {
             view("lane_top_loads", Shipments, None, lane_top_loads),
             Self { upstream: Some("best_bid"), ..view("bid_depth", Bids, None, bid_depth) },
         ]
+    }
+
+    /// One more to time under [`Variant::Retention`]: the deleted rows lead each of its four groups.
+    pub(crate) fn oldest_bids() -> Self {
+        let [state, id, amount] = ["state", "bid_id", "amount_cents"].map(|name| Term::Field(Table::Bids.field(name)));
+        let shape = Shape::Groups(vec![state], vec![Aggregate::Min(id), Aggregate::Max(amount)]);
+        let select = "SELECT state, min(bid_id) AS oldest, max(amount_cents) AS highest FROM bids GROUP BY state";
+        Self {
+            name: "oldest_bids".into(),
+            sql: format!("CREATE MATERIALIZED VIEW oldest_bids AS {select}"),
+            upstream: None,
+            query: Query { from: Table::Bids, join: None, filter: None, shape },
+        }
     }
 
     /// One over the small table.
