@@ -419,3 +419,13 @@
   function of the stored state, so it can't drift; the view fails with `22003` while the total is too large, and is right
   again afterwards (`dataflow/graph/overflow.rs`). A join on a unique key needs no check. Test:
   `test_a_join_with_more_rows_than_a_bigint_counts_fails_until_it_has_fewer`.
+## A short write displaced gigabytes
+
+- **Found by** following a PostgreSQL table of 2,000 rows of 300 KB with `--memory 512MiB`: `TRUNCATE`, `DELETE` and an `UPDATE` of a narrow
+  column each took the worker to 2.2 GiB.
+- **Cause.** An epoch was bounded by the bytes of its writes, but it also holds the rows that they replace. And a block's bounds were cut
+  to 64 bytes without freeing the rest, so each block kept two whole rows in memory.
+- **Fix.** The inbox and the connectors count a row for no less than its table's average (`RowSizes`). Old rows are looked up in parts, and
+  a row that is updated many times in one epoch gets its unchanged values once. Test: `test_a_few_bytes_of_an_upstream_log_displace_more_rows_than_memory_holds`.
+- **Still open.** It is an average, so writes that pick out the few wide rows of a narrow table take more; and one Flight batch is never split.
+- **Why the checks missed it.** They wrote wide rows, but never deleted many.

@@ -2,8 +2,9 @@
 
 import pytest
 
-from harness import patiently, refused
+from harness import Upstream, patiently, refused
 from harness.memory import within_memory
+from test_cdc import catch_up, mirror
 
 WIDE = 30_000
 ROWS = 100_000
@@ -68,3 +69,27 @@ def test_a_window_that_would_give_a_wide_value_to_too_many_rows_fails_until_it_i
         cluster.sql("SELECT * FROM v")
     cluster.sql("DELETE FROM t WHERE id = 1")
     assert cluster.value("SELECT * FROM v") == ROWS // 2 - 1
+
+
+def test_the_wide_rows_of_a_narrow_table_lie_under_one_key(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, key int, note text)", "CREATE TABLE keys (key int PRIMARY KEY)")
+    for first in range(0, 3_000_000, 1_000_000):
+        cluster.sql(f"INSERT INTO t SELECT {first} + id, id % 1000, '' FROM generate_series(1, 1000000) AS ids (id)")
+    query = "SELECT sum(octet_length(note) + keys.key % 2) FROM t JOIN keys ON t.key = keys.key WHERE left(note, keys.key % 2) = ''"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
+    for first in range(0, 8000, 200):
+        cluster.sql(f"INSERT INTO t SELECT -{first} - id, 2000, repeat('x', 100000) FROM generate_series(1, 200) AS ids (id)")
+    cluster.sql("INSERT INTO keys VALUES (2000)")
+    assert cluster.value("SELECT * FROM v") == 8000 * 100_000
+
+
+@pytest.mark.parametrize("statement", ["TRUNCATE t", "DELETE FROM t", "UPDATE t SET n = 2"])
+def test_a_few_bytes_of_an_upstream_log_displace_more_rows_than_memory_holds(cluster, statement):
+    with Upstream() as upstream:
+        filling = f"INSERT INTO t SELECT id, 1, id || repeat('x', {10 * WIDE}) FROM generate_series(1001, 3000) id"
+        mirror(cluster, upstream, "t", "id int PRIMARY KEY, n int, note text", filling)
+        query = "SELECT min(id), sum(n) AS n, sum(octet_length(note)) FROM t"
+        cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
+        upstream.sql(statement)
+        catch_up(cluster, upstream)
+        assert cluster.sql("SELECT * FROM v") == upstream.sql(query)

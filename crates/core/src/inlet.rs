@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 
 use crate::cluster::{Acknowledgement, Snapshot};
 use crate::source::{Secret, SourceState};
-use crate::write::Write;
+use crate::write::{RowSizes, Write};
 use crate::{Epoch, RelationId, Result};
 
 /// Writes to any number of tables, which go into one epoch together with the offsets that they reach.
@@ -34,6 +34,9 @@ pub trait Inlet: Send + Sync {
 
     /// Waits until a commit may have another catalog than that of `epoch`.
     async fn catalog_changed(&self, epoch: Epoch);
+
+    /// What the rows of a batch are to count for, at least.
+    fn row_sizes(&self) -> RowSizes;
 
     /// Returns once the batch has its place in the order of writes, which takes a while if the cluster is overloaded.
     /// If the call is dropped, the batch has none.

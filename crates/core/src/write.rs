@@ -3,6 +3,9 @@
 //! A write lies wholly inside one epoch, and takes effect on all its partitions or on none. Its rows have the table's
 //! columns, in order and with just their types, and have been checked against `NOT NULL`.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, RwLock};
+
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
@@ -90,4 +93,23 @@ pub struct ConflictUpdate {
     pub filter: Option<Expr>,
     /// The new row.
     pub row: Vec<Expr>,
+}
+
+/// The average bytes of the values in a stored row of each table that has a key, on one worker. Clones share them.
+///
+/// An epoch holds the rows that its writes displace as well as the writes, and the deletion of a wide row is only a few
+/// bytes. So whoever bounds a batch of writes counts each row for at least this much.
+#[derive(Clone, Debug, Default)]
+pub struct RowSizes(Arc<RwLock<BTreeMap<RelationId, usize>>>);
+
+impl RowSizes {
+    /// Replaces them all.
+    pub fn set(&self, sizes: BTreeMap<RelationId, usize>) {
+        *self.0.write().expect("no holder panics") = sizes;
+    }
+
+    /// About how many bytes it displaces to write this many rows of a table.
+    pub fn displaced_by(&self, table: RelationId, rows: usize) -> usize {
+        self.0.read().expect("no holder panics").get(&table).map_or(0, |size| size * rows)
+    }
 }

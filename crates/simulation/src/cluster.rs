@@ -46,8 +46,8 @@ impl Shape {
             ..Sizes::default()
         };
         let (step_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
-        let (sort_rows, search_rows) = (batch_rows, batch_rows as u64);
-        let tuning = Tuning { sizes, step_rows, batch_rows, sort_rows, search_rows, ..Tuning::default() };
+        let (sort_rows, search_rows, batch_bytes) = (batch_rows, batch_rows as u64, batch_rows * 32);
+        let tuning = Tuning { sizes, step_rows, batch_rows, batch_bytes, sort_rows, search_rows, ..Tuning::default() };
         // The least memory lets one write at a time into an epoch.
         let memory_bytes = dice::pick(&[2 << 10, 1 << 20, 1 << 30]);
         Self {

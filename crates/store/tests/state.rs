@@ -126,6 +126,33 @@ async fn pages_and_lookups_see_the_sum_of_all_appends() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_rows_of_a_key_are_found_without_reading_those_that_were_deleted() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let (mut state, rng) = (state_in(&store), &mut StdRng::seed_from_u64(3));
+    let rows = |values: &[i64], weight| sorted(&Vec::from_iter(values.iter().map(|&value| ((0, value), weight))));
+    let (survivors, mut deleted): (Vec<_>, Vec<_>) =
+        (0..20_000).partition(|value| [7_000, 7_001, 19_000].contains(value));
+    state.append(ID, Epoch::default(), Block::pack(&rows(&Vec::from_iter(0..20_000), 1)));
+    checkpoint(&mut state).await;
+    deleted.shuffle(rng);
+    let trace = deleted.chunks(3_000).fold(state.trace(ID), |trace, some| trace.with(&rows(some, -1)));
+
+    let (located, mut read) = (trace.locate(&store, &rows(&[0], 1).keys(&layout())).await.unwrap(), BTreeSet::new());
+    let found = located.first_that(4, |rows| {
+        read.extend(
+            rows.weights
+                .iter()
+                .zip(rows.columns[1].as_primitive::<Int64Type>().values())
+                .filter(|it| *it.0 == 0)
+                .map(|it| *it.1),
+        );
+        vec![true; rows.len()].into()
+    });
+    assert_eq!(found.changes, *rows(&survivors, 1).changes());
+    assert!(read.len() < 1_000, "{} cancelled rows were read", read.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_checkpoint_holds_just_its_epoch_and_needs_only_the_objects_that_it_reports() {
     let bucket = Bucket::new(Arc::new(InMemory::new()));
     let mut state = state_in(&Store::new(bucket.clone(), None).unwrap());

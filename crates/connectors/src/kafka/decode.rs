@@ -12,7 +12,7 @@ use base64::prelude::BASE64_STANDARD;
 use chrono::{DateTime, NaiveDate};
 use seamline_core::Result;
 use seamline_core::inlet::Batch;
-use seamline_core::write::Write;
+use seamline_core::write::{RowSizes, Write};
 use seamline_sql::{Target, Type};
 
 use super::json::{self, Reason};
@@ -47,21 +47,33 @@ pub struct Decoder {
     raw: Vec<u8>,
     rejects: Vec<Reject>,
     offsets: Offsets,
+    row_sizes: RowSizes,
 }
 
 impl Decoder {
-    pub fn new(target: Target, settings: Settings) -> Self {
+    pub fn new(target: Target, settings: Settings, row_sizes: RowSizes) -> Self {
         let names = target.relation.columns.iter().map(|column| column.name.clone());
         let columns: Vec<_> = names.zip(target.types()).collect();
         let exact = columns.iter().map(|(name, _)| name.clone()).zip(0..);
         let places = exact.clone().map(|(name, at)| (name.to_lowercase(), at)).chain(exact).collect();
         let (rows, offsets) = (Rows::new(target), Offsets::new());
-        Self { settings, columns, places, rows, origins: Vec::new(), raw: Vec::new(), rejects: Vec::new(), offsets }
+        Self {
+            settings,
+            columns,
+            places,
+            rows,
+            origins: Vec::new(),
+            raw: Vec::new(),
+            rejects: Vec::new(),
+            offsets,
+            row_sizes,
+        }
     }
 
-    /// About how much it holds.
+    /// About how many bytes it holds, or its rows will displace if that is more.
     pub fn bytes(&self) -> usize {
-        self.raw.len() + self.rows.bytes() + self.rejects.len() * size_of::<Reject>()
+        let held = self.raw.len() + self.rows.bytes() + self.rejects.len() * size_of::<Reject>();
+        held.max(self.row_sizes.displaced_by(self.rows.target().table, self.rows.len()))
     }
 
     pub fn take(&mut self, Message { partition, offset, key, value }: Message) {

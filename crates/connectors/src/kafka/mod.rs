@@ -84,7 +84,7 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
     drop(snapshot);
 
     let ((sender, mut news), (committed, to_tell)) = (mpsc::channel(1), channel());
-    let decoder = Decoder::new(Target::new(table, relation), settings.clone());
+    let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.inlet.row_sizes());
     let reading = spawn_blocking(move || Consumer::new(settings)?.run(own, offsets, decoder, sender, to_tell));
 
     let mut unacknowledged = FuturesOrdered::new();

@@ -38,7 +38,11 @@ fn whatever_a_message_holds_it_ends_as_a_row_or_as_a_reject() {
     let mut decoders = ["json", "upsert-json", "debezium-json"].map(|format| {
         let options = [("brokers", "b"), ("topic", "t"), ("format", format), ("time_unit", "s")];
         let options = options.map(|(name, value)| (name.into(), Secret(value.into()))).into();
-        Decoder::new(table(columns), Settings::new("t", &mut Options::new(options).unwrap()).unwrap())
+        Decoder::new(
+            table(columns),
+            Settings::new("t", &mut Options::new(options).unwrap()).unwrap(),
+            Default::default(),
+        )
     });
     let samples = samples();
     let (mut messages, mut totals) = (mutants(&samples).peekable(), [0, 0]);

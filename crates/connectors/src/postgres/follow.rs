@@ -87,6 +87,7 @@ impl Follow<'_, '_> {
         level: &Notify,
     ) -> Result<Vec<Misfit>> {
         let (mut spool, mut due) = (Spool::new(self.job, self.scratch), pin!(sleep(Duration::ZERO)));
+        let row_sizes = self.job.inlet.row_sizes();
         loop {
             if log.is_level() && !log.has_moved() && !log.in_transaction() {
                 level.notify_one();
@@ -98,7 +99,7 @@ impl Follow<'_, '_> {
                 () = std::future::ready(()), if is_due => {}
                 () = &mut due, if may_cut => {}
                 message = reader.event() => {
-                    if let Some(misfit) = log.take(Event::parse(&message?)?)? {
+                    if let Some(misfit) = log.take(Event::parse(&message?)?, &row_sizes)? {
                         return Ok(vec![misfit]);
                     } else if log.in_transaction() && log.bytes() >= PART_BYTES {
                         spool.push(log.cut()?).await?;

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use seamline_core::inlet::Batch;
+use seamline_core::write::RowSizes;
 use seamline_core::{RelationId, Result};
 
 use super::link::Link;
@@ -87,13 +88,13 @@ impl Log {
         self.position > self.cut_at
     }
 
-    /// About how much there is.
+    /// About how many bytes there are, counting each row for no less than the one that it may displace.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
     /// After a misfit, nothing more may be cut.
-    pub fn take(&mut self, event: Event) -> Result<Option<Misfit>> {
+    pub fn take(&mut self, event: Event, sizes: &RowSizes) -> Result<Option<Misfit>> {
         match (event, self.transaction) {
             (Event::Begin(commit, id), None) => {
                 self.transaction = Some(commit);
@@ -131,7 +132,7 @@ impl Log {
                     }
                     let before = mirror.bytes();
                     mirror.change(places, old.as_deref(), new.as_deref());
-                    self.bytes += mirror.bytes() - before;
+                    self.bytes += (mirror.bytes() - before).max(sizes.displaced_by(mirror.table(), 1));
                 }
             }
             _ => return Err(violation()),

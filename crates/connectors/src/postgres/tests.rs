@@ -65,7 +65,7 @@ fn passed(position: Lsn) -> Vec<u8> {
 
 /// Returns the table that can't follow, if there is one.
 fn feed(log: &mut Log, messages: &[Vec<u8>]) -> Option<RelationId> {
-    messages.iter().find_map(|message| Some(log.take(Event::parse(message).unwrap()).unwrap()?.0))
+    messages.iter().find_map(|message| Some(log.take(Event::parse(message).unwrap(), &Default::default()).unwrap()?.0))
 }
 
 /// The keys that each table is given, and the offsets.
@@ -118,8 +118,11 @@ fn no_message_makes_it_panic() {
         let mut log = log(&[100]);
         feed(&mut log, &[relation(23), begin.clone()]);
         for message in messages.by_ref().take(20) {
-            let _ =
-                (wire::row(&message), wire::error(&message), Event::parse(&message).and_then(|event| log.take(event)));
+            let _ = (
+                wire::row(&message),
+                wire::error(&message),
+                Event::parse(&message).and_then(|event| log.take(event, &Default::default())),
+            );
         }
         log.cut().unwrap();
     }

@@ -23,6 +23,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use arrow::array::TimestampMicrosecondArray;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
+use seamline_core::catalog::Kind;
 use seamline_core::source::rejects_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
@@ -188,6 +189,13 @@ impl Dataflow {
     /// After an epoch has failed: the view whose upkeep did, if any.
     pub fn failed_view(&self) -> Option<RelationId> {
         self.failed
+    }
+
+    /// The present [`RowSizes`](seamline_core::write::RowSizes).
+    pub fn row_sizes(&self) -> BTreeMap<RelationId, usize> {
+        let keyed = self.catalog.iter().filter(|(_, it)| matches!(&it.kind, Kind::Table { key } if !key.is_empty()));
+        let of_values = |bytes: usize| bytes.saturating_sub(size_of::<i64>() + size_of::<Partition>());
+        keyed.map(|(id, _)| (id, of_values(self.state.trace(rows_of(id)).row_bytes()))).collect()
     }
 
     /// The views' accounts, which it keeps up to date.

@@ -4,7 +4,7 @@
 //! All of a table's [`Replay`]s come from one worker, in order. So that worker knows what any key held at any point of
 //! the epoch, once it has asked the owners what it held before.
 
-use arrow::array::UInt32Array;
+use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use seamline_core::write::Replay;
 use seamline_core::{Changes, Result};
@@ -40,12 +40,13 @@ impl Puts {
     /// The rows with all their values, given the `stored` rows of the keys that were wanted.
     pub fn complete(&self, layout: &Layout, stored: &[Changes]) -> Changes {
         let stored = if self.truncates { &[] } else { stored };
-        let mut rows = Changes::concat(stored.iter().chain(&self.parts));
+        let rows = Changes::concat(stored.iter().chain(&self.parts));
         let first: usize = stored.iter().map(Changes::len).sum();
 
-        let mut previous = vec![None; rows.len()];
+        let (mut previous, mut is_last) = (vec![None; rows.len()], vec![false; rows.len()]);
         for same_key in sort(&vec![0u16; rows.len()], &rows.columns, layout.key(), &[]).groups() {
             same_key.windows(2).for_each(|pair| previous[pair[1] as usize] = Some(pair[0] as usize));
+            is_last[same_key[same_key.len() - 1] as usize] = true;
         }
         let (mut weights, mut origins) = (rows.weights.to_vec(), vec![None::<Vec<u32>>; rows.columns.len()]);
         for &(row, column) in &self.unchanged {
@@ -56,12 +57,16 @@ impl Puts {
                 None => weights[first + row] = -1,
             }
         }
-        for (column, origins) in rows.columns.iter_mut().zip(origins) {
-            if let Some(origins) = origins {
-                *column = take(column, &UInt32Array::from(origins), None).expect("rows in range");
-            }
-        }
-        Changes { weights: weights.into(), ..rows }.slice(first..previous.len())
+        // A row that is updated over and over would otherwise have its large values copied each time.
+        let mut is_needed = vec![true; rows.len()];
+        self.unchanged.iter().for_each(|&(row, _)| is_needed[first + row] = is_last[first + row]);
+        let needed = Vec::from_iter((first..rows.len()).filter(|&row| is_needed[row]));
+        let fill = |(column, origins): (&ArrayRef, Option<Vec<u32>>)| {
+            let origins = needed.iter().map(|&row| origins.as_ref().map_or(row as u32, |origins| origins[row]));
+            take(column, &UInt32Array::from_iter_values(origins), None).expect("rows in range")
+        };
+        let columns = rows.columns.iter().zip(origins).map(fill).collect();
+        Changes { columns, weights: needed.iter().map(|&row| weights[row]).collect() }
     }
 }
 

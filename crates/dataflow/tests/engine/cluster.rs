@@ -76,6 +76,7 @@ impl Cluster {
             step_rows: pick(&[3, 10, 100]),
             batch_rows: pick(&[2, 7, 100]),
             sort_rows: pick(&[2, 20]),
+            batch_bytes: [50, 500, 1 << 20][seed as usize % 3],
             ..Tuning::default()
         };
         let objects = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));

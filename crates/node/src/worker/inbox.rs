@@ -17,7 +17,7 @@ use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
 use seamline_control::message::Progress;
 use seamline_core::inlet::Batch;
-use seamline_core::write::{Action, Edit, Put, Replay, Write};
+use seamline_core::write::{Action, Edit, Put, Replay, RowSizes, Write};
 use seamline_core::{Barrier, Epoch, EpochReport, Result, SqlState};
 use seamline_dataflow::offsets;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
@@ -42,6 +42,8 @@ type Writer = (oneshot::Sender<Receipt>, usize);
 pub(super) type Room = OwnedSemaphorePermit;
 
 pub(super) struct Inbox {
+    /// As of the last epoch.
+    pub(super) row_sizes: RowSizes,
     leader: Reporter,
     room: Arc<Semaphore>,
     capacity: usize,
@@ -76,6 +78,7 @@ impl Inbox {
     pub(super) fn new(start: Epoch, memory_bytes: u64, leader: Reporter) -> Self {
         let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, MAX_EPOCH_BYTES) as usize;
         Self {
+            row_sizes: RowSizes::default(),
             leader,
             room: Arc::new(Semaphore::new(capacity)),
             capacity,
@@ -90,14 +93,7 @@ impl Inbox {
     }
 
     pub(super) async fn room_for(&self, writes: &[Write]) -> Result<Room> {
-        let columns = writes.iter().flat_map(|write| match write {
-            Write::Put(Put { rows, .. })
-            | Write::Replay(Replay { put: Put { rows, .. }, .. })
-            | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. }) => rows.columns(),
-            Write::Edit(_) => &[],
-        });
-        // Not the size of the columns' buffers, which may all be one and the same.
-        let bytes: usize = columns.map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
+        let bytes: usize = writes.iter().map(|write| self.bytes_of(write)).sum();
         let bytes = (bytes + BYTES_PER_WRITE).min(self.capacity) as u32;
         let mut room = pin!(self.room.clone().acquire_many_owned(bytes).map_err(|_| recovering()));
         if let Poll::Ready(room) = poll!(&mut room) {
@@ -105,6 +101,19 @@ impl Inbox {
         }
         self.state.lock().iter_mut().for_each(|state| self.hurry_if_full(state));
         room.await
+    }
+
+    /// The size of a write's rows, or of those that it displaces if that is more.
+    fn bytes_of(&self, write: &Write) -> usize {
+        let (Write::Put(Put { rows, .. })
+        | Write::Replay(Replay { put: Put { rows, .. }, .. })
+        | Write::Edit(Edit { action: Action::Insert { rows, .. }, .. })) = write
+        else {
+            return 0;
+        };
+        // Not the size of the columns' buffers, which may all be one and the same.
+        let bytes = rows.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0));
+        self.row_sizes.displaced_by(write.table(), rows.num_rows()).max(bytes.sum())
     }
 
     /// How many barriers that commit have come.

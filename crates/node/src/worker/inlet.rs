@@ -9,6 +9,7 @@ use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
 use seamline_core::inlet::{Batch, Inlet};
 use seamline_core::source::{Secret, SourceState};
+use seamline_core::write::RowSizes;
 use seamline_core::{Epoch, RelationId, Result};
 
 use super::producers::confirm_home;
@@ -73,6 +74,10 @@ impl Inlet for Seated {
     async fn catalog_changed(&self, epoch: Epoch) {
         let _ = self.seat.defined.subscribe().wait_for(|&defined| defined > epoch).await;
         self.worker.snapshots.commit_after(epoch).await;
+    }
+
+    fn row_sizes(&self) -> RowSizes {
+        self.seat.inbox.row_sizes.clone()
     }
 
     async fn admit(&self, batch: Batch) -> Result<Acknowledgement> {

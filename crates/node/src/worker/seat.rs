@@ -138,6 +138,7 @@ impl Seat {
         self.brake.get_or_init(|| dataflow.brake());
         let mut last = self.terms.epoch();
         loop {
+            self.inbox.row_sizes.set(dataflow.row_sizes());
             let barrier = tokio::select! {
                 biased;
                 Some(barrier) = barriers.recv() => barrier,

@@ -69,6 +69,8 @@ impl Key {
             end.0.truncate(raised + 1);
             end.0[raised] += 1;
         }
+        first.0.shrink_to_fit();
+        end.0.shrink_to_fit();
         first..end
     }
 
