@@ -1,6 +1,6 @@
-"""Random schemas, changes and queries, from a seed. Each query has one right answer, which PostgreSQL gives."""
+"""Random schemas, changes and queries, from a seed. PostgreSQL judges the answers."""
 
-from .queries import Queries
+from .queries import Queries, View
 from .schema import Schema
 
-__all__ = ["Queries", "Schema"]
+__all__ = ["Queries", "Schema", "View"]

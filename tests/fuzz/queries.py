@@ -1,13 +1,20 @@
 """Random queries, built from the kinds of the columns in scope.
 
-None leaves anything to chance. Whatever goes by position is ordered by all columns, so rows that tie are alike. And an
-expression that can fail stands only in the outermost list, where every plan evaluates it for the same rows.
+A comment `/* pg: ... */` is text for PostgreSQL alone. It gives each query one right answer:
+
+- *Ties.* The `WITH` query `tied` has several valid answers. The view shows which one was chosen, as extra rows that give a
+  place to each token, and PostgreSQL breaks ties by those places. So the two agree just when the choice was valid, and
+  every reference to `tied` saw it. Anything else that goes by position is ordered by all columns.
+- *Division* stands anywhere, and PostgreSQL divides by 1 in place of 0. A guarded division must not fail. An unguarded one
+  may, as which rows reach it depends on the plan; only in the outermost list must it fail just when PostgreSQL's does.
 
 Nothing is sorted right above grouping sets: PostgreSQL 15 takes a key that `WHERE` pins to be constant there, though
 some sets make it NULL, and gives wrong answers.
 """
 
 import itertools
+import re
+from dataclasses import dataclass
 
 from .schema import KINDS, Column, literal
 
@@ -17,6 +24,26 @@ CASTS = {"int": "bigint", "decimal": "numeric(20,2)", "float": "float8", "text":
 CASTS |= {"date": "date", "time": "timestamptz"}
 #: How many more relations than one a query may read.
 BREADTH = 4
+
+
+@dataclass
+class View:
+    query: str
+    #: None if it can fail or has ties, and so is not built on.
+    columns: list
+    #: Whether it has an unguarded division below its outermost list.
+    may_fail: bool = False
+    #: Whether its first two columns are a token and its place.
+    has_ties: bool = False
+
+    def for_postgres(self):
+        """It is told the time of the epoch. And it may not merge subqueries: its grouping sets then mix up equal columns."""
+        query = self.query.replace("now()", "current_setting('fuzz.now')::timestamptz").replace("/* fence */", "OFFSET 0")
+        return re.sub(r"/\* pg: (.*?) \*/", r"\1", query)
+
+
+def quotient(divisor):
+    return Column(f"(12 / ({divisor}/* pg: + ({divisor} = 0)::int */))", "int")
 
 
 def listed(columns):
@@ -34,17 +61,71 @@ class Queries:
         return self.random.random() < probability
 
     def view(self):
-        """A query, and its columns."""
         self.breadth, self.has_sets, known = BREADTH, False, dict(self.relations)
-        prefix = ""
+        prefix, places, self.may_fail = "", None, self.chance(0.1)
         if self.chance(0.15):
             shared, self.relations["shared"] = self.query(1, [])
             prefix = f"WITH shared AS ({shared}) "
+        elif not self.may_fail and self.chance(0.2):
+            tied, self.relations["tied"], places = self.tied()
+            prefix = f"WITH tied AS ({tied}) "
         sql, columns = self.query(self.pick([0, 1, 1, 2, 2, 3]), [])
         self.relations = known
+        if places:
+            nulls = ", NULL" * len(columns)
+            shown = f"SELECT token, place::bigint{nulls} FROM ({places}) p (token, place)"
+            sql = f"{prefix}SELECT NULL::text AS token, NULL::bigint AS place, * FROM ({sql}) q UNION ALL {shown}"
+            return View(sql, None, has_ties=True)
         if self.chance(0.05) and (divisors := [column for column in columns if column.kind == "int"]):
-            return f"{prefix}SELECT *, 12 / ({self.pick(divisors).sql} - 3) AS quotient FROM ({sql}) q", None
-        return prefix + sql, columns
+            sql = f"{prefix}SELECT *, 12 / ({self.pick(divisors).sql} - 3) AS quotient FROM ({sql}) q"
+            return View(sql, None, self.may_fail)
+        return View(prefix + sql, None if self.may_fail else columns, self.may_fail)
+
+    # Ties
+
+    def with_tokens(self, name):
+        """A relation whose last column, `token`, is unique."""
+        sql, scope = self.relation(self.chance(0.3), [])
+        columns = [Column(f"t{index}", column.kind) for index, column in enumerate(scope)]
+        token = f"row_number() OVER (ORDER BY {self.order(scope, total=True)})::text"
+        sql = f"(SELECT {listed(scope)}, {token} FROM {sql}) {name} ({listed(columns)}, token)"
+        return sql, [Column(f"{name}.{column.sql}", column.kind) for column in columns]
+
+    def tied(self):
+        """A query with several valid answers; its columns; and a query for the place that each token was given."""
+
+        def order(scope, token="token", first=()):
+            keys = ", ".join([*first, *([self.order(scope)] if self.chance(0.7) else [])])
+            place = f"(current_setting('fuzz.places')::jsonb ->> ({token}))::int"
+            return f"ORDER BY {keys}/* pg: , {place} */" if keys else f"/* pg: ORDER BY {place} */"
+
+        (source, scope), places = self.with_tokens("a"), "SELECT token, 1 FROM tied"
+        key, value, limit = self.pick(scope), self.pick(scope), self.pick([1, 1, 2, 5])
+        prefix, token, rest = "", "token", ""
+        match self.pick(["limit", "distinct", "window", "aggregate", "lateral"]):
+            case "limit":
+                rest = f"{order(scope)} LIMIT {limit}"
+            case "distinct":
+                prefix, rest = f"DISTINCT ON ({key.sql}) ", order(scope, first=[key.sql])
+            case "window":
+                rest, places = f"WINDOW w AS ({self.partition(scope)} {order(scope)})", "SELECT token, place FROM tied"
+                rows, token = self.frame("ROWS", [2, 1]), "token, row_number() OVER w AS place"
+                scope = scope + [Column(f"{call} OVER w", "int") for call in ["row_number()", "ntile(3)"]]
+                scope += [Column(f"{call}({value.sql}) OVER w", value.kind) for call in ["lag", "first_value"]]
+                scope += [Column(f"count({key.sql}) OVER (w {rows})", "int")]
+            case "aggregate":
+                by, rest = order(scope), f"GROUP BY {key.sql}"
+                token, others = f"array_agg(token {by}) AS tokens", [value, self.pick(scope)]
+                scope = [key, *(Column(f"(array_agg({it.sql} {by}))[{self.pick([1, 2])}]", it.kind) for it in others)]
+                places = "SELECT u.* FROM tied, unnest(tokens) WITH ORDINALITY u"
+            case "lateral":
+                other, added = self.with_tokens("b")
+                token = "a.token || '-' || b.token"
+                source += f", LATERAL (SELECT * FROM {other} WHERE {self.link(added, scope)} {order(added, token)} LIMIT {limit}) b"
+                scope, token = scope + added, f"{token} AS token"
+        columns = [Column(f"o{next(self.numbers)}", column.kind) for column in scope]
+        items = ", ".join(f"{value.sql} AS {column.sql}" for value, column in zip(scope, columns))
+        return f"SELECT {prefix}{items}, {token} FROM {source} {rest}", columns, places
 
     # Queries
 
@@ -108,7 +189,7 @@ class Queries:
             rows = (f"({', '.join(literal(self.random, it.kind) for it in columns)})" for _ in range(self.pick([1, 3])))
             sql = f"(VALUES {', '.join(rows)}) {alias}"
         else:
-            name = self.pick(list(self.relations))
+            name = "tied" if "tied" in self.relations and self.chance(0.6) else self.pick(list(self.relations))
             sql, columns = f"{name} {alias}", self.relations[name]
         return sql, [Column(f"{alias}.{column.sql}", column.kind) for column in columns]
 
@@ -133,8 +214,21 @@ class Queries:
         if not pairs:
             return "true"
         a, b = self.pick(pairs)
+        if self.chance(0.08):
+            return f"({a.sql} = {b.sql} OR {self.link(own, others)})"
+        if self.chance(0.12):
+            return self.band(a, [other for mine, other in pairs if mine == a]) + f" AND {self.link(own, others)}" * self.chance(0.6)
         link = f"{a.sql} {self.pick(['='] * 8 + ['IS NOT DISTINCT FROM'] * 2 + ['<', '<>'])} {b.sql}"
         return f"{link} AND {self.link(own, others)}" if self.chance(0.15) else link
+
+    def band(self, value, bounds):
+        """Tests that keep a value above one bound, below one, or between two."""
+        widths = {"int": "1", "decimal": "0.75", "float": "0.5", "date": "1", "time": "interval '2 seconds'"}
+        low, high = self.pick(bounds).sql, self.pick(bounds).sql
+        if value.kind in widths and self.chance(0.6):
+            low, high = f"{low} - {widths[value.kind]}", self.pick([low, f"{low} + {widths[value.kind]}"])
+        tests = [f"{value.sql} {self.pick(['>', '>='])} {low}", f"{high} {self.pick(['>', '>='])} {value.sql}"]
+        return " AND ".join(self.random.sample(tests, self.pick([1, 2, 2])))
 
     def order(self, scope, total=False):
         keys = self.random.sample(scope, len(scope) if total else min(len(scope), self.pick([1, 1, 2])))
@@ -219,7 +313,26 @@ class Queries:
 
     # Expressions
 
+    def guarded(self, scope):
+        """An integer column; and a scope, for where that is not 0, in which its quotient is a likely choice."""
+        divisor = self.pick([column for column in scope if column.kind == "int"]).sql
+        return divisor, scope + [quotient(divisor)] * len(scope)
+
+    def divides(self, scope, probability):
+        """Whether to divide here. A divisor is a plain column, which is the same wherever it is read."""
+        integers = [column.sql for column in scope if column.kind == "int"]
+        return integers and all(re.fullmatch(r"[\w.]+", sql) for sql in integers) and self.chance(probability)
+
     def value(self, scope, kind, depth):
+        if self.divides(scope, 0.2 if depth else 0.03):
+            (divisor, inner), other = self.guarded(scope), self.operand(scope, kind)
+            value = self.scalar_subquery(inner, kind, depth) if depth and self.may_widen() else self.value(inner, kind, 0)
+            forms = [f"CASE WHEN {divisor} = 0 THEN {other} ELSE {value.sql} END"]
+            forms += [f"CASE WHEN {divisor} <> 0 THEN {value.sql} END"]
+            forms += [f"coalesce(CASE {divisor} WHEN 0 THEN {literal(self.random, kind)} END, {value.sql})"]
+            return Column(self.pick(forms), kind)
+        if self.may_fail and kind == "int" and self.divides(scope, 0.4):
+            return quotient(f"{self.guarded(scope)[0]} - {self.pick([0, 4, 9])}")
         if depth > 0 and self.chance(0.4) and self.may_widen():
             return self.scalar_subquery(scope, kind, depth)
         if self.chance(0.7):
@@ -247,7 +360,22 @@ class Queries:
     def operand(self, scope, kind):
         return self.value(scope, kind, 0).sql if self.chance(0.5) else literal(self.random, kind)
 
+    def nearest(self, scope, kind):
+        """A subquery for a value of the nearest row on one side of an outer value, as for a price as of a time."""
+        sql, own = self.relation(0, [])
+        pairs = [(a, b) for a in own for b in scope if a.kind == b.kind]
+        if not pairs:
+            return Column(literal(self.random, kind), kind)
+        (key, bound), comparison, value = self.pick(pairs), self.pick(["<", "<=", ">", ">="]), self.value(own, kind, 0)
+        tests = [f"{key.sql} {comparison} {bound.sql}"] + [self.link(own, scope)] * self.chance(0.7)
+        tests += [self.test(own, 0)] * self.chance(0.2)
+        direction = " DESC" * (comparison.startswith("<") != self.chance(0.1))
+        order = f"{key.sql}{direction}, {self.order(own, total=True)}"
+        return Column(f"(SELECT {value.sql} FROM {sql} WHERE {' AND '.join(tests)} ORDER BY {order} LIMIT 1)::{CASTS[kind]}", kind)
+
     def scalar_subquery(self, scope, kind, depth):
+        if self.chance(0.2):
+            return self.nearest(scope, kind)
         sql, [column] = self.query(depth - 1, scope * self.chance(0.7), [kind])
         choices = [f"SELECT {column.sql} FROM ({sql}) s ORDER BY 1 LIMIT 1"]
         choices += [f"SELECT {'bool_or' if kind == 'bool' else 'max'}({column.sql}) FROM ({sql}) s"]
@@ -256,6 +384,10 @@ class Queries:
 
     def test(self, scope, depth, timeless=False):
         value, comparison = self.pick(scope), self.pick(COMPARISONS)
+        if self.divides(scope, 0.12 if depth else 0.03):
+            divisor, inner = self.guarded(scope)
+            test = self.test(inner, depth, timeless)
+            return self.pick([f"({divisor} = 0 OR {test})", f"(({divisor} <> 0 AND {test}) IS NOT FALSE)"])
         if self.chance(0.2):
             a, b = self.test(scope, depth, timeless), self.test(scope, 0, timeless)
             return self.pick([f"({a} OR {b})", f"NOT ({a} AND {b})", f"(({a}) IS NOT TRUE)"])
