@@ -429,3 +429,9 @@
   a row that is updated many times in one epoch gets its unchanged values once. Test: `test_a_few_bytes_of_an_upstream_log_displace_more_rows_than_memory_holds`.
 - **Still open.** It is an average, so writes that pick out the few wide rows of a narrow table take more; and one Flight batch is never split.
 - **Why the checks missed it.** They wrote wide rows, but never deleted many.
+
+## A read of eleven rows ran out of memory
+
+- **Found by** the SQL fuzzer, once it read a query with windows many times (`FUZZ_SEEDS=3..4`, at the time).
+- **Cause.** Each sort set 1 MiB aside for each of four partitions, whatever its input, and copies of copies made hundreds of sorts.
+- **Fix.** A read's sorts share one reserve.

@@ -18,9 +18,9 @@ from harness.oracle import assert_same
 SCHEMAS, VIEWS_OF_A_SCHEMA, CHECKS = 5, 20, 3
 #: Larger answers, and more rows handled on the way, only make the test slow. Only small answers are built on.
 MAX_ROWS, MAX_WORK, MAX_UPSTREAM_ROWS = 1000, 40_000, 15
-DIVISION_BY_ZERO, TOO_COMPLEX, OUT_OF_MEMORY = "22012", "54001", "53200"
-#: Copies of copies of subqueries can exceed the limits on a statement's operators, or on a read's memory. That is a
-#: refusal and no wrong answer, but it has to stay rare.
+DIVISION_BY_ZERO, TOO_COMPLEX = "22012", "54001"
+#: Copies of copies of subqueries can exceed the limit on a statement's operators. That is a refusal and no wrong
+#: answer, but it has to stay rare.
 MAX_TOO_LARGE_OF_A_SCHEMA = 2
 
 
@@ -38,8 +38,8 @@ def work(plan):
 
 
 def is_too_large(connection, query):
-    statements = [query, f"EXPLAIN CREATE MATERIALIZED VIEW tried AS {query}"]
-    return any(outcome(connection, statement).sqlstate in (TOO_COMPLEX, OUT_OF_MEMORY) for statement in statements)
+    statements = [f"EXPLAIN {query}", f"EXPLAIN CREATE MATERIALIZED VIEW tried AS {query}"]
+    return any(outcome(connection, statement).sqlstate == TOO_COMPLEX for statement in statements)
 
 
 def draw_views(random, schema, postgres, connection, prefix):

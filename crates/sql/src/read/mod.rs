@@ -19,7 +19,7 @@ use datafusion::error::DataFusionError;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
@@ -43,6 +43,9 @@ use crate::value::Type;
 
 /// How many ways one read's joins and groups are split.
 const PARALLELISM: usize = 4;
+/// The most bytes that one read's sorts together set aside for merging spilled runs. Each takes its share even for ten
+/// rows, and a query with nested subqueries can have hundreds.
+const SORT_RESERVE_BYTES: usize = 32 << 20;
 /// Each takes one of a task's 128 turns on the way down a plan, so too many would never let it reach a leaf.
 const MAX_YIELDING_JOINS: usize = 32;
 
@@ -75,7 +78,6 @@ fn new_session(runtime: Arc<RuntimeEnv>) -> SessionState {
     let config = SessionConfig::new()
         .with_target_partitions(PARALLELISM)
         .with_round_robin_repartition(false)
-        .with_sort_spill_reservation_bytes(1 << 20)
         // Merging sorted batches takes more memory than was set aside for them, so a full sort would fail to spill.
         .with_sort_in_place_threshold_bytes(usize::MAX)
         .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
@@ -129,6 +131,16 @@ impl Query {
     }
 }
 
+/// The context to run `plan` in, with a share of [`SORT_RESERVE_BYTES`] for each of its sorts.
+fn task_context(plan: &dyn ExecutionPlan) -> Arc<TaskContext> {
+    fn sorts(plan: &dyn ExecutionPlan) -> usize {
+        usize::from(plan.name() == "SortExec") + plan.children().into_iter().map(|it| sorts(&**it)).sum::<usize>()
+    }
+    let share = (SORT_RESERVE_BYTES / PARALLELISM / sorts(plan).max(1)).min(1 << 20);
+    let config = session().config().clone().with_sort_spill_reservation_bytes(share);
+    Arc::new(TaskContext::from(session()).with_session_config(config))
+}
+
 /// Runs a plan in tasks of the current runtime, so that whoever takes its rows is always free to drop them.
 fn start(plan: Arc<dyn ExecutionPlan>) -> datafusion::error::Result<SendableRecordBatchStream> {
     // DataFusion gives way only as it reads a leaf, but a join can make rows for hours out of one batch.
@@ -140,7 +152,7 @@ fn start(plan: Arc<dyn ExecutionPlan>) -> datafusion::error::Result<SendableReco
         joins += 1;
         Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _))
     })?;
-    let mut batches = execute_stream(plan.data, session().task_ctx())?;
+    let mut batches = execute_stream(plan.data.clone(), task_context(&*plan.data))?;
     let mut received = RecordBatchReceiverStream::builder(batches.schema(), 1);
     let sender = received.tx();
     received.spawn(async move {
