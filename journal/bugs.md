@@ -435,3 +435,12 @@
 - **Found by** the SQL fuzzer, once it read a query with windows many times (`FUZZ_SEEDS=3..4`, at the time).
 - **Cause.** Each sort set 1 MiB aside for each of four partitions, whatever its input, and copies of copies made hundreds of sorts.
 - **Fix.** A read's sorts share one reserve.
+## A damaged cache corrupted committed data
+
+- **Found by** changing one byte in a running worker's cache file. Reads returned it, and a merge then stored it under a fresh checksum.
+  Truncating a file killed the worker with `SIGBUS`.
+- **Cause.** Cache files were memory-mapped, and a block was verified once, or never if this process had written it. Chaos and the
+  simulation damaged a folder only while its worker was down; the simulation even replaced files rather than change mapped ones.
+- **Fix.** Nothing is mapped. Every read from the disk is copied and verified, and a failure is a cache miss. The file in which a large
+  upstream transaction waits has checksums too. Both chaos and the simulation now damage live caches.
+  Test: `test_a_cache_that_is_harmed_under_a_running_worker_costs_only_fetches`.

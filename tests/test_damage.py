@@ -255,6 +255,31 @@ def test_a_drop_gets_through_on_a_full_store_and_makes_room(small_disk, launch, 
         until(lambda: room() > 10 << 20, "the table's room is free too")
 
 
+def misspell(path):
+    with path.open("r+b") as file:
+        changed = file.read().replace(b"ALICE", b"CLICE")
+        file.seek(0)
+        file.write(changed)
+
+
+@pytest.mark.parametrize("harm", [misspell, lambda path: os.truncate(path, 8), os.remove], ids=["changed", "cut", "deleted"])
+def test_a_cache_that_is_harmed_under_a_running_worker_costs_only_fetches(launch, harm):
+    cluster = launch(workers=1, memory="64MiB")
+    cluster.sql("CREATE TABLE names (id int PRIMARY KEY, name text)")
+    misspelt = "SELECT count(*), count(*) FILTER (WHERE name NOT LIKE 'ALICE-%') FROM names"
+    # More than the memory cache holds, in enough commits for merges to read the harmed files.
+    for end in range(20_000, 200_001, 20_000):
+        cluster.sql(f"INSERT INTO names SELECT id, 'ALICE-' || repeat(md5(id::text), 6) FROM generate_series({end - 19_999}, {end}) AS ids (id)")
+        for path in (Path(cluster.workers[0].dir) / "cache").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                harm(path)
+        assert cluster.sql(misspelt) == [(end, 0)]
+    cluster.kill()
+    cluster.wipe_node_folders()
+    cluster.start()
+    assert cluster.sql(misspelt) == [(200_000, 0)]
+
+
 @pytest.mark.parametrize("room", [0, 20_000], ids=["no room", "room for a part of an object"])
 def test_a_full_cache_costs_only_time(small_disk, cluster, oracle, room):
     feeds = oracle.load(orders(6000))

@@ -101,7 +101,7 @@ impl Selector {
                 if from == Key::default() {
                     let located = trace.locate(&host.store, &keys).await?;
                     if located.bytes() <= max_bytes.max(keys.len() * SMALL_KEY_BYTES).min(batches::MAX_BYTES) {
-                        return Ok((located.all(None).changes, None));
+                        return Ok((located.all(None).await?.changes, None));
                     }
                 }
                 let places = keys.rows(&layout);

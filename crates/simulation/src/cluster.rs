@@ -18,6 +18,11 @@ use crate::names::{COORDINATORS, Name, SCANNER, WORKERS};
 use crate::world::{Disks, Node, Process, World};
 use crate::{clock, dice};
 
+/// How often a file in each running worker's disk cache is damaged.
+const DAMAGE_EVERY: Duration = Duration::from_millis(300);
+/// The memory cache of a worker that has a disk cache: so small that most reads go to the disk.
+const SMALL_CACHE_BYTES: u64 = 4 << 10;
+
 /// All is so small that a few rows take every path.
 #[derive(Debug)]
 struct Shape {
@@ -75,6 +80,7 @@ pub struct Cluster {
     /// When each node that is down comes back. One that has been drained doesn't.
     restarts: BTreeMap<Name, Duration>,
     disks: Disks,
+    next_damage_at: Duration,
 }
 
 impl Cluster {
@@ -84,7 +90,14 @@ impl Cluster {
         let names = COORDINATORS[..shape.coordinators].iter().chain(&WORKERS[..shape.settings.expected_workers]);
         let restarts = names.chain(is_governed.then_some(&SCANNER)).map(|&name| (name, dice::millis(0..300))).collect();
         let world = World::new(if shape.one_slot_queues { 2 << 10 } else { 1 << 20 });
-        Self { world, shape, running: BTreeMap::new(), restarts, disks: Disks::random() }
+        Self {
+            world,
+            shape,
+            running: BTreeMap::new(),
+            restarts,
+            disks: Disks::random(),
+            next_damage_at: Duration::ZERO,
+        }
     }
 
     /// Lets a moment pass.
@@ -92,6 +105,10 @@ impl Cluster {
         self.world.step();
         let due: Vec<_> = self.restarts.extract_if(.., |_, time| *time <= clock::now()).collect();
         due.into_iter().for_each(|(name, _)| self.start(name));
+        if clock::now() >= self.next_damage_at {
+            self.next_damage_at = clock::now() + DAMAGE_EVERY;
+            self.running.keys().for_each(|name| self.disks.damage_live(name));
+        }
         Process::take_turns(self.running.values_mut().map(|running| &mut running.process));
 
         let has_ended = |running: &Running| running.main.as_ref().is_some_and(JoinHandle::is_finished);
@@ -169,8 +186,13 @@ impl Cluster {
         });
         let (mut worker, mut main) = (None, None);
         if !COORDINATORS.contains(&name) {
+            let store = Store::new(process.bucket(), self.disks.mount(name)).expect("a usable cache");
             let host = Host {
-                store: Store::new(process.bucket(), self.disks.mount(name)).expect("a usable cache"),
+                store: if matches!(self.disks, Disks::Absent) {
+                    store
+                } else {
+                    store.caching_at_most(SMALL_CACHE_BYTES)
+                },
                 compiler: Arc::new(Ops),
                 foreground: process.foreground().clone(),
                 storing: process.foreground().clone(),

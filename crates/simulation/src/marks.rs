@@ -18,7 +18,7 @@ marks! {
     Seed StepChecked CommitChecked ReadChecked StatusChecked
 
     WorkerCrashed CoordinatorCrashed PowerLost Paused Joined Drained CommitsHeld CrashAtCue
-    FailedAfterLanding LandedAfterFailing ReadGarbled CacheDamaged
+    FailedAfterLanding LandedAfterFailing ReadGarbled CacheDamaged LiveCacheDamaged
 
     LeaderReplaced DeposedLeaderRefused AppendInDoubt AppendedFromMirror CatalogNotStored WorkerStranded
     GenerationFailed GenerationReplaced DeposedWorkerStepped FailedOver

@@ -93,7 +93,7 @@ async fn stored(folder: &Path) -> (Store, Upload, Model) {
 
 fn reopen(folder: &Path, cache_bytes: u64) -> Store {
     let bucket = Bucket::open(folder.join("bucket").to_str().unwrap()).unwrap();
-    Store::new(bucket, Some((folder.join("cache"), cache_bytes))).unwrap()
+    Store::new(bucket, Some((folder.join("cache"), cache_bytes))).unwrap().caching_at_most(0)
 }
 
 fn damage(file: &Path) {
@@ -116,7 +116,7 @@ async fn pages_and_lookups_see_the_sum_of_all_appends() {
         let keys = sorted(&Vec::from_iter(wanted.iter().map(|&key| ((key, 0), 1)))).keys(&layout());
         for count in [1, 5, usize::MAX] {
             let mut found = Model::new();
-            add(&mut found, &trace.locate(&store, &keys).await.unwrap().first(count).changes);
+            add(&mut found, &trace.locate(&store, &keys).await.unwrap().first(count).await.unwrap().changes);
             let first =
                 |&key: &i64| model.range((key, 0)..(key + 1, 0)).take(count).map(|(row, weight)| (*row, *weight));
             assert_eq!(found, wanted.iter().flat_map(first).collect());
@@ -148,8 +148,44 @@ async fn the_first_rows_of_a_key_are_found_without_reading_those_that_were_delet
         );
         vec![true; rows.len()].into()
     });
-    assert_eq!(found.changes, *rows(&survivors, 1).changes());
+    assert_eq!(found.await.unwrap().changes, *rows(&survivors, 1).changes());
     assert!(read.len() < 1_000, "{} cancelled rows were read", read.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_keys_are_counted_bounded_and_filtered_rightly_whichever_of_their_rows_are_deleted() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let keys = sorted(&[((0, 0), 1), ((1, 0), 1), ((2, 0), 1)]).keys(&layout());
+    let (mut state, mut model, rng) = (state_in(&store), Model::new(), &mut StdRng::seed_from_u64(3));
+    for round in 0..40 {
+        let (key, doomed) = (rng.random_range(0..3), rng.random_range(0..2) * rng.random_range(0..200 * round + 1));
+        let mut rows = Vec::from_iter((0..600).map(|_| ((key, 200 * round + rng.random_range(0..2_000)), 1)));
+        rows.extend(
+            model.range((key, doomed)..(key + 1, 0)).take(rng.random_range(0..700)).map(|(row, it)| (*row, -it)),
+        );
+        add(&mut model, sorted(&rows).changes());
+        state.append(ID, Epoch::default(), Block::pack(&sorted(&rows)));
+        checkpoint(&mut state).await;
+
+        let mut located = state.trace(ID).locate(&store, &keys).await.unwrap();
+        assert_eq!(located.weights().iter().sum::<i64>(), model.values().sum());
+        let expected = |count, passes: &dyn Fn(i64) -> bool| {
+            let first = |key| model.range((key, 0)..(key + 1, 0)).filter(|((_, value), _)| passes(*value)).take(count);
+            Model::from_iter((0..3).flat_map(first).map(|(row, weight)| (*row, *weight)))
+        };
+        let (count, mut found) = (*[1, 7, 300].choose(rng).unwrap(), [Model::new(), Model::new()]);
+        add(&mut found[0], &located.first(count).await.unwrap().changes);
+        let [floor, ceiling] = [0, 3_000].map(|least| least + rng.random_range(0..200 * round + 1));
+        let bounds = [floor, ceiling].map(|it| Some(Arc::new(Int64Array::from(vec![it])) as ArrayRef));
+        located.keep_between(bounds).await.unwrap();
+        let passes =
+            |rows: &Changes| rows.columns[1].as_primitive::<Int64Type>().iter().map(|it| Some(it? % 9 == 0)).collect();
+        add(&mut found[1], &located.first_that(count, passes).await.unwrap().changes);
+        assert_eq!(
+            found,
+            [expected(count, &|_| true), expected(count, &|it| (floor..=ceiling).contains(&it) && it % 9 == 0)]
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -227,6 +263,25 @@ async fn a_damaged_cache_is_refilled_and_a_damaged_object_is_an_error() {
 
     std::fs::remove_dir_all(folder.path().join("cache")).unwrap();
     assert_eq!(committed(&reopen(folder.path(), u64::MAX), &upload).await.unwrap_err().state, SqlState::CORRUPT);
+}
+
+#[tokio::test]
+async fn files_that_are_changed_cut_or_deleted_under_a_running_store_cost_only_fetches() {
+    let truncate = |file: &Path| std::fs::File::options().write(true).open(file).unwrap().set_len(300).unwrap();
+    let delete = |file: &Path| std::fs::remove_file(file).unwrap();
+    for harm in [damage, truncate, delete] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = reopen(folder.path(), u64::MAX);
+        let (mut state, mut model, rng) = (state_in(&store), Model::new(), &mut StdRng::seed_from_u64(0));
+        for _ in 0..20 {
+            churn(rng, &mut state, &mut model);
+            let upload = checkpoint(&mut state).await;
+            std::fs::read_dir(folder.path().join("cache")).unwrap().for_each(|file| harm(&file.unwrap().path()));
+            assert_eq!(committed(&store, &upload).await.unwrap(), model);
+            let elsewhere = Store::new(store.bucket().clone(), None).unwrap();
+            assert_eq!(committed(&elsewhere, &upload).await.unwrap(), model, "merges stored what they were given");
+        }
+    }
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
-//! What can befall a node's own folder while the node is down. It is only a cache, so none of it may matter.
+//! What can befall a node's own folder. It is only a cache, so none of it may matter.
 
 use std::fs;
 use std::io::Result;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rand::Rng;
@@ -38,6 +39,25 @@ pub fn damage(dir: &Path, damage: Damage, rng: &mut StdRng) -> Result<()> {
             }
             fs::write(file, bytes)
         }),
+    }
+}
+
+/// Flips bits in a running worker's cached files, truncates them or deletes them, in place. Files come and go meanwhile,
+/// so one that can't be harmed is passed over.
+pub fn damage_live(dir: &Path, rng: &mut StdRng) {
+    for path in fs::read_dir(dir.join("cache")).into_iter().flatten().flatten().map(|file| file.path()) {
+        let _ = fs::File::options().read(true).write(true).open(&path).and_then(|file| {
+            let len = file.metadata()?.len();
+            let start = rng.random_range(0..=len / 2);
+            match rng.random_range(0..5) {
+                0 => fs::remove_file(&path),
+                1 => file.set_len(start),
+                _ => (start..len).step_by(rng.random_range(256..4096)).try_for_each(|at| {
+                    let mut byte = [0];
+                    file.read_exact_at(&mut byte, at).and_then(|()| file.write_all_at(&[byte[0] ^ 1], at))
+                }),
+            }
+        });
     }
 }
 

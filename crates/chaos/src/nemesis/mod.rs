@@ -50,9 +50,11 @@ enum Fault {
     /// A worker joins, or one drains.
     Resize,
     RollingRestart,
+    /// Harms the cached files of all workers while they run.
+    CacheDamage,
 }
 
-const DECK: [Fault; 20] = [
+const DECK: [Fault; 22] = [
     Fault::Kill(Target::Worker, None),
     Fault::Kill(Target::Worker, Some(Damage::Wipe)),
     Fault::Kill(Target::Worker, Some(Damage::Stale)),
@@ -73,6 +75,8 @@ const DECK: [Fault; 20] = [
     Fault::Resize,
     Fault::Resize,
     Fault::RollingRestart,
+    Fault::CacheDamage,
+    Fault::CacheDamage,
 ];
 
 /// What ends a fault. Departures come last, as they may need the rest of the cluster.
@@ -202,6 +206,11 @@ impl Nemesis {
             Fault::Isolate(target) => self.isolate(target).await,
             Fault::Resize => self.resize().await?,
             Fault::RollingRestart => self.rolling_restart().await?,
+            Fault::CacheDamage => {
+                self.announce("damage the workers' caches".into(), Harm::Disruption);
+                let rng = &mut StdRng::from_seed(self.rng.random());
+                self.cluster.nodes.values().for_each(|node| folder::damage_live(&node.dir, rng));
+            }
         }
         Ok(())
     }

@@ -29,8 +29,8 @@ pub struct Spool<'a> {
     job: &'a Job,
     folder: &'a Path,
     file: Option<File>,
-    /// The size of each part.
-    parts: Vec<usize>,
+    /// The size in bytes and the CRC-32 of each part.
+    parts: Vec<(usize, u32)>,
     /// For each table that is truncated, how many parts came before that, and so needn't touch it.
     overtaken: BTreeMap<RelationId, usize>,
 }
@@ -66,10 +66,16 @@ impl<'a> Spool<'a> {
         file.flush().await.map_err(failed)?;
         file.seek(SeekFrom::Start(0)).await.map_err(failed)?;
         let release = self.job.inlet.hold_commits().await?;
-        tracing::info!(bytes = self.parts.iter().sum::<usize>(), "commits wait for a large transaction");
-        for (number, size) in take(&mut self.parts).into_iter().enumerate() {
+        tracing::info!(
+            bytes = self.parts.iter().map(|(size, _)| size).sum::<usize>(),
+            "commits wait for a large transaction"
+        );
+        for (number, (size, checksum)) in take(&mut self.parts).into_iter().enumerate() {
             let mut bytes = vec![0; size];
             file.read_exact(&mut bytes).await.map_err(failed)?;
+            if crc32fast::hash(&bytes) != checksum {
+                return Err(failed(io::Error::other("it was changed on the disk")));
+            }
             let mut writes: Vec<Write> =
                 postcard::from_bytes(&bytes).map_err(|error| failed(io::Error::other(error)))?;
             writes.retain(|write| overtaken.get(&write.table()).is_none_or(|&until| number >= until));
@@ -110,7 +116,7 @@ impl<'a> Spool<'a> {
             none => none.insert(File::from_std(tempfile::tempfile_in(self.folder).map_err(failed)?)),
         };
         let bytes = postcard::to_stdvec(writes).expect("writing to memory");
-        self.parts.push(bytes.len());
+        self.parts.push((bytes.len(), crc32fast::hash(&bytes)));
         file.write_all(&bytes).await.map_err(failed)
     }
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, NullArray};
 use arrow::buffer::BooleanBuffer;
-use seamline_core::Changes;
 use seamline_core::expr::Expr;
 use seamline_core::plan::SortKey;
+use seamline_core::{Changes, Result};
 use seamline_store::{Found, Layout, Located, Page, Sorted};
 use serde::{Deserialize, Serialize};
 
@@ -80,18 +80,19 @@ impl Lens {
     }
 
     /// The first `count` rows of each key that pass, still with all their columns.
-    pub(super) fn first(&self, rows: &Located, count: usize, output: &mut Output) -> Found {
+    pub(super) async fn first(&self, rows: &Located, count: usize, output: &mut Output<'_>) -> Result<Found> {
         if self.filters.is_empty() {
-            return rows.first(count);
+            return rows.first(count).await;
         }
         let (layout, mut rows) = (rows.layout(), rows.clone());
         if let Some(&SortKey { column, .. }) = layout.rest().first() {
             let is_comparable = |value: &ArrayRef| *value.data_type() == layout.types()[column];
             for filter in &self.filters {
-                rows.keep_between(filter.bounds(&*output.host.compiler, column).map(|it| it.filter(is_comparable)));
+                rows.keep_between(filter.bounds(&*output.host.compiler, column).map(|it| it.filter(is_comparable)))
+                    .await?;
             }
         }
-        rows.first_that(count, |rows| self.passes(rows, output).expect("a filter"))
+        rows.first_that(count, |rows| self.passes(rows, output).expect("a filter")).await
     }
 
     /// The rows of a page that pass, added up as if they had only the columns that it reads.

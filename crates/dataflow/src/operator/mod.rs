@@ -155,7 +155,7 @@ impl Operator {
             let (keys, inputs) = (keys.slice(some), slices.as_deref().unwrap_or(inputs));
             match self {
                 Self::Reduce(reduce) => {
-                    let rows = reduce.of_groups(&keys, inputs, output);
+                    let rows = reduce.of_groups(&keys, inputs, output).await?;
                     output.emit(&if sign < 0 { rows.negated() } else { rows }).await;
                 }
                 Self::TopN(top_n) => top_n.emit_groups(&keys, &inputs[0], sign, output).await?,

@@ -1,14 +1,14 @@
 //! `GROUP BY`. The arrangements have done the work: they add up counts and sums, and keep each group's values in
 //! order. What is left is to read a group's totals and first row, at a cost that doesn't grow with the group.
 
-use std::cell::{LazyCell, OnceCell};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, Int64Array, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{nullif, take};
 use arrow::datatypes::{DataType, Int64Type};
-use seamline_core::Changes;
+use seamline_core::{Changes, Result};
 use seamline_store::{Located, Sorted};
 use serde::{Deserialize, Serialize};
 
@@ -47,33 +47,48 @@ impl Reading {
 }
 
 impl Reduce {
-    pub(super) fn of_groups(&self, keys: &Sorted, inputs: &[Located], output: &mut Output) -> Changes {
-        let weights: Vec<_> = inputs.iter().map(|input| LazyCell::new(|| input.weights())).collect();
-        let firsts = Vec::from_iter(inputs.iter().map(|_| OnceCell::new()));
-        let mut first =
-            |input: usize| firsts[input].get_or_init(|| self.lenses[input].first(&inputs[input], 1, output));
-        let sums: Vec<_> = inputs.iter().map(|input| LazyCell::new(|| input.sums())).collect();
+    pub(super) async fn of_groups(
+        &self,
+        keys: &Sorted,
+        inputs: &[Located],
+        output: &mut Output<'_>,
+    ) -> Result<Changes> {
+        // A group exists if it has weight, or behind a filter if it has a first row.
+        let existence = if self.lenses[0].filters.is_empty() { Reading::Weight } else { Reading::Value(0) };
+        let (mut weights, mut sums, mut firsts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        for &(input, reading) in self.readings.iter().chain([&(0, existence)]) {
+            match reading {
+                Reading::Weight => _ = weights.entry(input).or_insert_with(|| inputs[input].weights()),
+                Reading::Count(_) | Reading::Sum { .. } if !sums.contains_key(&input) => {
+                    sums.insert(input, inputs[input].sums().await?);
+                }
+                Reading::Value(_) if !firsts.contains_key(&input) => {
+                    firsts.insert(input, self.lenses[input].first(&inputs[input], 1, output).await?);
+                }
+                _ => {}
+            }
+        }
         let mut columns = keys.changes().columns.clone();
         for &(input, reading) in &self.readings {
             columns.push(match reading {
-                Reading::Weight => Arc::new(Int64Array::from(weights[input].clone())),
-                Reading::Count(column) => sums[input][column].clone(),
+                Reading::Weight => Arc::new(Int64Array::from(weights[&input].clone())),
+                Reading::Count(column) => sums[&input][column].clone(),
                 Reading::Sum { sum, count } => {
-                    let counts = sums[input][count].as_primitive::<Int64Type>();
+                    let counts = sums[&input][count].as_primitive::<Int64Type>();
                     let is_empty = BooleanArray::from_unary(counts, |count| count == 0);
-                    nullif(&sums[input][sum], &is_empty).expect("a count for each sum")
+                    nullif(&sums[&input][sum], &is_empty).expect("a count for each sum")
                 }
                 Reading::Value(column) => {
-                    let first = first(input);
+                    let first = &firsts[&input];
                     let rows = first.by_key(keys.len()).map(|mut rows| rows.next().map(|row| row as u32));
                     take(&first.changes.columns[column], &rows.collect::<UInt32Array>(), None).expect("rows in range")
                 }
             });
         }
-        let exists = match self.lenses[0].filters.is_empty() {
-            true => BooleanBuffer::collect_bool(keys.len(), |key| weights[0][key] > 0),
-            false => first(0).by_key(keys.len()).map(|rows| !rows.is_empty()).collect(),
+        let exists: BooleanBuffer = match existence {
+            Reading::Weight => weights[&0].iter().map(|&weight| weight > 0).collect(),
+            _ => firsts[&0].by_key(keys.len()).map(|rows| !rows.is_empty()).collect(),
         };
-        Changes { columns, weights: vec![1; keys.len()].into() }.filter(&exists.into())
+        Ok(Changes { columns, weights: vec![1; keys.len()].into() }.filter(&exists.into()))
     }
 }

@@ -68,7 +68,7 @@ impl TopN {
         loop {
             let bytes = input.bytes_by_key(depth).into_iter().sum();
             output.meter.make_room(output.host, bytes, "the best rows of one group").await?;
-            let found = self.lens.first(input, depth, output);
+            let found = self.lens.first(input, depth, output).await?;
             let partitions = found.partitions(keys);
             let order = Rows::new(&partitions, &found.changes.columns, &self.order);
             let mut ranked = Ranked::default();

@@ -54,7 +54,7 @@ impl Window {
     pub(super) async fn scan(&self, layout: &Layout, groups: &Located, output: &mut Output<'_>) -> Result<()> {
         // As much as a change would, or the view could become ready with a group that it can't keep up to date.
         let held = reserve(2 * groups.weights().iter().sum::<i64>(), groups, output).await?;
-        let rows = groups.all(None).changes;
+        let rows = groups.all(None).await?.changes;
         let copies = (0..).zip(&rows.weights).flat_map(|(row, &weight)| repeat_n(row, weight as usize));
         let rows = self.compute(layout, &rows, Vec::from_iter(copies), 1, output).await?;
         output.meter.hold(-held);

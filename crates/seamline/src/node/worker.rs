@@ -54,6 +54,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     let host = Host {
         store: Store::new(bucket, Some((cache, resources.cache)))
             .context("can't open the cache")?
+            .caching_at_most(resources.memory / 4)
             .fetching_at_most(resources.memory / 64),
         compiler: Arc::new(SqlCompiler),
         foreground: Pool::Foreground.start(threads)?.handle().clone(),

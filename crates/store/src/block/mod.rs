@@ -1,6 +1,6 @@
 //! The one form in which an arrangement's rows are kept and sent: in the bucket, in memory and between workers.
 //!
-//! A block is sorted rows, column by column. Each column is bit-packed with no codec on top, so a mapped file is
+//! A block is sorted rows, column by column. Each column is bit-packed with no codec on top, so it is
 //! searched in place, and a read unpacks only the columns and rows that it wants.
 //!
 //! ```text
@@ -8,8 +8,6 @@
 //! ```
 
 mod check;
-mod fences;
-mod paging;
 mod unpack;
 
 use std::fmt;
@@ -23,10 +21,7 @@ use seamline_core::plan::SortKey;
 use seamline_core::{Partition, Result, SqlState};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub(crate) use self::fences::FENCE_EVERY;
-use self::fences::Fences;
-pub(crate) use self::paging::{Asked, Paged, Visit, may_fault};
-pub(crate) use self::unpack::{Pick, expect, unpack, unpack_sorted};
+pub(crate) use self::unpack::{Pick, unpack, unpack_sorted};
 use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, SMALL_DICTIONARY, StringPlanes};
 use crate::{Key, Layout, Sorted};
@@ -40,12 +35,9 @@ pub struct Block(Arc<Contents>);
 
 struct Contents {
     bytes: Bytes,
-    /// If they are in a file.
-    paged: Option<Paged>,
     footer: Footer,
     nulls: Vec<Option<NullBuffer>>,
     running_totals: OnceLock<Vec<i64>>,
-    fences: OnceLock<Fences>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,7 +101,7 @@ impl Block {
         let mut bytes = postcard::to_extend(&footer, bytes).expect("writing to memory");
         bytes.extend(((bytes.len() - footer_start) as u32).to_le_bytes());
         bytes.shrink_to_fit();
-        Self::new(bytes.into(), None, footer)
+        Self::new(bytes.into(), footer)
     }
 
     /// The sum of some blocks.
@@ -138,16 +130,18 @@ impl Block {
 
     /// The block whose packed form is `bytes`, which have passed a checksum or come from a peer.
     pub(crate) fn open(bytes: Bytes) -> Result<Self> {
-        Self::open_in(bytes, None)
-    }
-
-    /// The same, of bytes that may be in a file.
-    pub(crate) fn open_in(bytes: Bytes, paged: Option<Paged>) -> Result<Self> {
         let footer = bytes.split_last_chunk().and_then(|(rest, len)| {
             postcard::from_bytes(&rest[rest.len().checked_sub(u32::from_le_bytes(*len) as usize)?..]).ok()
         });
         let footer = footer.filter(|footer: &Footer| footer.fits(bytes.len()));
-        Ok(Self::new(bytes, paged, footer.ok_or_else(|| SqlState::CORRUPT.error("a block's footer is malformed"))?))
+        Ok(Self::new(bytes, footer.ok_or_else(|| SqlState::CORRUPT.error("a block's footer is malformed"))?))
+    }
+
+    /// About what it takes in memory, in bytes, with its decoded footer.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let Contents { bytes, footer, nulls, .. } = &*self.0;
+        let lists = size_of_val(&*footer.partitions) + size_of_val(&*footer.columns) + size_of_val(&**nulls);
+        size_of::<Contents>() + bytes.len() + lists
     }
 
     pub(crate) fn size(&self) -> Size {
@@ -209,18 +203,11 @@ impl Block {
         }
     }
 
-    fn new(bytes: Bytes, paged: Option<Paged>, footer: Footer) -> Self {
+    fn new(bytes: Bytes, footer: Footer) -> Self {
         let rows = footer.size.rows as usize;
         let nulls_at = |start: usize| NullBuffer::new(BooleanBuffer::new(bytes.slice(start..).into(), 0, rows));
         let nulls = footer.columns.iter().map(|column| column.validity.map(nulls_at)).collect();
-        Self(Arc::new(Contents {
-            bytes,
-            paged,
-            footer,
-            nulls,
-            running_totals: OnceLock::new(),
-            fences: OnceLock::new(),
-        }))
+        Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new() }))
     }
 
     fn values(&self, column: usize) -> Values<'_> {

@@ -8,7 +8,7 @@ use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
 use seamline_core::{Changes, Partition};
 
-use super::{Asked, Block, Visit, may_fault};
+use super::Block;
 use crate::order::{Values, float_order};
 use crate::packed::{FEW_ROWS, Integers, Places};
 use crate::{Layout, Sorted};
@@ -28,13 +28,7 @@ impl<L> Pick<L> {
 
 /// The picked rows one after another, and the lead of each. If only some columns are `wanted`, the others keep their
 /// places as arrays of the type `Null`.
-pub(crate) fn unpack<L: Copy>(
-    layout: &Layout,
-    picks: &[Pick<L>],
-    wanted: Option<&[usize]>,
-    visit: Visit,
-) -> (Vec<L>, Changes) {
-    let asked = expect(picks, (0..layout.types().len()).filter(|column| wanted.is_none_or(|it| it.contains(column))));
+pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option<&[usize]>) -> (Vec<L>, Changes) {
     let picked = Picked::new(picks);
     let (mut leads, len) = (Vec::with_capacity(picked.len + FEW_ROWS), picked.len);
     for (lead, rows) in picks.iter().flat_map(|pick| &pick.ranges) {
@@ -52,28 +46,12 @@ pub(crate) fn unpack<L: Copy>(
     };
     let columns = layout.types().iter().enumerate().map(column).collect();
     let weights = picked.integers(Block::weights, |weight| weight).into();
-    asked.end(visit);
     (leads, Changes { columns, weights })
-}
-
-/// Has the disk start on the picked rows' weights, and on these columns, if they may not be in memory.
-pub(crate) fn expect<L>(picks: &[Pick<L>], columns: impl Iterator<Item = usize> + Clone) -> Asked {
-    let mut asked = Asked::default();
-    if may_fault(picks.iter().map(|pick| &pick.block)) {
-        for pick in picks {
-            columns.clone().for_each(|column| pick.block.expect(column, pick.rows(), &mut asked));
-            pick.block.expect_weights(pick.rows(), &mut asked);
-        }
-        for pick in picks {
-            columns.clone().for_each(|column| pick.block.expect_strings(column, pick.rows(), &mut asked));
-        }
-    }
-    asked
 }
 
 /// The sum of the picked rows, as if they had no columns but those `wanted`.
 pub(crate) fn unpack_sorted(layout: &Layout, picks: &[Pick<Partition>], wanted: Option<&[usize]>) -> Sorted {
-    let (partitions, changes) = unpack(layout, picks, wanted, Visit::Scan);
+    let (partitions, changes) = unpack(layout, picks, wanted);
     match (picks, wanted) {
         ([_], None) => Sorted::trusted(partitions, changes),
         _ => Sorted::in_partitions(layout, &partitions, &changes),

@@ -195,17 +195,6 @@ impl<'a> Column<'a> {
         if self.descending { order.reverse() } else { order }
     }
 
-    /// A number that never falls from one value to a higher one, in a rising column. Many values may share it.
-    pub fn rank(&self, row: usize) -> i64 {
-        if self.is_null(row) {
-            return if self.nulls_first { i64::MIN } else { i64::MAX };
-        } else if self.width.is_some() {
-            return self.values.integer(row).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
-        }
-        let bytes = self.values.bytes(row);
-        i64::from_be_bytes(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0))) ^ i64::MIN
-    }
-
     /// Marks each row that differs from the one before it.
     pub fn mark_changes(&self, changed: &mut [bool]) {
         fn mark<T: PartialEq>(changed: &mut [bool], values: &[T]) {

@@ -59,19 +59,32 @@ impl Key {
         self.0.len() <= size_of::<Partition>()
     }
 
-    /// A range with short bounds that holds all from `first` to `last`.
-    pub(crate) fn enclosing(mut first: Self, last: Self) -> Range<Self> {
-        const BOUND_BYTES: usize = 64;
-        let mut end = last.successor();
-        first.0.truncate(BOUND_BYTES);
-        if end.0.len() > BOUND_BYTES {
-            let raised = end.0[..BOUND_BYTES].iter().rposition(|&byte| byte < u8::MAX).expect("a partition's byte");
-            end.0.truncate(raised + 1);
-            end.0[raised] += 1;
+    /// The length of the shortest prefix in which it differs from `other`.
+    pub(crate) fn bytes_to_tell_from(&self, other: &Self) -> usize {
+        self.0.iter().zip(&other.0).take_while(|(ours, theirs)| ours == theirs).count() + 1
+    }
+
+    /// A key of `len` bytes at most that is not above this one.
+    pub(crate) fn lower_bound(&self, len: usize) -> Self {
+        Self(self.0[..len.min(self.0.len())].into())
+    }
+
+    /// A key of `len` bytes at most, two or more, that is above all rows that begin with this one.
+    pub(crate) fn upper_bound(&self, len: usize) -> Self {
+        if self.0.len() < len {
+            return self.clone().successor();
         }
-        first.0.shrink_to_fit();
-        end.0.shrink_to_fit();
-        first..end
+        let raised = self.0[..len].iter().rposition(|&byte| byte < u8::MAX).expect("a partition's byte");
+        let mut bound = self.lower_bound(raised + 1);
+        bound.0[raised] += 1;
+        bound
+    }
+
+    /// This key, followed by the first value of one more column.
+    pub(crate) fn followed_by(&self, column: &Column) -> Self {
+        let mut key = self.clone();
+        key.push(column, 0);
+        key
     }
 
     /// Its value of the first column, if it has one, and that column is of plain rising integers.

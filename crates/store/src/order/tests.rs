@@ -94,7 +94,7 @@ fn comparing_sorting_packing_and_keys_all_agree_with_arrow_for_every_type_direct
 fn short_bounds_enclose_long_keys() {
     let columns: [ArrayRef; 1] = [Arc::new(BinaryArray::from_vec(vec![&[0xff; 100]]))];
     let key = Rows::new(&[7], &columns, &[SortKey::ascending(0)]).key(0);
-    assert!(Key::enclosing(key.clone(), key.clone()).contains(&key));
+    assert!([2, 5, 64].iter().all(|&len| (key.lower_bound(len)..key.upper_bound(len)).contains(&key)));
 }
 
 #[test]

@@ -1,7 +1,5 @@
 //! Integers as fixed-width offsets on a grid, so that any one is read in place with a single load.
 
-use std::ops::Range;
-
 use arrow::buffer::NullBuffer;
 use serde::{Deserialize, Serialize};
 
@@ -42,16 +40,6 @@ impl Plane {
     pub fn fits(self, count: usize, len: usize) -> bool {
         (self.bits <= MAX_UNALIGNED_BITS || self.bits == u64::BITS)
             && self.start.saturating_add((count * self.bits as usize).div_ceil(8) + 8) <= len
-    }
-
-    pub fn lowest(self) -> i64 {
-        self.base
-    }
-
-    /// The bytes that are read for some of them.
-    pub fn place(self, rows: Range<usize>) -> Range<usize> {
-        let [start, end] = [rows.start, rows.end].map(|row| self.start + row * self.bits as usize / 8);
-        start..if self.bits == 0 { start } else { end + 8 }
     }
 
     /// `block` must go on for eight bytes after the plane.

@@ -33,24 +33,6 @@ impl StringPlanes {
             && self.codes.map_or(self.entries == rows, |codes| codes.fits(rows, len))
     }
 
-    /// The plane that leads from a row to its string.
-    pub fn by_row(self) -> Plane {
-        self.codes.unwrap_or(self.offsets)
-    }
-
-    /// The bytes that it leads to from some rows. Of a dictionary, that is all or, if they are too few for it, nothing.
-    pub fn places(self, block: &[u8], rows: impl Iterator<Item = Range<usize>>) -> Vec<Range<usize>> {
-        let offset = |entry| self.offsets.of(block).get(entry) as usize;
-        if self.codes.is_none() {
-            return rows.map(|rows| offset(rows.start)..offset(rows.end)).collect();
-        }
-        let is_worth_it = rows.map(|rows| rows.len()).sum::<usize>() * SMALL_DICTIONARY >= self.entries;
-        is_worth_it
-            .then(|| self.offsets.lowest() as usize..self.offsets.place(0..self.entries).end)
-            .into_iter()
-            .collect()
-    }
-
     pub fn of(self, block: &[u8]) -> Strings<'_> {
         Strings {
             offsets: self.offsets.of(block),

@@ -17,13 +17,14 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
-use seamline_core::Changes;
 use seamline_core::plan::SortKey;
+use seamline_core::{Changes, Result};
 
 use crate::batch::consolidate::matters;
 use crate::block::Pick;
 use crate::order::{Columns, gallop};
-use crate::{Block, Found, Located};
+use crate::read::gap::{Cuts, Gap};
+use crate::{Block, Found, Key, Located};
 
 /// About the most bytes that a round unpacks, unless the rows that were asked for take more.
 const ROUND_BYTES: usize = 4 << 20;
@@ -33,11 +34,23 @@ const SPARE_ROWS: usize = 3;
 impl Located {
     /// Leaves out the rows that are below a floor or above a ceiling, each of one value, in the column that leads
     /// each key's order.
-    pub fn keep_between(&mut self, [floor, ceiling]: [Option<ArrayRef>; 2]) {
+    pub async fn keep_between(&mut self, [floor, ceiling]: [Option<ArrayRef>; 2]) -> Result<()> {
         let by = self.layout.rest()[0];
         let (first, last) = if by.descending { (ceiling, floor) } else { (floor, ceiling) };
         let [first, last] = [&first, &last].map(|bound| {
             bound.as_ref().map(|value| Columns::new(std::slice::from_ref(value), &[SortKey { column: 0, ..by }]))
+        });
+        let places = |bound: &Option<Columns>, nudge: fn(Key) -> Key| {
+            let place = |gap: &Gap| Some((gap.key, nudge(gap.prefix.followed_by(&bound.as_ref()?.0[0]))));
+            Cuts::from_iter(self.gaps.list.iter().filter_map(place))
+        };
+        let (starts, ends) = (places(&first, |place| place), places(&last, Key::successor));
+        self.read_gaps_across(&starts).await?;
+        self.read_gaps_across(&ends).await?;
+        self.gaps.list.retain(|gap| {
+            let Gap { key, bounds, .. } = &*gap;
+            starts.get(key).is_none_or(|start| *start <= bounds.start)
+                && ends.get(key).is_none_or(|end| bounds.end <= *end)
         });
         self.narrow(&[by], |_, ours, mut rows| {
             if let Some(first) = &first {
@@ -48,32 +61,34 @@ impl Located {
             }
             rows
         });
+        Ok(())
     }
 
     /// The first `count` rows of each key.
-    pub fn first(&self, count: usize) -> Found {
+    pub async fn first(&self, count: usize) -> Result<Found> {
         let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
-        if self.picks.len() == 1 && !may_cancel {
-            return self.heads(count);
+        if self.picks.len() == 1 && self.gaps.list.is_empty() && !may_cancel {
+            return Ok(self.heads(count));
         }
-        self.read_in_rounds(count, count.saturating_add(if may_cancel { SPARE_ROWS } else { 0 }), |_| None)
+        self.read_in_rounds(count, count.saturating_add(if may_cancel { SPARE_ROWS } else { 0 }), |_| None).await
     }
 
     /// The first `count` rows of each key that pass a test.
-    pub fn first_that(&self, count: usize, mut passes: impl FnMut(&Changes) -> BooleanArray) -> Found {
-        self.read_in_rounds(count, count.saturating_mul(2).saturating_add(SPARE_ROWS), |rows| Some(passes(rows)))
+    pub async fn first_that(&self, count: usize, mut passes: impl FnMut(&Changes) -> BooleanArray) -> Result<Found> {
+        self.read_in_rounds(count, count.saturating_mul(2).saturating_add(SPARE_ROWS), |rows| Some(passes(rows))).await
     }
 
     /// The first round reads `depth` rows of each key, and later ones more.
-    fn read_in_rounds(
+    async fn read_in_rounds(
         &self,
         count: usize,
         mut depth: usize,
         mut passes: impl FnMut(&Changes) -> Option<BooleanArray>,
-    ) -> Found {
+    ) -> Result<Found> {
         let (mut rest, mut lacking, mut rounds) = (Cow::Borrowed(self), vec![count; self.key_count], Vec::new());
         loop {
-            let heads = rest.heads(depth);
+            let heads =
+                if rest.gaps.list.is_empty() { rest.heads(depth) } else { rest.to_mut().read_heads(depth).await? };
             let is_live = matters(&heads.changes.columns[self.layout.first_sum()..], &heads.changes.weights);
             let passed = passes(&heads.changes);
             // For each key that needs another round: the last row of this one, and whether that row is cancelled.
@@ -94,14 +109,17 @@ impl Located {
                     Some((last, _)) => gallop(rows.clone(), |row| ours.compare(row, &theirs, last).is_le())..rows.end,
                     None => 0..0,
                 });
-                rest.skip_cancelled(|key| lasts[key].is_some_and(|(_, is_cancelled)| is_cancelled));
+                rest.gaps.list.retain(|gap| lasts[gap.key as usize].is_some());
+                let is_cancelled = |key: usize| lasts[key].is_some_and(|(_, is_cancelled)| is_cancelled);
+                rest.skip_cancelled_gaps(is_cancelled).await?;
+                rest.skip_cancelled(is_cancelled);
                 let bytes_per_depth: usize = rest.picks.iter().map(|pick| pick.ranges.len() * pick.row_bytes()).sum();
                 let least = count.saturating_add(SPARE_ROWS);
                 depth = depth.saturating_mul(2).min(ROUND_BYTES / bytes_per_depth.max(1)).max(least);
             }
             rounds.push(heads.filter(&is_kept.into()));
             if is_last_round {
-                return in_key_order(rounds);
+                return Ok(in_key_order(rounds));
             }
         }
     }
@@ -116,14 +134,42 @@ impl Located {
         self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None, true)
     }
 
-    /// Moves the start of each chosen key to within a few rows of its first live one.
+    /// The same, after reading gaps until each that remains starts after its key's first `depth` rows.
+    async fn read_heads(&mut self, depth: usize) -> Result<Found> {
+        let mut gaps_at_once = 1;
+        loop {
+            let heads = self.heads(depth);
+            let rows = Vec::from_iter(heads.by_key(self.key_count));
+            let columns = Columns::new(&heads.changes.columns, self.layout.order());
+            let is_in_the_way = |gap: &Gap| {
+                let last = rows[gap.key as usize].clone().nth(depth.saturating_sub(1));
+                last.is_none_or(|last| gap.bounds.start <= columns.key(gap.prefix.partition(), last))
+            };
+            // The lowest may have enough rows to leave all others out of the way.
+            let lasts = self.gaps.nth_start(is_in_the_way, |count| count.min(gaps_at_once) - 1);
+            if lasts.is_empty() {
+                return Ok(heads);
+            }
+            self.read_gaps(|gap| lasts.get(&gap.key).is_some_and(|last| gap.bounds.start <= *last)).await?;
+            gaps_at_once *= 2;
+        }
+    }
+
+    /// Moves the start of each chosen key to within a few rows of its first live one, or of its first gap.
     fn skip_cancelled(&mut self, is_chosen: impl Fn(usize) -> bool) {
+        let first_gaps = self.gaps.nth_start(|gap| is_chosen(gap.key as usize), |_| 0);
         let (blocks, ranges): (Vec<_>, Vec<_>) = self.picks.iter_mut().map(|it| (&it.block, &mut it.ranges)).unzip();
         let columns = Vec::from_iter(blocks.iter().map(|block| block.columns(self.layout.rest())));
         let mut chosen = Vec::new();
         for ((block, columns), ranges) in blocks.into_iter().zip(&columns).zip(ranges) {
             let ranges = ranges.iter_mut().filter(|(key, _)| is_chosen(*key as usize));
-            chosen.extend(ranges.map(|(key, rows)| (*key, Candidates { block, columns, end: rows.end, rows })));
+            for (key, rows) in ranges {
+                let all = rows.start as usize..rows.end as usize;
+                let end = first_gaps
+                    .get(key)
+                    .map_or(all.end, |gap| block.columns(self.layout.order()).first_from(gap.partition(), all, gap));
+                chosen.push((*key, Candidates { block, columns, end: end as u32, rows }));
+            }
         }
         chosen.sort_by_key(|(key, _)| *key);
         let (keys, mut candidates): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
@@ -134,7 +180,7 @@ impl Located {
     }
 
     /// Replaces each key's rows in each block, seen through `order`, with those that are `kept`.
-    fn narrow(&mut self, order: &[SortKey], kept: impl Fn(usize, &Columns, Range<usize>) -> Range<usize>) {
+    pub(super) fn narrow(&mut self, order: &[SortKey], kept: impl Fn(usize, &Columns, Range<usize>) -> Range<usize>) {
         self.picks.retain_mut(|Pick { block, ranges }| {
             let ours = block.columns(order);
             ranges.retain_mut(|(key, rows)| {

@@ -1,20 +1,20 @@
 //! Finding the rows of many keys at once. Keys are first located, by searching each run's blocks in place, and
 //! then as many of their rows are unpacked as their reader needs.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, new_null_array};
 use arrow::datatypes::DataType;
-use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
 use crate::batch::consolidate::{add_sums, add_up};
-use crate::block::{Pick, Visit, expect, may_fault, unpack};
+use crate::block::{Pick, unpack};
 use crate::order;
-use crate::read::approach::{Search, approach};
+use crate::read::gap::Gaps;
 use crate::read::probes::Probes;
-use crate::trace::run::Place;
+use crate::trace::run::{Entry, Place};
 use crate::{Block, Layout, Sorted, Store, Trace};
 
 /// The rows of some keys, added up, in the order of the keys and then in their own.
@@ -68,19 +68,22 @@ pub struct Located {
     pub(crate) key_count: usize,
     /// Each range is led by the index of its key.
     pub(crate) picks: Vec<Pick<u32>>,
+    /// The rows that are not among the picks.
+    pub(crate) gaps: Gaps,
 }
 
 impl Trace {
     /// All rows of `keys`, which have the layout [`Layout::of_key`].
     pub async fn lookup(&self, store: &Store, keys: &Sorted) -> Result<Found> {
-        Ok(self.locate(store, keys).await?.all(None))
+        self.locate(store, keys).await?.all(None).await
     }
 
     /// Where those rows lie.
     pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
-        let mut located = Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new() };
+        let mut located =
+            Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new(), gaps: Gaps::default() };
         let (places, probes) = (keys.rows(&self.layout.of_key()), Probes::new(keys));
-        let (mut searches, mut missing) = (Vec::new(), Vec::new());
+        let mut missing = Vec::new();
         for run in self.runs.iter().filter(|_| !keys.is_empty()) {
             let (mut wanted, mut entries) = (0..keys.len(), &run.entries[..]);
             while let Some(entry) = entries.split_off_first() {
@@ -94,8 +97,12 @@ impl Trace {
                     wanted.start = within.start;
                 }
                 if !within.is_empty() {
-                    match store.at_hand(entry) {
-                        Some(block) => searches.push(Search::new(block, Some(entry), &probes, within)),
+                    let key = within.start;
+                    if within.len() == 1 && located.gaps.try_add(store, (key as u32, &places.key(key)), entry) {
+                        continue;
+                    }
+                    match store.cached(entry) {
+                        Some(block) => located.search(block, Some(entry), &probes, within),
                         None => missing.push((entry, within)),
                     }
                 } else if let Some(next) = wanted.clone().next().map(|key| places.key(key)) {
@@ -105,17 +112,17 @@ impl Trace {
                 }
             }
         }
-        if may_fault(searches.iter().map(|search| &search.block)) {
-            approach(&self.layout, &probes, &mut searches);
-        }
-        searches.into_iter().for_each(|search| located.finish(search, &probes));
-        let (at_once, mut fetches) = (store.fetches_at_once(missing.iter().map(|(entry, _)| *entry)), Vec::new());
-        for (entry, within) in missing {
-            fetches.push(async move { store.load(entry).await.map(|block| (block, entry, within)) });
-        }
-        let mut fetched = stream::iter(fetches).buffered(at_once);
-        while let Some((block, entry, within)) = fetched.try_next().await? {
-            located.finish(Search::new(block, Some(entry), &probes, within), &probes);
+        let (at_once, mut bytes_read) = (store.fetches_at_once(missing.iter().map(|(entry, _)| *entry)), 0);
+        for batch in missing.chunks(at_once) {
+            let extents = Vec::from_iter(batch.iter().filter_map(|(entry, _)| entry.extent()));
+            let picks_before = located.picks.len();
+            for (block, (entry, within)) in store.read(&extents).await?.into_iter().zip(batch) {
+                bytes_read += block.bytes().len() as u64;
+                located.search(block, Some(entry), &probes, within.clone());
+            }
+            if bytes_read > store.fetch_bytes {
+                located.copy_out(picks_before, keys);
+            }
         }
         Ok(located)
     }
@@ -128,14 +135,14 @@ impl Located {
         let ends = firsts.iter().skip(1).copied().chain([sorted.len() as u32]);
         let ranges = (0..).zip(firsts.iter().zip(ends).map(|(&first, end)| first..end)).collect();
         let picks = vec![Pick { block: Block::pack(sorted), ranges }];
-        let located = Self { layout: layout.clone(), key_count: firsts.len(), picks };
+        let located = Self { layout: layout.clone(), key_count: firsts.len(), picks, gaps: Gaps::default() };
         (sorted.keys_at(layout, &firsts.into()), located)
     }
 
     /// Where the same `keys` lie after these changes.
     pub fn with(&self, keys: &Sorted, changes: &Sorted) -> Self {
         let (mut located, probes) = (self.clone(), Probes::new(keys));
-        located.finish(Search::new(Block::pack(changes), None, &probes, 0..keys.len()), &probes);
+        located.search(Block::pack(changes), None, &probes, 0..keys.len());
         located
     }
 
@@ -146,7 +153,7 @@ impl Located {
 
     /// How many rows there are, before they are added up.
     pub fn rows(&self) -> usize {
-        self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum()
+        self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum::<usize>() + self.gaps.size().rows as usize
     }
 
     /// About what one of them takes in memory.
@@ -156,8 +163,11 @@ impl Located {
 
     /// The sum of the weights of each key's rows.
     pub fn weights(&self) -> Vec<i64> {
-        expect(&self.picks, std::iter::empty());
         let mut weights = vec![0; self.key_count];
+        self.gaps
+            .list
+            .iter()
+            .for_each(|gap| weights[gap.key as usize] = gap.size.net_rows.wrapping_add(weights[gap.key as usize]));
         for pick in &self.picks {
             for ((key, _), rows) in pick.ranges.iter().zip(pick.rows()) {
                 weights[*key as usize] = pick.block.weight_of(rows).wrapping_add(weights[*key as usize]);
@@ -167,21 +177,31 @@ impl Located {
     }
 
     /// The sums of each key's rows, by their columns. The others have the type `Null`.
-    pub fn sums(&self) -> Vec<ArrayRef> {
+    pub async fn sums(&self) -> Result<Vec<ArrayRef>> {
         let sums = Vec::from_iter(self.layout.first_sum()..self.layout.types().len());
-        let (keys, changes) = unpack(&self.layout, &self.picks, Some(&sums), Visit::Lookup);
+        let (keys, changes) = unpack(&self.layout, &self.all_picks().await?, Some(&sums));
         let others = std::iter::repeat_n(new_null_array(&DataType::Null, self.key_count), self.layout.first_sum());
-        others.chain(sums.iter().map(|&sum| add_sums(&changes.columns[sum], &keys, self.key_count))).collect()
+        Ok(others.chain(sums.iter().map(|&sum| add_sums(&changes.columns[sum], &keys, self.key_count))).collect())
     }
 
     /// All rows of each key, added up as if they had no columns but those `wanted`.
-    pub fn all(&self, wanted: Option<&[usize]>) -> Found {
-        self.add_up(&self.picks, wanted, false)
+    pub async fn all(&self, wanted: Option<&[usize]>) -> Result<Found> {
+        Ok(self.add_up(&self.all_picks().await?, wanted, false))
+    }
+
+    /// The picks, with all the rows of the gaps.
+    async fn all_picks(&self) -> Result<Cow<'_, [Pick<u32>]>> {
+        if self.gaps.list.is_empty() {
+            return Ok(Cow::Borrowed(&self.picks));
+        }
+        let mut whole = self.clone();
+        whole.read_gaps(|_| true).await?;
+        Ok(Cow::Owned(whole.picks))
     }
 
     /// The sum of `picks`. The rows that come to nothing are left out, unless `keep_all`.
     pub(super) fn add_up(&self, picks: &[Pick<u32>], wanted: Option<&[usize]>, keep_all: bool) -> Found {
-        let (mut keys, mut changes) = unpack(&self.layout, picks, wanted, Visit::Lookup);
+        let (mut keys, mut changes) = unpack(&self.layout, picks, wanted);
         if picks.len() > 1 || wanted.is_some() {
             let sorting = order::sort(&keys, &changes.columns, &[], self.layout.rest());
             (keys, changes) = add_up(&self.layout, &keys, &changes, sorting, keep_all);
@@ -189,10 +209,31 @@ impl Located {
         Found { changes, keys }
     }
 
-    fn finish(&mut self, Search { block, stretches }: Search, probes: &Probes) {
-        let ranges = probes.search(&self.layout, &block, stretches);
+    /// Picks the rows that the `wanted` keys have in a block.
+    fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, wanted: Range<usize>) {
+        let is_gone = |partition| entry.is_some_and(|entry| entry.gone.contains(&partition));
+        let ranges = probes.search(&self.layout, &block, probes.stretches(&block, wanted, is_gone));
         if !ranges.is_empty() {
             self.picks.push(Pick { block, ranges });
+        }
+    }
+
+    /// Copies the rows of the picks from `first` on into a block of their own, where they are few among their blocks' rows.
+    /// A lookup of scattered keys would otherwise hold a block in memory for each.
+    fn copy_out(&mut self, first: usize, keys: &Sorted) {
+        let is_sparse =
+            |pick: &mut Pick<u32>| pick.rows().map(|rows| rows.len()).sum::<usize>() * 2 < pick.block.rows();
+        let sparse = Vec::from_iter(self.picks.extract_if(first.., is_sparse));
+        let found = self.add_up(&sparse, None, false);
+        let mut end = 0;
+        let rows_of = |same: &[u32]| {
+            end += same.len() as u32;
+            (same[0], end - same.len() as u32..end)
+        };
+        let ranges = Vec::from_iter(found.keys.chunk_by(u32::eq).map(rows_of));
+        if !ranges.is_empty() {
+            self.picks
+                .push(Pick { block: Block::pack(&Sorted::trusted(found.partitions(keys), found.changes)), ranges });
         }
     }
 }

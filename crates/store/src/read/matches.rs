@@ -42,7 +42,7 @@ impl Matches<'_> {
             return Ok(None);
         } else if self.sizes.is_empty() {
             self.next_key = self.keys.len();
-            return Ok(Some(self.located.all(wanted)));
+            return Ok(Some(self.located.all(wanted).await?));
         }
         let mut bytes = 0;
         let fits = |size: &&usize| {
@@ -51,16 +51,16 @@ impl Matches<'_> {
         };
         self.next_key += self.sizes[first..].iter().take_while(fits).count();
         Ok(Some(if self.next_key > first {
-            self.whole(first..self.next_key, wanted)
+            self.whole(first..self.next_key, wanted).await?
         } else {
             self.page(wanted).await?
         }))
     }
 
-    fn whole(&self, keys: Range<usize>, wanted: Option<&[usize]>) -> Found {
-        let mut found = self.located.slice(keys.clone()).all(wanted);
+    async fn whole(&self, keys: Range<usize>, wanted: Option<&[usize]>) -> Result<Found> {
+        let mut found = self.located.slice(keys.clone()).all(wanted).await?;
         found.keys.iter_mut().for_each(|key| *key += keys.start as u32);
-        found
+        Ok(found)
     }
 
     async fn page(&mut self, wanted: Option<&[usize]>) -> Result<Found> {

@@ -5,6 +5,6 @@ pub mod matches;
 pub mod page;
 pub mod probes;
 
-mod approach;
+mod gap;
 mod heads;
 mod sizes;

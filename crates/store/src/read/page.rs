@@ -11,8 +11,9 @@ use arrow::array::BooleanArray;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
+use super::gap::Gaps;
 use super::probes::{Probes, Stretch};
-use crate::block::{Asked, Pick, Visit, may_fault, unpack, unpack_sorted};
+use crate::block::{Pick, unpack, unpack_sorted};
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
@@ -20,6 +21,8 @@ use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 pub struct Page {
     layout: Arc<Layout>,
     picks: Vec<Pick<Partition>>,
+    /// Only a page that is one large key has any, and only [`Self::by_key`] reads them.
+    gaps: Gaps,
     cut: Cut,
     start: Key,
     /// Where the page ends.
@@ -58,7 +61,7 @@ impl Trace {
         let (share, mut fetches) = (rows as f64 / self.stored_rows().max(1) as f64, Vec::new());
         for run in &self.runs {
             let entries = run.entries_within(range).iter().take((run.entries.len() as f64 * share).ceil() as usize);
-            fetches.extend(entries.filter(|entry| store.at_hand(entry).is_none()));
+            fetches.extend(entries.filter(|entry| !store.is_local(entry)));
         }
         let at_once = store.fetches_at_once(fetches.iter().copied());
         let fetches: Vec<_> = fetches.into_iter().map(|entry| store.load(entry)).collect();
@@ -93,8 +96,12 @@ impl Trace {
         for (entries, density) in runs {
             allowed = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed);
             for entry in entries {
-                if entry.bounds.start >= page.end || page.add(store.load(entry).await?, &entry.gone, &mut allowed) {
+                if entry.bounds.start >= page.end {
                     break;
+                }
+                let may_skip = page.is_one_key() && !page.picks.is_empty();
+                if !(may_skip && page.gaps.try_add(store, (0, &page.start), entry)) {
+                    page.add(store.load(entry).await?, &entry.gone, &mut allowed);
                 }
             }
             allowed = allowed.saturating_add(std::mem::take(&mut spare));
@@ -116,17 +123,18 @@ impl Trace {
 impl Page {
     /// The number of rows, before they are added up.
     pub fn rows(&self) -> usize {
-        self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum()
+        self.picks.iter().flat_map(Pick::rows).map(|rows| rows.len()).sum::<usize>() + self.gaps.size().rows as usize
     }
 
     /// About what they would take in memory.
     pub fn bytes(&self) -> usize {
-        self.picks.iter().map(Pick::bytes).sum()
+        self.picks.iter().map(Pick::bytes).sum::<usize>() + self.gaps.size().unpacked_bytes as usize
     }
 
     /// The sum of their weights.
     pub fn net_rows(&self) -> i64 {
-        self.picks.iter().flat_map(|pick| pick.rows().map(|rows| pick.block.weight_of(rows))).fold(0, i64::wrapping_add)
+        let weights = self.picks.iter().flat_map(|pick| pick.rows().map(|rows| pick.block.weight_of(rows)));
+        weights.fold(self.gaps.size().net_rows, i64::wrapping_add)
     }
 
     /// The rows that really are there. They need adding up only if a block has a negative weight.
@@ -137,7 +145,7 @@ impl Page {
 
     /// The rows in no order, and not added up. Columns that are not `wanted` have the type `Null`.
     pub fn changes(&self, wanted: Option<&[usize]>) -> Changes {
-        unpack(&self.layout, &self.picks, wanted, Visit::Scan).1
+        unpack(&self.layout, &self.picks, wanted).1
     }
 
     /// The rows, added up as if they had no columns but those `wanted`.
@@ -151,7 +159,7 @@ impl Page {
         wanted: Option<&[usize]>,
         keep: impl FnOnce(&Changes) -> Option<BooleanArray>,
     ) -> Sorted {
-        let (mut partitions, mut changes) = unpack(&self.layout, &self.picks, wanted, Visit::Scan);
+        let (mut partitions, mut changes) = unpack(&self.layout, &self.picks, wanted);
         if let Some(keep) = keep(&changes) {
             (partitions, changes) =
                 (keep.values().set_indices().map(|row| partitions[row]).collect(), changes.filter(&keep));
@@ -178,7 +186,7 @@ impl Page {
     /// whose rows cancel may be among them.
     pub fn by_key(&self) -> (Sorted, Located) {
         assert!(self.cut == Cut::BetweenKeys, "part of a key");
-        let Some(first) = self.picks.first().filter(|_| self.end == self.start.clone().successor()) else {
+        let Some(first) = self.picks.first().filter(|_| self.is_one_key()) else {
             return Located::of(&self.layout, &self.sorted(None));
         };
         // It is one key, with too many rows to unpack.
@@ -188,9 +196,13 @@ impl Page {
             block: pick.block.clone(),
             ranges: pick.ranges.iter().map(|(_, rows)| (0, rows.clone())).collect(),
         };
-        let located =
-            Located { layout: self.layout.clone(), key_count: 1, picks: self.picks.iter().map(of_the_key).collect() };
+        let (picks, gaps) = (self.picks.iter().map(of_the_key).collect(), self.gaps.clone());
+        let located = Located { layout: self.layout.clone(), key_count: 1, picks, gaps };
         (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
+    }
+
+    fn is_one_key(&self) -> bool {
+        self.cut == Cut::BetweenKeys && self.end == self.start.clone().successor()
     }
 
     fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
@@ -200,11 +212,18 @@ impl Page {
     }
 
     fn new(layout: &Arc<Layout>, range: &Range<Key>, cut: Cut) -> Self {
-        Self { layout: layout.clone(), picks: Vec::new(), cut, start: range.start.clone(), end: range.end.clone() }
+        Self {
+            layout: layout.clone(),
+            picks: Vec::new(),
+            gaps: Gaps::default(),
+            cut,
+            start: range.start.clone(),
+            end: range.end.clone(),
+        }
     }
 
-    /// Picks a block's rows. If they are more than `allowed`, the page ends there, and this says so.
-    fn add(&mut self, block: Block, gone: &BTreeSet<Partition>, allowed: &mut usize) -> bool {
+    /// Picks a block's rows. If they are more than `allowed`, the page ends there.
+    fn add(&mut self, block: Block, gone: &BTreeSet<Partition>, allowed: &mut usize) {
         let order = if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() };
         let columns = LazyCell::new(|| block.columns(order));
         let first_from = |partition, rows: Range<usize>, bound: &Key| match bound.partition().cmp(&partition) {
@@ -218,12 +237,6 @@ impl Page {
         {
             if is_full || partition > self.end.partition() {
                 break;
-            }
-            let is_cut = |bound: &Key| bound.partition() == partition && !bound.is_start();
-            if (is_cut(&self.start) || is_cut(&self.end)) && may_fault([&block]) {
-                // One wait for all the keys is shorter than one for each halving.
-                let (rows, asked) = (std::iter::once(rows.clone()), &mut Asked::default());
-                self.layout.key().iter().for_each(|by| block.expect(by.column, rows.clone(), asked));
             }
             let first = first_from(partition, rows.clone(), &self.start);
             let mut end = first_from(partition, first..rows.end, &self.end);
@@ -241,7 +254,6 @@ impl Page {
         if !ranges.is_empty() {
             self.picks.push(Pick { block: block.clone(), ranges });
         }
-        is_full
     }
 
     fn end_at(&mut self, end: Key) {

@@ -58,16 +58,6 @@ impl<'a> Probes<'a> {
         theirs.iter().take_while(|(_, keys)| keys.start < wanted.end).filter_map(stretch).collect()
     }
 
-    /// How a row compares with a key.
-    pub fn compare(&self, ours: &Columns, row: usize, key: usize) -> Ordering {
-        ours.compare(row, &self.columns, key)
-    }
-
-    /// That of a key's first column.
-    pub fn rank(&self, key: usize) -> i64 {
-        self.columns.0[0].rank(key)
-    }
-
     /// The rows of each key that has any, in order. So must the stretches be.
     pub fn search(&self, layout: &Layout, block: &Block, stretches: Vec<Stretch>) -> Vec<Candidates> {
         let ours = block.columns(layout.key());

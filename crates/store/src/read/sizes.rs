@@ -3,10 +3,11 @@
 //! A row counts for the average of its own block, not of its trace: the wide rows of an index often lie together under
 //! one key. Blocks are bounded in bytes, so an estimate is wrong by at most one block of each run.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::Located;
-use crate::block::Pick;
+use crate::block::{Pick, Size};
 
 impl<L> Pick<L> {
     /// The average size of its block's rows.
@@ -23,7 +24,7 @@ impl<L> Pick<L> {
 impl Located {
     /// The size of all rows, before they are added up.
     pub fn bytes(&self) -> usize {
-        self.picks.iter().map(Pick::bytes).sum()
+        self.picks.iter().map(Pick::bytes).sum::<usize>() + self.gaps.size().unpacked_bytes as usize
     }
 
     /// The same for each key, counting only its first `depth` rows in each block.
@@ -32,6 +33,11 @@ impl Located {
         for pick in &self.picks {
             let row_bytes = pick.row_bytes();
             pick.ranges.iter().for_each(|(key, rows)| sizes[*key as usize] += rows.len().min(depth) * row_bytes);
+        }
+        let mut unread = BTreeMap::<_, Size>::new();
+        self.gaps.list.iter().for_each(|gap| *unread.entry(gap.key).or_default() += gap.size);
+        for (key, Size { rows, unpacked_bytes, .. }) in unread {
+            sizes[key as usize] += depth.min(rows as usize) * unpacked_bytes.div_ceil(rows.max(1)) as usize;
         }
         sizes
     }
@@ -47,6 +53,7 @@ impl Located {
             layout: self.layout.clone(),
             key_count: keys.len(),
             picks: self.picks.iter().filter_map(narrow).collect(),
+            gaps: self.gaps.slice(keys),
         }
     }
 }

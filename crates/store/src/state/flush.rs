@@ -117,6 +117,6 @@ async fn write_manifest(shared: &Shared, scribe: &mut Scribe, checkpoint: Checkp
     store.keep_own(extent, Manifest { traces: unheld, ..manifest });
     let _ =
         done.send(Upload { manifest: extent, failing, held: held.iter().copied().collect(), chapters, next_sequence });
-    store.cache.sweep(&held);
+    store.sweep(&held);
     Ok(())
 }

@@ -5,7 +5,6 @@
 //! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -18,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
 use crate::bucket::FORMAT;
-use crate::trace::run::{Entry, Hold, Place, Run};
+use crate::trace::run::{Hold, Run};
 use crate::{Block, Cut, Key, Layout, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
@@ -136,7 +135,9 @@ struct Writer<'a> {
 /// A page, added up and packed.
 struct Merged {
     block: Block,
-    bounds: Range<Key>,
+    /// The places of its first and last rows.
+    first: Key,
+    last: Key,
     highest: Option<Key>,
 }
 
@@ -146,8 +147,8 @@ type Merging = VecDeque<(usize, AbortOnDropHandle<Result<Option<Merged>>>)>;
 impl Merged {
     fn of(layout: &Layout, block: Block) -> Option<Self> {
         let (last, rows, partitions) = (block.rows().checked_sub(1)?, block.columns(layout.order()), block.span());
-        let bounds = Key::enclosing(rows.key(partitions.start, 0), rows.key(partitions.end - 1, last));
-        Some(Self { bounds, highest: block.highest_key(layout), block })
+        let (first, last) = (rows.key(partitions.start, 0), rows.key(partitions.end - 1, last));
+        Some(Self { first, last, highest: block.highest_key(layout), block })
     }
 }
 
@@ -165,13 +166,13 @@ impl Writer<'_> {
         if is_full { self.close_object().await } else { Ok(()) }
     }
 
-    fn append(&mut self, Merged { block, bounds, highest }: Merged, run: &mut Run) {
+    fn append(&mut self, Merged { block, first, last, highest }: Merged, run: &mut Run) {
         let (object, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), FORMAT.to_vec()));
         let (offset, len) = (bytes.len() as u64, block.bytes().len() as u64);
-        let place = Place::Stored(Extent { object: **object, offset, len, checksum: crc32fast::hash(block.bytes()) });
+        let extent = Extent { object: **object, offset, len, checksum: crc32fast::hash(block.bytes()) };
         bytes.extend_from_slice(block.bytes());
-        run.entries.push(Entry { bounds, place, gone: BTreeSet::new() });
-        run.size += block.size();
+        run.push(extent, block.size(), first, last);
+        self.objects.store.keep(extent, block);
         run.highest = run.highest.take().max(highest);
         if run.holds.last() != Some(object) {
             run.holds.push(object.clone());
@@ -188,7 +189,7 @@ impl Writer<'_> {
         self.lengths.insert(name, bytes.len() as u64);
         self.uploads.spawn(async move {
             let upload = persevere(|| store.bucket().put(name, bytes.clone()));
-            let keep = async { store.cache.put_object(name, bytes.clone()) };
+            let keep = async { store.disk.write(name, 0, &bytes) };
             futures::join!(upload, keep).0
         });
         self.wait_for_uploads(UPLOADS_AT_ONCE).await

@@ -1,4 +1,4 @@
-//! Brings blocks from the bucket into the cache, in few requests.
+//! Brings blocks from the bucket into the disk cache, in few requests.
 //!
 //! A worker that has taken partitions over wants thousands of small blocks at once, for all its views. So many requests
 //! would swamp the bucket, until it seemed not to answer. Only a few are therefore under way at a time. While one waits
@@ -16,7 +16,7 @@ use seamline_core::{Extent, ObjectName, Result};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::storage::cache::Cache;
+use crate::storage::disk::DiskCache;
 use crate::trace::run::FETCHES_AT_ONCE;
 use crate::{Block, Bucket, joined};
 
@@ -31,7 +31,7 @@ type Label = (ObjectName, u64, u64);
 
 pub(crate) struct Fetcher {
     bucket: Bucket,
-    cache: Arc<Cache>,
+    disk: Arc<DiskCache>,
     turns: Semaphore,
     requests: Mutex<BTreeMap<Label, Request>>,
 }
@@ -53,8 +53,8 @@ impl Drop for Pending {
 }
 
 impl Fetcher {
-    pub fn new(bucket: Bucket, cache: Arc<Cache>) -> Self {
-        Self { bucket, cache, turns: Semaphore::new(FETCHES_AT_ONCE), requests: Mutex::default() }
+    pub fn new(bucket: Bucket, disk: Arc<DiskCache>) -> Self {
+        Self { bucket, disk, turns: Semaphore::new(FETCHES_AT_ONCE), requests: Mutex::default() }
     }
 
     /// The requests that are under way come to about `most_bytes` at most, or else to one block each.
@@ -92,7 +92,7 @@ async fn by_itself(mut answer: Answer) -> Result<Blocks> {
 
 impl Pending {
     async fn run(self) -> Result<Blocks> {
-        let Fetcher { bucket, cache, turns, requests } = &*self.0;
+        let Fetcher { bucket, disk, turns, requests } = &*self.0;
         let _turn = turns.acquire().await;
         let extents = {
             let mut requests = requests.lock();
@@ -102,8 +102,10 @@ impl Pending {
         };
         let keep = |(extent, bytes): (Extent, Result<Bytes>)| {
             let block = bytes.and_then(|bytes| {
-                Block::open(bytes.clone())?.check_strings()?;
-                cache.put_block(extent, bytes)
+                let block = Block::open(bytes)?;
+                block.check_strings()?;
+                disk.write(extent.object, extent.offset, block.bytes());
+                Ok(block)
             });
             (extent, block)
         };
@@ -132,7 +134,7 @@ mod tests {
             bucket.put(object, block.bytes().repeat(50).into()).await.unwrap();
             extents.extend((0..100).map(|place| Extent { object, offset: place / 2 * len, len, checksum }));
         }
-        let fetcher = Arc::new(Fetcher::new(bucket, Arc::new(Cache::open(None, u64::MAX).unwrap())));
+        let fetcher = Arc::new(Fetcher::new(bucket, Arc::new(DiskCache::open(None, u64::MAX).unwrap())));
 
         let began = tokio::time::Instant::now();
         let blocks = join_all(extents.iter().map(|&extent| fetcher.fetch(extent, u64::MAX))).await;

@@ -1,9 +1,10 @@
-//! The way to what is in the bucket: blocks and manifests through the `store` and its local `cache`, and `catalogs`.
-//! `warmth` fills the cache ahead of need.
+//! The way to what is in the bucket. The `store` reads blocks through a `memory` cache and a `disk` cache, and manifests
+//! and `catalogs` directly. `warmth` fills the caches ahead of need.
 
-pub mod cache;
 pub mod catalogs;
+pub mod disk;
 pub mod store;
 pub mod warmth;
 
 mod fetcher;
+mod memory;

@@ -1,16 +1,18 @@
-//! The bucket behind the local cache.
+//! The bucket behind the memory cache and the disk cache.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use seamline_core::{Epoch, Extent, Result, SqlState};
+use seamline_core::{Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 
-use crate::storage::cache::Cache;
+use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::Fetcher;
+use crate::storage::memory::MemoryCache;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE, Place};
 use crate::{ArrangementId, Block, Bucket, History, Manifest, Trace};
 
@@ -18,16 +20,20 @@ use crate::{ArrangementId, Block, Bucket, History, Manifest, Trace};
 const OWN_MANIFESTS_KEPT: usize = 3;
 /// Those of older commits that are being read, and of workers that are gone.
 const FETCHED_MANIFESTS_KEPT: usize = 8;
+/// The capacity of the memory cache, unless another is given.
+const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
 
-/// A worker's way to stored data. It outlives generations, and clones share one cache.
+/// A worker's way to stored data. It outlives generations, and clones share their caches.
 #[derive(Clone)]
 pub struct Store {
     bucket: Bucket,
-    pub(crate) cache: Arc<Cache>,
+    memory: Arc<MemoryCache>,
+    pub(crate) disk: Arc<DiskCache>,
     manifests: Arc<Mutex<RecentManifests>>,
     fetcher: Arc<Fetcher>,
     background_fetcher: Arc<Fetcher>,
-    fetch_bytes: u64,
+    /// About the most bytes that one lookup or scan reads at a time.
+    pub(crate) fetch_bytes: u64,
 }
 
 /// The newest first.
@@ -39,14 +45,19 @@ struct RecentManifests {
 }
 
 impl Store {
-    /// `cache` is the folder for local copies and the most bytes that it may hold. Without, they are kept in memory.
-    pub fn new(bucket: Bucket, cache: Option<(PathBuf, u64)>) -> Result<Self> {
-        let (folder, capacity_bytes) = cache.unzip();
-        let cache = Cache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
+    /// `disk` is the folder of the disk cache, and the most bytes that it may hold.
+    pub fn new(bucket: Bucket, disk: Option<(PathBuf, u64)>) -> Result<Self> {
+        let (folder, capacity_bytes) = disk.unzip();
+        let disk = DiskCache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
             .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
-        let cache = Arc::new(cache);
-        let [fetcher, background_fetcher] = [(); 2].map(|()| Arc::new(Fetcher::new(bucket.clone(), cache.clone())));
-        Ok(Self { bucket, cache, manifests: Arc::default(), fetcher, background_fetcher, fetch_bytes: u64::MAX })
+        let (memory, disk) = (Arc::new(MemoryCache::new(DEFAULT_CACHE_BYTES)), Arc::new(disk));
+        let [fetcher, background_fetcher] = [(); 2].map(|()| Arc::new(Fetcher::new(bucket.clone(), disk.clone())));
+        Ok(Self { bucket, memory, disk, manifests: Arc::default(), fetcher, background_fetcher, fetch_bytes: u64::MAX })
+    }
+
+    /// Gives it an empty memory cache of `bytes`.
+    pub fn caching_at_most(self, bytes: u64) -> Self {
+        Self { memory: Arc::new(MemoryCache::new(bytes)), ..self }
     }
 
     /// The same, for work that no epoch may wait for. Its fetches take turns only with each other: they come by the
@@ -55,7 +66,7 @@ impl Store {
         Self { fetcher: self.background_fetcher.clone(), ..self.clone() }
     }
 
-    /// Keeps the blocks that one lookup or scan has on their way from the bucket to about `bytes`.
+    /// Keeps the blocks that one lookup or scan has on their way from the disk or the bucket to about `bytes`.
     pub fn fetching_at_most(self, bytes: u64) -> Self {
         Self { fetch_bytes: bytes, ..self }
     }
@@ -130,17 +141,54 @@ impl Store {
     }
 
     pub(crate) async fn load(&self, entry: &Entry) -> Result<Block> {
-        match self.at_hand(entry) {
+        match self.cached(entry) {
             Some(block) => Ok(block),
-            None => self.fetcher.fetch(entry.extent().expect("a stored block"), self.fetch_bytes).await,
+            None => Ok(self.read(&[entry.extent().expect("a stored block")]).await?.remove(0)),
         }
     }
 
-    /// The block, if it can be had without the bucket.
-    pub(crate) fn at_hand(&self, entry: &Entry) -> Option<Block> {
+    /// The block, if it is in memory.
+    pub(crate) fn cached(&self, entry: &Entry) -> Option<Block> {
         match &entry.place {
             Place::Memory(block) => Some(block.clone()),
-            Place::Stored(extent) => self.cache.get(*extent),
+            Place::Stored(extent) => self.memory.get(*extent),
         }
+    }
+
+    /// Some stored blocks. Those that are not in memory are read together.
+    pub(crate) async fn blocks(&self, extents: &[Extent]) -> Result<Vec<Block>> {
+        let cached = Vec::from_iter(extents.iter().map(|&extent| self.memory.get(extent)));
+        let missing = Vec::from_iter(extents.iter().zip(&cached).filter(|(_, it)| it.is_none()).map(|(&it, _)| it));
+        let mut read = self.read(&missing).await?.into_iter();
+        Ok(cached.into_iter().filter_map(|block| block.or_else(|| read.next())).collect())
+    }
+
+    /// Reads some blocks together: from the disk cache, and those that it lacks from the bucket.
+    pub(crate) async fn read(&self, extents: &[Extent]) -> Result<Vec<Block>> {
+        let open = |(&extent, bytes)| async move {
+            let block = match bytes {
+                Some(bytes) => Block::open(bytes)?,
+                None => self.fetcher.fetch(extent, self.fetch_bytes).await?,
+            };
+            self.keep(extent, block.clone());
+            Ok(block)
+        };
+        let blocks = Vec::from_iter(extents.iter().zip(self.disk.read(extents).await).map(open));
+        try_join_all(blocks).await
+    }
+
+    /// Whether a block is known to be in one of the caches.
+    pub(crate) fn is_local(&self, entry: &Entry) -> bool {
+        entry.extent().is_none_or(|extent| self.memory.contains(extent) || self.disk.has_written(extent))
+    }
+
+    /// Puts a block in the memory cache.
+    pub(crate) fn keep(&self, extent: Extent, block: Block) {
+        self.memory.insert(extent, block);
+    }
+
+    /// Drops from the caches the objects that have for a while been neither `needed` nor read.
+    pub(crate) fn sweep(&self, needed: &BTreeSet<ObjectName>) {
+        self.memory.forget(&self.disk.sweep(needed));
     }
 }

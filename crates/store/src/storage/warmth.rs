@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Commit, ObjectName, Partition, RelationId, Result};
 
 use crate::Store;
-use crate::storage::cache::Spared;
+use crate::storage::disk::Spared;
 use crate::trace::run::{Entry, Run};
 
 /// More than the fetcher has requests under way, so that each of those takes in its neighbours.
@@ -44,18 +44,20 @@ impl Warmth {
         }
         runs.sort_by_cached_key(Run::packed_bytes);
 
-        let (mut room, mut spared, mut entries) = (store.cache.capacity_bytes / 2, BTreeMap::new(), Vec::new());
+        let (mut room, mut spared, mut entries) = (store.disk.capacity_bytes / 2, BTreeMap::new(), Vec::new());
         for entry in runs.into_iter().flat_map(|run| run.entries) {
             let Some(extent) = entry.extent().filter(|extent| extent.len <= room) else { break };
             room -= extent.len;
-            spared.entry(extent.object).or_insert_with(|| store.cache.spare(extent.object));
+            spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
             entries.push(entry);
         }
         self.spared = spared;
 
         let fetch = |entry: Entry| async move {
-            let is_cold = store.at_hand(&entry).is_none();
-            store.load(&entry).await?;
+            let is_cold = !store.is_local(&entry);
+            if is_cold {
+                store.load(&entry).await?;
+            }
             tokio::task::yield_now().await;
             Ok(entry.extent().filter(|_| is_cold).map_or(0, |extent| extent.len))
         };

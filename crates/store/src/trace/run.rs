@@ -12,6 +12,8 @@ use crate::{Block, Key, Layout};
 
 /// A bucket is slow to answer, but answers many requests at once.
 pub(crate) const FETCHES_AT_ONCE: usize = 32;
+/// The bytes of a key that a block's bound keeps in any case.
+const MIN_BOUND_BYTES: usize = 64;
 
 /// While a copy of this is alive, its worker reports the object as held, and the collector spares it.
 pub(crate) type Hold = Arc<ObjectName>;
@@ -33,6 +35,9 @@ pub(crate) struct Run {
     /// See [`Self::unheld`].
     #[serde(skip)]
     pub unheld: OnceLock<Arc<Run>>,
+    /// While it is being written, the place of its last row.
+    #[serde(skip)]
+    pub last_row: Option<Key>,
 }
 
 /// A run's place in a *listing*, which is an object that holds a list of runs.
@@ -45,9 +50,11 @@ pub(crate) struct Listed {
 /// What is known of a block without reading it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Entry {
-    /// Its rows lie within. The starts and the ends both rise from block to block, but neighbours may overlap.
+    /// Its rows lie within, and those of the run's other blocks outside.
     pub bounds: Range<Key>,
     pub place: Place,
+    /// The size of all its rows, even if some are `gone`.
+    pub size: Size,
     /// Its rows in these partitions have gone to other workers, and are no part of this run.
     pub gone: BTreeSet<Partition>,
 }
@@ -71,8 +78,22 @@ impl Run {
     pub fn in_memory(block: Block) -> Self {
         let (size, partitions) = (block.size(), block.span());
         let bounds = Key::start_of(partitions.start)..Key::start_of(partitions.end);
-        let entry = Entry { bounds, place: Place::Memory(block), gone: BTreeSet::new() };
+        let entry = Entry { bounds, place: Place::Memory(block), size, gone: BTreeSet::new() };
         Self { entries: vec![entry], size, ..Self::default() }
+    }
+
+    /// Adds a stored block, given the places of its first and last rows.
+    ///
+    /// Bounds are in every manifest, so they are cut short; but never so short that they fail to tell two neighbours apart.
+    pub fn push(&mut self, extent: Extent, size: Size, first: Key, last: Key) {
+        let mut bounds = first.lower_bound(MIN_BOUND_BYTES)..last.upper_bound(MIN_BOUND_BYTES);
+        if let Some((before, its_last)) = self.entries.last_mut().zip(self.last_row.as_ref()) {
+            let len = its_last.bytes_to_tell_from(&first).max(MIN_BOUND_BYTES);
+            (before.bounds.end, bounds.start) = (its_last.upper_bound(len), first.lower_bound(len));
+        }
+        self.entries.push(Entry { bounds, place: Place::Stored(extent), size, gone: BTreeSet::new() });
+        self.size += size;
+        self.last_row = Some(last);
     }
 
     /// A copy that keeps no objects from the collector.

@@ -1,0 +1,198 @@
+//! The disk cache: local copies of the bucket's objects, one file each.
+//!
+//! The folder is trusted with nothing. Every read copies its bytes into memory and checks them against the checksum in
+//! their [`Extent`], so a file that is stale, changed, truncated or deleted, at any moment, is only a cache miss. For the
+//! same reason nothing is recorded about the files, and a restarted worker uses them at once. They are sparse: a part
+//! that was never fetched reads as zeros, and fails its checksum like any other damage.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, IoSliceMut};
+use std::num::NonZeroU64;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
+use rustix::io::{ReadWriteFlags, preadv2};
+use seamline_core::{Extent, ObjectName};
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+/// The sweeps that an unneeded object survives, as reads of the last commits may still want it.
+const SWEEPS_OF_GRACE: u32 = 2;
+
+pub(crate) struct DiskCache {
+    /// Without a folder every read misses, and only the use of objects is tracked.
+    folder: Option<PathBuf>,
+    pub capacity_bytes: u64,
+    index: Mutex<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    objects: BTreeMap<ObjectName, Object>,
+    bytes: u64,
+    /// The logical clock of the LRU order.
+    uses: u64,
+}
+
+#[derive(Default)]
+struct Object {
+    bytes: u64,
+    /// The ranges that this process has written, as the end of each by its start. It is only a hint for prefetching.
+    written: BTreeMap<u64, u64>,
+    last_use: u64,
+    sweeps_unneeded: u32,
+    spared: Spared,
+}
+
+/// While a copy of this is alive, sweeps keep its object.
+pub(crate) type Spared = Arc<()>;
+
+/// A read that has to wait for the device: its place in the batch, its file, and its buffer.
+type SlowRead = (usize, Arc<File>, Extent, Vec<u8>);
+
+impl DiskCache {
+    pub fn open(folder: Option<PathBuf>, capacity_bytes: u64) -> io::Result<Self> {
+        let cache = Self { folder, capacity_bytes, index: Mutex::default() };
+        if let Some(folder) = &cache.folder {
+            fs::create_dir_all(folder)?;
+            for file in fs::read_dir(folder)? {
+                let file = file?;
+                if let Some(name) = file.file_name().to_str().and_then(|name| name.parse().ok()) {
+                    cache.make_room(name, file.metadata()?.blocks() * 512);
+                }
+            }
+        }
+        Ok(cache)
+    }
+
+    /// The bytes of each extent of which there is a sound copy here.
+    ///
+    /// What the operating system still has in memory is copied at once. The device is asked for all the rest together,
+    /// and a thread of the blocking pool waits for it, so the caller's thread never does.
+    pub async fn read(&self, extents: &[Extent]) -> Vec<Option<Bytes>> {
+        let (mut found, mut slow, mut files) = (vec![None; extents.len()], Vec::<SlowRead>::new(), BTreeMap::new());
+        for (at, &extent) in extents.iter().enumerate() {
+            let Some(file) = files.entry(extent.object).or_insert_with(|| self.open_file(extent.object)) else {
+                continue;
+            };
+            let mut buffer = vec![0; extent.len as usize];
+            let read = preadv2(&*file, &mut [IoSliceMut::new(&mut buffer)], extent.offset, ReadWriteFlags::NOWAIT);
+            if read == Ok(buffer.len()) {
+                found[at] = verified(extent, buffer);
+            } else {
+                slow.push((at, file.clone(), extent, buffer));
+            }
+        }
+        if !slow.is_empty() {
+            // A runtime with one thread is a test's or the simulation's, where a second thread would be a source of chance.
+            let read = match Handle::current().runtime_flavor() {
+                RuntimeFlavor::CurrentThread => read_together(slow),
+                _ => tokio::task::spawn_blocking(|| read_together(slow)).await.unwrap_or_default(),
+            };
+            read.into_iter().for_each(|(at, bytes)| found[at] = bytes);
+        }
+        found
+    }
+
+    /// Keeps some bytes of an object, if there is room on the disk.
+    pub fn write(&self, name: ObjectName, offset: u64, bytes: &[u8]) {
+        self.make_room(name, if self.folder.is_some() { bytes.len() as u64 } else { 0 });
+        let Some(path) = self.path(name) else { return };
+        let file = File::options().create(true).write(true).truncate(false).open(&path);
+        let is_written = file.and_then(|file| file.write_all_at(bytes, offset)).is_ok();
+        match self.index.lock().objects.get_mut(&name) {
+            Some(object) if is_written => _ = object.written.insert(offset, offset + bytes.len() as u64),
+            Some(_) => {}
+            // It was evicted meanwhile, so nothing else would remove the file.
+            None => _ = fs::remove_file(path),
+        }
+    }
+
+    /// Whether this process has written the extent, and not evicted it. Nothing is read.
+    pub fn has_written(&self, extent: Extent) -> bool {
+        let index = self.index.lock();
+        let last = index.objects.get(&extent.object).and_then(|it| it.written.range(..=extent.offset).next_back());
+        last.is_some_and(|(_, &end)| extent.offset + extent.len <= end)
+    }
+
+    pub fn spare(&self, name: ObjectName) -> Spared {
+        self.index.lock().touch(name).spared.clone()
+    }
+
+    /// Drops the objects that have for a while been neither `needed` nor read, and returns their names.
+    pub fn sweep(&self, needed: &BTreeSet<ObjectName>) -> BTreeSet<ObjectName> {
+        let mut unneeded = BTreeSet::new();
+        for (name, object) in &mut self.index.lock().objects {
+            let is_needed = needed.contains(name) || Arc::strong_count(&object.spared) > 1;
+            object.sweeps_unneeded = if is_needed { 0 } else { object.sweeps_unneeded + 1 };
+            unneeded.extend((object.sweeps_unneeded > SWEEPS_OF_GRACE).then_some(*name));
+        }
+        unneeded.iter().for_each(|&name| self.evict(name));
+        unneeded
+    }
+
+    fn open_file(&self, name: ObjectName) -> Option<Arc<File>> {
+        let file = File::open(self.path(name)?).ok()?;
+        self.index.lock().touch(name);
+        // Each read names all that it needs, so read-ahead would be waste.
+        let _ = fadvise(&file, 0, None, Advice::Random);
+        Some(Arc::new(file))
+    }
+
+    /// Counts `bytes` more of an object, and evicts the least recently used ones until all fit.
+    fn make_room(&self, name: ObjectName, bytes: u64) {
+        {
+            let mut index = self.index.lock();
+            index.touch(name).bytes += bytes;
+            index.bytes += bytes;
+        }
+        while let Some(victim) = self.victim() {
+            self.evict(victim);
+        }
+    }
+
+    fn victim(&self) -> Option<ObjectName> {
+        let index = Some(self.index.lock()).filter(|index| index.bytes > self.capacity_bytes)?;
+        index.objects.iter().min_by_key(|(_, object)| object.last_use).map(|(name, _)| *name)
+    }
+
+    fn evict(&self, name: ObjectName) {
+        {
+            let mut index = self.index.lock();
+            index.bytes -= index.objects.remove(&name).map_or(0, |object| object.bytes);
+        }
+        self.path(name).map(fs::remove_file);
+    }
+
+    fn path(&self, name: ObjectName) -> Option<PathBuf> {
+        self.folder.as_ref().map(|folder| folder.join(name.to_string()))
+    }
+}
+
+impl Index {
+    fn touch(&mut self, name: ObjectName) -> &mut Object {
+        let object = self.objects.entry(name).or_default();
+        self.uses += 1;
+        (object.last_use, object.sweeps_unneeded) = (self.uses, 0);
+        object
+    }
+}
+
+/// Starts all reads before it waits for the first, as a device serves several times more when its queue is full.
+fn read_together(reads: Vec<SlowRead>) -> Vec<(usize, Option<Bytes>)> {
+    for (_, file, extent, _) in &reads {
+        let _ = fadvise(file, extent.offset, NonZeroU64::new(extent.len), Advice::WillNeed);
+    }
+    let read = |(at, file, extent, mut buffer): SlowRead| {
+        (at, file.read_exact_at(&mut buffer, extent.offset).ok().and_then(|()| verified(extent, buffer)))
+    };
+    reads.into_iter().map(read).collect()
+}
+
+fn verified(extent: Extent, bytes: Vec<u8>) -> Option<Bytes> {
+    (crc32fast::hash(&bytes) == extent.checksum).then(|| bytes.into())
+}
