@@ -266,7 +266,7 @@ def misspell(path):
 def test_a_cache_that_is_harmed_under_a_running_worker_costs_only_fetches(launch, harm):
     cluster = launch(workers=1, memory="64MiB")
     cluster.sql("CREATE TABLE names (id int PRIMARY KEY, name text)")
-    misspelt = "SELECT count(*), count(*) FILTER (WHERE name NOT LIKE 'ALICE-%') FROM names"
+    misspelt = "SELECT count(*), count(*) FILTER (WHERE name NOT LIKE 'ALICE-%') AS wrong FROM names"
     # More than the memory cache holds, in enough commits for merges to read the harmed files.
     for end in range(20_000, 200_001, 20_000):
         cluster.sql(f"INSERT INTO names SELECT id, 'ALICE-' || repeat(md5(id::text), 6) FROM generate_series({end - 19_999}, {end}) AS ids (id)")

@@ -8,6 +8,7 @@ use std::io::IsTerminal;
 use std::time::Duration;
 
 use anyhow::Result;
+use seamline_store::Store;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
 
@@ -73,9 +74,15 @@ pub fn processor_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-/// Has the allocator give freed memory back at once, whenever the process holds most of `memory_bytes`. Otherwise what
-/// one burst of work has freed counts for seconds, on top of what the next takes.
-pub fn release_memory_near(memory_bytes: u64) -> Result<()> {
+/// Keeps the process within `memory_bytes`, and returns `store` with a memory cache that takes what all else leaves.
+///
+/// The cache has half of the memory at most, and shrinks whenever the process holds over three quarters. The allocator
+/// then also gives freed memory back at once; otherwise what one burst of work has freed counts for seconds, on top of what
+/// the next takes.
+pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
+    let (min_cache_bytes, max_cache_bytes, high_water) = (memory_bytes / 32, memory_bytes / 2, memory_bytes / 4 * 3);
+    let store = store.caching_at_most(max_cache_bytes);
+    let watched = store.clone();
     // SAFETY: it only reads a constant.
     let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
     let held = move || {
@@ -86,14 +93,16 @@ pub fn release_memory_near(memory_bytes: u64) -> Result<()> {
     };
     std::thread::Builder::new().name("memory".into()).spawn(move || {
         while let Some(bytes) = held() {
-            if bytes > memory_bytes / 4 * 3 {
+            let spare_bytes = (watched.cached_bytes() + high_water).saturating_sub(bytes);
+            watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
+            if bytes > high_water {
                 // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
                 unsafe { libmimalloc_sys::mi_collect(true) };
             }
             std::thread::sleep(WATCH_EVERY);
         }
     })?;
-    Ok(())
+    Ok(store)
 }
 
 /// Sets up logging, panics, the allocator and the limit on open files. Call it before any thread is started.

@@ -33,7 +33,6 @@ const SPARE_QUERY_THREADS: usize = 4;
 
 pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()> {
     process::prepare();
-    process::release_memory_near(resources.memory)?;
     let threads = resources.threads(1);
     priority::watch(threads)?;
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(threads.max(2))?);
@@ -51,11 +50,9 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     // Without partitions there is nothing to give way to, and the owners wait for its scans.
     let scans = if backfill_only { Pool::Foreground } else { Pool::Background };
     let vault = Vault::new(&environment.secret).for_store(bucket.clone());
+    let store = Store::new(bucket, Some((cache, resources.cache))).context("can't open the cache")?;
     let host = Host {
-        store: Store::new(bucket, Some((cache, resources.cache)))
-            .context("can't open the cache")?
-            .caching_at_most(resources.memory / 4)
-            .fetching_at_most(resources.memory / 64),
+        store: process::share_memory(resources.memory, store)?.fetching_at_most(resources.memory / 64),
         compiler: Arc::new(SqlCompiler),
         foreground: Pool::Foreground.start(threads)?.handle().clone(),
         storing: Pool::Storing.start(threads)?.handle().clone(),

@@ -48,7 +48,7 @@ impl Located {
         self.read_gaps_across(&starts).await?;
         self.read_gaps_across(&ends).await?;
         self.gaps.list.retain(|gap| {
-            let Gap { key, bounds, .. } = &*gap;
+            let Gap { key, bounds, .. } = gap;
             starts.get(key).is_none_or(|start| *start <= bounds.start)
                 && ends.get(key).is_none_or(|end| bounds.end <= *end)
         });

@@ -49,6 +49,16 @@ impl MemoryCache {
         self.0.insert(extent, block);
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.0.weight()
+    }
+
+    pub fn set_capacity(&self, bytes: u64) {
+        if bytes != self.0.capacity() {
+            self.0.set_capacity(bytes);
+        }
+    }
+
     /// Drops all that is cached of these objects.
     pub fn forget(&self, objects: &BTreeSet<ObjectName>) {
         if !objects.is_empty() {

@@ -60,6 +60,16 @@ impl Store {
         Self { memory: Arc::new(MemoryCache::new(bytes)), ..self }
     }
 
+    /// The bytes that are in the memory cache.
+    pub fn cached_bytes(&self) -> u64 {
+        self.memory.used_bytes()
+    }
+
+    /// Sets the capacity of the memory cache, and evicts what no longer fits.
+    pub fn resize_cache(&self, bytes: u64) {
+        self.memory.set_capacity(bytes);
+    }
+
     /// The same, for work that no epoch may wait for. Its fetches take turns only with each other: they come by the
     /// hundred, and go on only when their threads get time.
     pub fn in_background(&self) -> Self {
