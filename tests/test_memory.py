@@ -18,7 +18,7 @@ ROW = "id bigint PRIMARY KEY, key int, n bigint, text text"
 
 @pytest.fixture
 def cluster(launch):
-    """One worker, which must stay within a quarter more than its memory, mapped files aside."""
+    """One worker, which must stay within a quarter more than its memory."""
     cluster = launch(workers=1, memory=f"{MEMORY_MIB}MiB", cache="64MiB")
     with within_memory(cluster.workers[0], MEMORY_MIB):
         yield cluster

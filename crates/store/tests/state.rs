@@ -105,6 +105,16 @@ fn damage(file: &Path) {
 #[tokio::test(start_paused = true)]
 async fn pages_and_lookups_see_the_sum_of_all_appends() {
     let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    compare_reads_with_a_model(store).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_so_they_do_with_no_memory_to_hold_blocks_in() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    compare_reads_with_a_model(store.caching_at_most(0).fetching_at_most(1_000)).await;
+}
+
+async fn compare_reads_with_a_model(store: Store) {
     let (mut state, mut model, rng) = (state_in(&store), Model::new(), &mut StdRng::seed_from_u64(1));
     for _ in 0..50 {
         churn(rng, &mut state, &mut model);

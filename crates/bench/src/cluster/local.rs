@@ -84,7 +84,7 @@ impl Local {
         Ok(Cluster { processes: self.processes.clone(), ..Cluster::discover(&self.url).await? })
     }
 
-    /// The most memory that any one worker has been seen to hold, mapped files aside.
+    /// The most memory that any one worker has been seen to hold.
     pub fn peak_rss_mib(&self) -> u64 {
         self.peak_rss_kib.load(Relaxed).div_ceil(1024)
     }

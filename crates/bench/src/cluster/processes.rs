@@ -44,7 +44,7 @@ impl Processes {
         Self { running: Mutex::new(nodes.into_iter().map(|node| (node.name.clone(), node)).collect()), dir, cores }
     }
 
-    /// The most memory that any one worker holds now, mapped files aside. If a node is gone, the error says which, with
+    /// The most memory that any one worker holds now. If a node is gone, the error says which, with
     /// the end of its log.
     pub(crate) fn most_rss_kib(&self) -> Result<u64> {
         let mut most = 0;

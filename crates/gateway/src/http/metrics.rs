@@ -70,11 +70,7 @@ impl Metrics {
         let kib = status
             .lines()
             .find_map(|line| line.strip_prefix("RssAnon:")?.split_whitespace().next()?.parse::<f64>().ok());
-        self.gauge(
-            "seamline_memory_bytes",
-            "Resident memory, mapped cache files aside",
-            kib.unwrap_or(f64::NAN) * 1024.0,
-        );
+        self.gauge("seamline_memory_bytes", "Resident memory", kib.unwrap_or(f64::NAN) * 1024.0);
     }
 
     fn of_cluster(&mut self, Status { nodes, commits, .. }: &Status) {
