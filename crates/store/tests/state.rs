@@ -178,7 +178,7 @@ async fn large_keys_are_counted_bounded_and_filtered_rightly_whichever_of_their_
         checkpoint(&mut state).await;
 
         let mut located = state.trace(ID).locate(&store, &keys).await.unwrap();
-        assert_eq!(located.weights().iter().sum::<i64>(), model.values().sum());
+        assert_eq!(located.weights().iter().sum::<i64>(), model.values().sum::<i64>());
         let expected = |count, passes: &dyn Fn(i64) -> bool| {
             let first = |key| model.range((key, 0)..(key + 1, 0)).filter(|((_, value), _)| passes(*value)).take(count);
             Model::from_iter((0..3).flat_map(first).map(|(row, weight)| (*row, *weight)))

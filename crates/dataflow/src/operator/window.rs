@@ -76,7 +76,7 @@ impl Window {
             let changes = changes.slice(starts[some.start] as usize..starts[some.end] as usize);
             let (size, groups) = (weights[some.clone()].iter().sum::<i64>(), groups.slice(some.clone()));
             let held = reserve(2 * size + changes.changes().net_rows(), &groups, output).await?;
-            let old = groups.all(None);
+            let old = groups.all(None).await?;
             let (partitions, old) = (old.partitions(&keys.slice(some)), old.changes);
             let copies = merge(&Rows::new(&partitions, &old.columns, layout.order()), &old.weights, &changes, layout);
             batches::check_size(old.bytes() + changes.bytes(), PARTITION)?;

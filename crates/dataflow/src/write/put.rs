@@ -1,7 +1,5 @@
 //! Blind writes: the last one for each key wins.
 
-use std::ops::Range;
-
 use arrow::array::BooleanArray;
 use seamline_core::{Changes, Result, batches};
 use seamline_store::{Layout, Sorted, Store, Trace, sort};
@@ -29,13 +27,14 @@ pub(super) async fn resolve(
     let layout = table.layout();
     let last = one_for_each_key(layout, puts, partition_count, |rows| rows[rows.len() - 1]);
     let stored = table.locate(store, &last.keys(layout)).await?;
-    let changes_of = |keys: Range<usize>| {
-        let (last, old) = (last.slice(keys.clone()), stored.slice(keys).all(None));
+    let mut parts = Vec::new();
+    for keys in batches::cut(stored.bytes_by_key(usize::MAX), max_bytes) {
+        let (last, old) = (last.slice(keys.clone()), stored.slice(keys).all(None).await?);
         let old = Sorted::in_partitions(layout, &old.partitions(&last), &old.changes.negated());
         let new = last.filter(&last.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
-        Sorted::merge(layout, &[old, new])
-    };
-    Ok(batches::cut(stored.bytes_by_key(usize::MAX), max_bytes).map(changes_of).collect())
+        parts.push(Sorted::merge(layout, &[old, new]));
+    }
+    Ok(parts)
 }
 
 /// The same for a bag, whose puts are changes already. But no row can be deleted more often than it is there.
