@@ -150,7 +150,9 @@ impl Located {
             if lasts.is_empty() {
                 return Ok(heads);
             }
-            self.read_gaps(|gap| lasts.get(&gap.key).is_some_and(|last| gap.bounds.start <= *last)).await?;
+            self.gaps
+                .read(&mut self.picks, |gap| lasts.get(&gap.key).is_some_and(|last| gap.bounds.start <= *last))
+                .await?;
             gaps_at_once *= 2;
         }
     }

@@ -195,7 +195,7 @@ impl Located {
             return Ok(Cow::Borrowed(&self.picks));
         }
         let mut whole = self.clone();
-        whole.read_gaps(|_| true).await?;
+        whole.gaps.read(&mut whole.picks, |_| true).await?;
         Ok(Cow::Owned(whole.picks))
     }
 
