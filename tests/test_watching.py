@@ -10,8 +10,9 @@ import urllib.error
 import urllib.request
 
 import pytest
-from harness import PATIENCE_S, in_background, until
+from harness import PATIENCE_S, Upstream, in_background, until
 from harness.cluster import BINARY
+from harness.kafka import Mock
 from harness.keys import Keys
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
@@ -144,6 +145,40 @@ def test_a_source_that_is_down_shows_everywhere_until_it_is_dropped(cluster, pag
     assert metrics(cluster.workers[0])[("seamline_sources_down",)] == 1
     cluster.sql("DROP TABLE feed")
     assert metrics(cluster.workers[0])[("seamline_sources_down",)] == 0
+
+
+def status_lines(cluster):
+    return subprocess.check_output([BINARY, "status", "--dir", cluster.folder], text=True).splitlines()
+
+
+def test_rejected_messages_show_everywhere_until_they_are_deleted(cluster, page):
+    with Mock() as broker:
+        broker.create("events", 4)
+        cluster.sql(f"CREATE TABLE feed (n int) {broker.source('events', format='json')}")
+        broker.send("events", [{"n": "one"}, {"n": 2}, {"n": "three"}], 0)
+        page.goto(cluster.workers[0].http)
+        expect(page.locator("#health")).to_contain_text('feed: 2 rejected, such as: column "n"')
+        expect(page.locator("#graph g.warn title")).to_have_text("feed: table, rejecting")
+        assert ["feed", "kafka", "running", "2"] in [line.split()[:4] for line in status_lines(cluster)]
+        assert metrics(cluster.workers[0])["seamline_source_rejected", "feed"] == 2
+        cluster.sql("DELETE FROM feed_rejected")
+        assert metrics(cluster.workers[0])["seamline_source_rejected", "feed"] == 0
+        expect(page.locator("#health")).to_have_text("Healthy")
+
+
+def test_a_view_that_its_source_makes_unreadable_shows_everywhere(cluster, page):
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE t (id int PRIMARY KEY, day date)")
+        cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE MATERIALIZED VIEW v AS SELECT day FROM t")
+        cluster.sql("CREATE MATERIALIZED VIEW w AS SELECT count(*) FROM v")
+        assert ("seamline_unreadable", "w") not in metrics(cluster.workers[0])
+        page.goto(cluster.workers[0].http)
+        for change, saying in [("INSERT INTO t VALUES (1, 'infinity')", "can't hold"), ("DROP TABLE t", "has stopped")]:
+            upstream.sql(change)
+            until(lambda: saying in (cluster.view("w").error or ""), "the view says why")
+            assert [line.split()[0] for line in status_lines(cluster) if saying in line][-2:] == ["v", "w"]
+            assert metrics(cluster.workers[0])["seamline_unreadable", "w"] == 1
+            expect(page.locator("#graph g.bad title").last).to_have_text("w: materialized view, unreadable")
 
 
 def test_the_console_stays_small_with_900_views(launch, page):

@@ -18,6 +18,8 @@ impl SqlState {
     pub const NOT_SUPPORTED: Self = Self::new("0A000");
     /// One statement would change the same row twice.
     pub const CARDINALITY_VIOLATION: Self = Self::new("21000");
+    /// A followed table can't hold a value that upstream has.
+    pub const DATA_EXCEPTION: Self = Self::new("22000");
     /// A number doesn't fit its type.
     pub const OUT_OF_RANGE: Self = Self::new("22003");
     /// A request that is malformed, such as a batch with a gap in its offsets.

@@ -18,7 +18,10 @@ const SECTIONS: [(&str, &str); 4] = [
         "Nodes",
         "SELECT name, role, state, is_leader, partitions, sql_address, http_address, error FROM seamline.nodes ORDER BY name",
     ),
-    ("Sources", "SELECT table_name, connector, state, error FROM seamline.sources ORDER BY table_name"),
+    (
+        "Sources",
+        "SELECT table_name, connector, state, rejected, error, rejected_example FROM seamline.sources ORDER BY table_name",
+    ),
     (
         "Views",
         "SELECT name, state, rows_scanned, rows_total, round(eta_seconds) AS eta_seconds, throttled_by, \

@@ -20,6 +20,7 @@ mod statement;
 mod value;
 
 pub use bind::Context;
+pub use introspect::sources::{Rejected, rejected, unreadable};
 pub use parse::{Control, TransactionMode};
 pub use parsed::{Description, Parsed, parse};
 pub use read::{Effort, Field, Query, limit_reads, move_long_reads};

@@ -29,8 +29,6 @@ use crate::{Caller, Host, Request, serve};
 /// The most rows in a batch that a read returns.
 const BATCH_ROWS: usize = 8192;
 
-const DATA_EXCEPTION: SqlState = SqlState::new("22000");
-
 /// The selected rows of a relation at `commit`, whose catalog is `catalog`: one stream for each worker that has any.
 pub async fn read(
     host: &Host,
@@ -186,7 +184,7 @@ impl Reader {
         let Some((rejects, _)) = self.pages(member, everything).boxed().try_next().await? else { return Ok(()) };
         let [key, column, reason] = [0, 1, 2].map(|column| rejects.columns[column].as_string::<i32>().value(0));
         let row = if table.is_bag() { "a row".to_owned() } else { format!("the row {key}") };
-        Err(DATA_EXCEPTION.error(format!(
+        Err(SqlState::DATA_EXCEPTION.error(format!(
             "table \"{}\" can't hold column \"{column}\" of {row} upstream: {reason}. Change or delete that row, \
              or follow the column as text; the table's rejects list all such values",
             table.name

@@ -13,8 +13,9 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use seamline_core::Catalog;
 use seamline_core::catalog::ViewState;
-use seamline_core::cluster::{Costs, Status};
+use seamline_core::cluster::{Costs, Snapshot, Status};
 use seamline_core::user::Role;
+use seamline_sql::{rejected, unreadable};
 use tokio::time::timeout;
 
 use super::{PROBE_TIMEOUT, Refusal, Site, refusal};
@@ -44,6 +45,7 @@ pub(super) async fn scrape(State(site): State<Arc<Site>>, login: Login) -> Resul
         metrics.gauge("seamline_committed_epoch", "The latest commit", snapshot.epoch().0 as f64);
         metrics.of_costs(snapshot.catalog(), &costs);
         status.iter().for_each(|status| metrics.of_sources(snapshot.catalog(), status));
+        metrics.of_source_errors(&*snapshot).await;
     }
     if let Some(status) = status {
         metrics.of_cluster(&status);
@@ -105,6 +107,17 @@ impl Metrics {
             "Tables whose source can't be reached, or has stopped",
             down.count() as f64,
         );
+    }
+
+    async fn of_source_errors(&mut self, snapshot: &dyn Snapshot) {
+        let (catalog, (rejected, errors)) =
+            (snapshot.catalog(), tokio::join!(rejected(snapshot), unreadable(snapshot)));
+        let counts = catalog.iter().filter_map(|(id, table)| Some((table, rejected.get(&id)?.count)));
+        let counts = counts.map(|(table, count)| (vec![label("table", &table.name)], count as f64));
+        self.gauges("seamline_source_rejected", "Rows in a source's rejects table", counts);
+        let unreadable = catalog.iter().filter(|(id, relation)| errors.contains_key(id) && relation.index().is_none());
+        let unreadable = unreadable.map(|(_, relation)| (vec![label("relation", &relation.name)], 1.0));
+        self.gauges("seamline_unreadable", "Tables and views that can't be read because of a source", unreadable);
     }
 
     /// An index counts as a view. Those without a name may be described alike, and then add up.

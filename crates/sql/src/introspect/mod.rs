@@ -2,4 +2,5 @@
 
 pub mod definition;
 pub mod pg_catalog;
+pub mod sources;
 pub mod system;

@@ -15,6 +15,7 @@ use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
 use seamline_core::{Catalog, RelationId, Result};
 
+use super::sources::{rejected, unreadable};
 use crate::value::{Type, time};
 
 /// The last of `seamline.views`, for which all workers are asked.
@@ -103,6 +104,8 @@ impl SystemView {
                 ("error", Text),
                 ("slot", Text),
                 ("options", Text),
+                ("rejected", BigInt),
+                ("rejected_example", Text),
             ],
             Self::SourceOffsets => &[("table_name", Text), ("producer", Text), ("last_offset", BigInt)],
             Self::Indexes => {
@@ -141,12 +144,14 @@ impl SystemView {
             Self::Views => {
                 let wants_costs = wanted.iter().any(|&column| column >= self.columns().len() - COST_COLUMNS);
                 let costs = if wants_costs { cluster.costs().await } else { Arc::default() };
-                cluster.status().await?.views.into_iter().map(|status| view(status, &costs)).collect()
+                let mut errors = unreadable(snapshot).await;
+                let views = cluster.status().await?.views.into_iter();
+                views.map(|status| view(errors.remove(&status.id), status, &costs)).collect()
             }
             Self::Indexes => indexes(snapshot.catalog(), &*cluster.costs().await),
             Self::Dependencies => dependencies(snapshot.catalog()),
             Self::BackfillPartitions => cluster.scans().await?.into_iter().map(scan).collect(),
-            Self::Sources => sources(snapshot.catalog(), &cluster.status().await?),
+            Self::Sources => sources(snapshot, &cluster.status().await?, wanted).await,
             Self::SourceOffsets => offsets(snapshot).await?,
             Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
             Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
@@ -169,7 +174,7 @@ fn text(value: impl ToString) -> Option<String> {
     Some(value.to_string().replace('\0', "\\0"))
 }
 
-fn view(view: ViewStatus, costs: &Costs) -> Row {
+fn view(source_error: Option<String>, view: ViewStatus, costs: &Costs) -> Row {
     let row = [
         text(view.name),
         text(view.state.name()),
@@ -177,7 +182,7 @@ fn view(view: ViewStatus, costs: &Costs) -> Row {
         text(view.rows_total),
         view.eta_seconds.and_then(text),
         view.throttled_by,
-        if let ViewState::Failed(error) = view.state { text(error.message) } else { None },
+        if let ViewState::Failed(error) = view.state { text(error.message) } else { source_error },
         text(view.is_trailing),
         view.staleness.and_then(|age| text(age.as_secs_f64())),
     ];
@@ -252,18 +257,23 @@ fn commit(commit: CommitStatus) -> Row {
     ]
 }
 
-fn sources(catalog: &Catalog, status: &Status) -> Vec<Row> {
+async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> Vec<Row> {
+    let wants_rejects = wanted.iter().any(|&column| SystemView::Sources.columns()[column].0.starts_with("rejected"));
+    let rejected = if wants_rejects { rejected(snapshot).await } else { Default::default() };
+    let errors = unreadable(snapshot).await;
     let row = |(id, table): (RelationId, &Arc<Relation>)| {
         let source = table.source.as_ref()?;
         let (state, error) = match (&source.state, status.sources_down.get(&id)) {
             (SourceState::Stopped(_) | SourceState::Detached { .. }, _) => ("stopped", table.failure().and_then(text)),
             (_, Some(reason)) => ("down", text(reason)),
             (SourceState::Copying, None) => ("copying", None),
-            (SourceState::Ready | SourceState::Bound(_), None) => ("running", None),
+            (SourceState::Ready | SourceState::Bound(_), None) => ("running", errors.get(&id).and_then(text)),
         };
-        Some(vec![text(&table.name), text(&source.connector), text(state), error, source.slot.clone(), text(source)])
+        let (count, example) = rejected.get(&id).map(|it| (text(it.count), it.example.clone())).unwrap_or_default();
+        let (name, connector) = (text(&table.name), text(&source.connector));
+        Some(vec![name, connector, text(state), error, source.slot.clone(), text(source), count, example])
     };
-    catalog.iter().filter_map(row).collect()
+    snapshot.catalog().iter().filter_map(row).collect()
 }
 
 async fn storage(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {

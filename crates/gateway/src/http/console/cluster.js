@@ -41,7 +41,7 @@ export async function overview() {
     "SELECT * FROM seamline.views",
     "SELECT * FROM seamline.indexes",
     "SELECT * FROM seamline.dependencies",
-    "SELECT table_name, state, error FROM seamline.sources WHERE error IS NOT NULL",
+    "SELECT table_name, state, error, rejected, rejected_example FROM seamline.sources WHERE error IS NOT NULL OR rejected > 0",
   );
   // Each comes after those that it reads.
   const relations = new Map();
@@ -49,8 +49,13 @@ export async function overview() {
     if (!relations.has(name)) relations.set(name, { name, kind, upstream: [] });
     if (upstream !== null) relations.get(name).upstream.push(upstream);
   }
-  for (const view of views) Object.assign(relations.get(view.name) ?? {}, { state: view.state });
-  for (const source of sources) Object.assign(relations.get(source.table_name) ?? {}, { state: source.state });
+  for (const { name, state, error } of views) {
+    Object.assign(relations.get(name) ?? {}, { state: state === "ready" && error ? "unreadable" : state });
+  }
+  for (const { table_name, state, error } of sources) {
+    const trouble = state !== "running" ? state : error ? "unreadable" : "rejecting";
+    Object.assign(relations.get(table_name) ?? {}, { state: trouble });
+  }
 
   const backfills = views.filter((view) => view.state === "backfilling").slice(0, MOST_BACKFILLS);
   const names = backfills.map((view) => `'${view.name.replaceAll("'", "''")}'`);

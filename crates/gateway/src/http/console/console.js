@@ -52,7 +52,8 @@ function draw() {
   const troubles = [
     ...(age > PROMISED_S ? [`No commit for ${duration(age)}`] : []),
     ...nodes.filter((node) => node.error).map((node) => `${node.name}: ${node.error}`),
-    ...sources.map((source) => `${source.table_name}: ${source.error}`),
+    ...sources.filter((source) => source.error).map((source) => `${source.table_name}: ${source.error}`),
+    ...sources.filter((it) => +it.rejected).map((it) => `${it.table_name}: ${it.rejected} rejected, such as: ${it.rejected_example}`),
   ];
   announce(troubles.length ? "warn" : "good", troubles[0] ?? "Healthy");
   const tables = [...relations.values()].filter(({ kind }) => kind === "table").length;

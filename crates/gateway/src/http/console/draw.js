@@ -33,7 +33,10 @@ export function bar(fraction, tone) {
 }
 
 /** The class that colours a view in each state. */
-export const TONES = { ready: "good", backfilling: "busy", queued: "warn", failed: "bad", down: "warn", stopped: "bad" };
+export const TONES = {
+  ready: "good", backfilling: "busy", queued: "warn", failed: "bad", unreadable: "bad",
+  down: "warn", rejecting: "warn", stopped: "bad",
+};
 
 export const count = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 

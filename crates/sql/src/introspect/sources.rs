@@ -1,0 +1,68 @@
+//! What is wrong with the tables that have a source, for system views and metrics.
+//!
+//! These answers read stored rows, and people need the rest of a status most when the store is failing. So each has a
+//! deadline, after which it is left out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use arrow::array::AsArray;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::cluster::{Read, Snapshot};
+use seamline_core::expr::Selection;
+use seamline_core::source::rejects_of;
+use seamline_core::{RelationId, Result, SqlState};
+use tokio::time::timeout;
+
+/// How long one table's answer may take.
+const DEADLINE: Duration = Duration::from_secs(1);
+
+/// The rows of one rejects table.
+#[derive(Default)]
+pub struct Rejected {
+    /// How many there are.
+    pub count: usize,
+    /// The reason that one of them gives.
+    pub example: Option<String>,
+}
+
+/// The error that reads give, for each table that its source makes unreadable, and for each view on such a table.
+pub async fn unreadable(snapshot: &dyn Snapshot) -> BTreeMap<RelationId, String> {
+    let probe = async |id| {
+        // The streams are not polled, so this reads no rows of a sound table.
+        let error = timeout(DEADLINE, snapshot.read(everything(id, Vec::new()))).await.ok()?.err()?;
+        [SqlState::NOT_READY, SqlState::DATA_EXCEPTION].contains(&error.state).then_some((id, error.message))
+    };
+    let mut errors = BTreeMap::from_iter(join_all(tables(snapshot).map(probe)).await.into_iter().flatten());
+    // Each view comes after those that it reads.
+    for (id, view) in snapshot.catalog().iter() {
+        let inherited = view.upstream().iter().find_map(|upstream| errors.get(upstream)).cloned();
+        errors.extend(inherited.map(|error| (id, error)));
+    }
+    errors
+}
+
+/// What each table's source has rejected.
+pub async fn rejected(snapshot: &dyn Snapshot) -> BTreeMap<RelationId, Rejected> {
+    let summary = async |id| Some((id, timeout(DEADLINE, summarize(snapshot, rejects_of(id))).await.ok()?.ok()?));
+    join_all(tables(snapshot).map(summary)).await.into_iter().flatten().collect()
+}
+
+async fn summarize(snapshot: &dyn Snapshot, rejects: RelationId) -> Result<Rejected> {
+    let batches = stream::select_all(snapshot.read(everything(rejects, Vec::new())).await?);
+    let count = batches.try_fold(0, async |count, batch| Ok(count + batch.num_rows())).await?;
+    let reason = snapshot.catalog().get(rejects).and_then(|it| it.columns.iter().position(|it| it.name == "reason"));
+    let Some(reason) = reason.filter(|_| count > 0) else { return Ok(Rejected { count, example: None }) };
+    let first = stream::iter(snapshot.read(everything(rejects, vec![reason])).await?).flatten().try_next().await?;
+    let example = first.and_then(|batch| batch.column(0).as_string::<i32>().iter().next()?.map(String::from));
+    Ok(Rejected { count, example })
+}
+
+fn tables(snapshot: &dyn Snapshot) -> impl Iterator<Item = RelationId> {
+    snapshot.catalog().iter().filter(|(_, table)| table.source.is_some()).map(|(id, _)| id)
+}
+
+fn everything(relation: RelationId, columns: Vec<usize>) -> Read {
+    Read { relation, selection: Selection::default(), columns }
+}
