@@ -173,7 +173,7 @@ def test_flush_waits_for_a_commit(launch):
 
 
 def test_a_waiting_statement_brings_the_commit_forward(launch):
-    cluster = launch(barrier_interval="250ms", commit_every=100_000)
+    cluster = launch(barrier_interval="250ms", commit_every=100_000, freshness="1h")
     cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)", "CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
     assert cluster.sql("FLUSH", "SELECT * FROM v") == [(1,)]
 

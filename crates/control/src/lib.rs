@@ -24,6 +24,9 @@ pub use garbage::{Garbage, Holdings, Horizon, Reads};
 pub use leader::Leader;
 use message::{FromLeader, Introduction, ToLeader};
 
+/// The staleness that existing views are to stay within, whatever is being built.
+const PROMISED_STALENESS: Duration = Duration::from_secs(5);
+
 /// How a cluster is run.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -33,12 +36,21 @@ pub struct Settings {
     pub expected_workers: usize,
     /// The time between timed barriers.
     pub barrier_interval: Duration,
-    /// How many timed barriers there are to a commit.
+    /// How many timed barriers there are to a commit, at most.
     pub commit_every: u32,
-    /// Whether a waiting statement, or a view that is ready, or a slow store brings the next commit forward.
+    /// Whether the freshness, a waiting statement or a view that is ready brings the next commit forward.
     pub early_commit: bool,
+    /// The staleness to aim for, when that can be afforded.
+    pub freshness: Duration,
     /// Whether standing views are protected from new ones. Turning that off shows what it is good for.
     pub protection: bool,
+}
+
+impl Settings {
+    /// The time between commits if nothing brings them forward.
+    fn fixed_interval(&self) -> Duration {
+        self.barrier_interval * self.commit_every
+    }
 }
 
 impl Default for Settings {
@@ -50,6 +62,7 @@ impl Default for Settings {
             barrier_interval,
             commit_every: 10,
             early_commit: true,
+            freshness: Duration::from_secs(1),
             protection: true,
         }
     }

@@ -64,12 +64,8 @@ pub enum Progress {
     Ran(Epoch, EpochReport),
     /// It has made the epoch being committed durable. This follows that epoch's `Ran`.
     Uploaded(Upload),
-    /// Its inbox is full, so the barrier after this epoch's shouldn't wait for the timer.
-    Hurry(Epoch),
-    /// The same, but the work is only a backfill's.
-    Nudge(Epoch),
-    /// A statement is waiting for the commit of this epoch.
-    Awaited(Epoch),
+    /// It needs this of the given epoch or a later one, and would rather not wait for the timer.
+    Needs(Need, Epoch),
     /// Why it can't reach this table's source, or that it can again.
     SourceTrouble(RelationId, Option<String>),
     /// It can't connect to the member with this name.
@@ -79,6 +75,17 @@ pub enum Progress {
     Impasse(Option<RelationId>, Error),
     /// It can't go on, for this reason.
     Failed(String),
+}
+
+/// What a barrier can be asked for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Need {
+    /// Any barrier, which would move a backfill on or carry a definition.
+    Barrier,
+    /// One that empties the inboxes, as one of them is full.
+    Intake,
+    /// One that commits, as a statement waits for that.
+    Commit,
 }
 
 /// From the leader.

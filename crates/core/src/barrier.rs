@@ -18,6 +18,8 @@ pub struct Barrier {
     pub commit: bool,
     /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
     pub intake: bool,
+    /// The age of the oldest change that no commit shows, as the leader measures it.
+    pub staleness: Duration,
     /// Whether any worker holds too much that the store doesn't have yet. All streams then wait, as each feeds all workers.
     pub congested: bool,
     /// Changes to the catalog, which take effect as the epoch starts.
@@ -29,10 +31,9 @@ pub struct Barrier {
 /// How much of a worker the governor gives to the unfinished views.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Allowance {
-    /// Above 0, and 1 for all that they can use.
+    /// The fraction of its threads' time that scans may take; at 1 there is no limit. It is 0 while a commit is stuck,
+    /// and then no step starts at all, as a failure would undo its work.
     pub share: f64,
-    /// Whether scans may be started. They aren't while a commit is stuck, as a failure would undo all that they did.
-    pub may_scan: bool,
     /// Whether their output is held to what can be flushed in time. Only to see what happens otherwise is it ever false.
     pub is_enforced: bool,
     /// The workers that are there to take scans.
@@ -68,7 +69,7 @@ pub struct Scanner {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { share: 1.0, may_scan: true, is_enforced: true, scanners: Vec::new(), clearance: Clearance::UNLIMITED }
+        Self { share: 1.0, is_enforced: true, scanners: Vec::new(), clearance: Clearance::UNLIMITED }
     }
 }
 
@@ -91,8 +92,6 @@ pub struct EpochReport {
     pub waiting_bytes: Vec<u64>,
     /// Its rows that only memory holds, as a share of what makes it push back.
     pub memory_used: f64,
-    /// The most stored runs that any table or ready view has in one arrangement. Each lookup visits them all.
-    pub most_runs: usize,
 }
 
 impl EpochReport {

@@ -78,12 +78,15 @@ pub struct Cadence {
     /// The length of an epoch
     #[arg(long, value_name = "TIME", default_value = "250ms", value_parser = interval)]
     barrier_interval: Duration,
-    /// Commit at every N-th barrier
+    /// Commit at every N-th barrier, at the latest
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     commit_every: u32,
-    /// Whether a waiting statement brings the next commit forward
+    /// Whether --freshness, or a waiting statement, brings the next commit forward
     #[arg(long, value_enum, default_value_t = Switch::On)]
     early_commit: Switch,
+    /// The staleness to aim for, when that can be afforded. The promise stays 5 s
+    #[arg(long, value_name = "TIME", default_value = "1s", value_parser = interval)]
+    freshness: Duration,
     /// Whether new views are throttled or refused to keep the others fresh. Off is only for comparison
     #[arg(long, value_enum, default_value_t = Switch::On)]
     protection: Switch,
@@ -97,13 +100,14 @@ enum Switch {
 
 impl Cadence {
     pub fn settings(&self, expected_workers: usize) -> Settings {
-        let Self { partitions, barrier_interval, commit_every, early_commit, protection } = *self;
+        let Self { partitions, barrier_interval, commit_every, early_commit, freshness, protection } = *self;
         Settings {
             partitions,
             expected_workers,
             barrier_interval,
             commit_every,
             early_commit: early_commit == Switch::On,
+            freshness,
             protection: protection == Switch::On,
         }
     }
@@ -113,6 +117,7 @@ impl Cadence {
             .flag("barrier-interval", humantime::format_duration(self.barrier_interval))
             .flag("commit-every", self.commit_every)
             .flag("early-commit", if self.early_commit == Switch::On { "on" } else { "off" })
+            .flag("freshness", humantime::format_duration(self.freshness))
             .flag("protection", if self.protection == Switch::On { "on" } else { "off" })
     }
 }

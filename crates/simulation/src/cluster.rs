@@ -41,6 +41,7 @@ impl Shape {
             expected_workers: dice::pick(&[1, 2, 2, 3, 3]),
             commit_every: dice::pick(&[1, 10, 10]),
             early_commit: dice::chance(0.5),
+            freshness: Duration::from_millis(dice::pick(&[200, 1000, 5000])),
             ..Settings::default()
         };
         let sizes = Sizes {

@@ -26,9 +26,9 @@ const RECENT: Duration = Duration::from_secs(5);
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(300));
 
-/// Starts the first queued view that has all it waits for, if there is slack. One at a time, as the next may share what it
+/// Starts the first queued view that has all it waits for. One at a time, as the next may share what it
 /// builds. A queued view whose upstream has failed fails too, and is queued again when that does.
-pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
+pub(crate) fn dequeue(catalog: &Catalog) -> Vec<Definition> {
     let next = |(id, view): (RelationId, &View)| {
         let failed =
             || view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).find(|it| it.failure().is_some());
@@ -37,7 +37,7 @@ pub(crate) fn dequeue(catalog: &Catalog, has_slack: bool) -> Vec<Definition> {
                 Some(failed) => ViewState::Failed(
                     SqlState::NOT_READY.error(format!("it reads \"{}\", which has failed", failed.name)),
                 ),
-                None => return (has_slack && !must_wait(catalog, view)).then(|| indexes::start(catalog, id, view)),
+                None => return (!must_wait(catalog, view)).then(|| indexes::start(catalog, id, view)),
             },
             ViewState::Failed(error) if error.state == SqlState::NOT_READY && failed().is_none() => ViewState::Queued,
             _ => return None,
@@ -214,7 +214,6 @@ impl Builds {
                 state => state.clone(),
             };
             let (throttled_by, eta_seconds) = match (&view.state, view.rate_limit) {
-                (ViewState::Queued, _) if !must_wait(present, view) => (Some("staleness"), None),
                 (ViewState::Queued, _) => (Some("upstream"), None),
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),

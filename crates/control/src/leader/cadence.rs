@@ -1,25 +1,25 @@
-//! When to send a barrier, whether it commits, and whether it takes in what streams have sent.
+//! When to send a barrier, whether it commits, and whether it is an *intake*: one that takes in what streams have sent.
 //!
-//! Timed barriers alone count towards the regular commit. Others can be had for the asking, so without early commits
-//! nothing that a client does changes when commits happen.
+//! Commits clock themselves. The next is due an [interval](Cadence::interval) after the last intake that was committed,
+//! and goes as soon as the one before it is durable. Only commits can be read, and an intake costs something for every
+//! view, so there is one intake for each commit unless an inbox fills. The barriers between are next to free. They pace
+//! backfills and carry definitions, and come on a timer or when someone [asks](Cadence::ask).
 //!
-//! Only commits can be read, so nothing is gained by running the views at every barrier, and each run costs something
-//! for every view. So the costlier an *intake* is, the fewer there are, down to one for each regular commit. The epochs
-//! between them are next to free, and so are the commits that a new view calls for.
+//! One barrier is in flight at a time, so each is decided as late as it can be.
+//!
+//! Without early commits, every timed barrier is an intake and every Nth commits, whatever anyone asks.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use seamline_core::Epoch;
 
-use crate::Settings;
+use crate::message::Need;
+use crate::{PROMISED_STALENESS, Settings};
 
-/// One epoch runs while the next one's barrier is on its way.
-const MAX_IN_FLIGHT: usize = 2;
-const LONG_INTAKE: Duration = Duration::from_millis(400);
-/// Intakes are spaced so as to take one part in this many of the time, if they can.
-const INTAKE_SPACING: u32 = 20;
-/// A rest is this many times as long as an epoch that only carries what backfills have made.
+/// Intakes are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
+const INTAKE_SPACING: u32 = 4;
+/// A barrier that someone merely asks for waits this many times as long as the last such epoch took. Among many workers
+/// some backfill always wants one, and epochs that came back to back would leave the backfills no time.
 const REST: u32 = 2;
 
 /// A barrier that is due.
@@ -30,47 +30,40 @@ pub(crate) struct DueBarrier {
 }
 
 /// A barrier that has been sent.
+#[derive(Clone, Copy)]
 struct Sent {
+    epoch: Epoch,
     at: Duration,
-    is_intake: bool,
-    /// Whether streams could not have waited longer for it: it was their turn, or an inbox was full.
-    is_needed: bool,
+    /// When the last intake up to this barrier was sent.
+    intake_at: Duration,
 }
 
 pub(crate) struct Cadence {
     settings: Settings,
-    /// The last barrier sent.
-    sent: Epoch,
-    /// The last epoch that all workers have run.
-    finished: Epoch,
-    /// When it did, and the barriers after that.
-    finished_at: Duration,
-    in_flight: VecDeque<Sent>,
-    /// When the last intake was sent, and how long the last one that has finished took.
-    intake_at: Duration,
+    /// The last barrier, the last that is an intake, and the last that commits.
+    last: Sent,
+    last_intake: Epoch,
+    last_commit: Sent,
+    /// When the last barrier's epoch ended on all workers, unless it is still running.
+    finished_at: Option<Duration>,
+    /// When the last commit's epoch ended, or its barrier was sent; unless it has been published.
+    committing_since: Option<Duration>,
+    /// How long the last intake took, the last epoch without one, and the last commit after its epoch.
     intake_took: Duration,
-    is_intake_called_for: bool,
-    is_inbox_full: bool,
-    next_timed: Duration,
-    /// Whether the next barrier should go as soon as the workers are idle.
-    hurried: bool,
-    /// Whether it should go once they have also rested, and how long the last epoch without an intake took.
-    nudged: bool,
     bare_took: Duration,
-    /// The last barrier sent that commits, when its last intake was, and the timed barriers since.
-    last_commit: (Epoch, Duration),
-    timed_since_commit: u32,
-    /// Whether that commit has yet to be published.
-    is_committing: bool,
-    /// When the last commit's epoch was finished, and how much longer the last published one took.
-    commit_ran_at: Duration,
     upload_took: Duration,
-    /// The time from one regular commit to the next, at present.
-    between: Duration,
-    /// The latest epoch whose commit somebody waits for.
-    awaited: Epoch,
+    /// When the first intake was sent, of the latest that have all left writes waiting.
+    backpressure_since: Option<Duration>,
+    /// When the last published intake was sent, and its predecessor's age as it was published.
+    published_intake_at: Duration,
+    last_peak: Duration,
+    next_timed: Duration,
+    /// For each [`Need`], the latest epoch from which on it was asked for.
+    asked: [Epoch; 3],
+    /// Whether the next barrier must be an intake.
+    must_take_in: bool,
     /// Whether the next barrier must commit, whatever the settings and even while commits are held.
-    forced: bool,
+    must_commit: bool,
     pub(crate) held: bool,
     /// The sources that are in the middle of a transaction, which not even a forced commit may cut in two.
     pub(crate) open_transactions: usize,
@@ -79,156 +72,152 @@ pub(crate) struct Cadence {
 impl Cadence {
     /// The first barrier goes at once and commits, which puts the new ownership on record.
     pub(crate) fn new(settings: Settings, start: Epoch, now: Duration) -> Self {
+        let last = Sent { epoch: start, at: now, intake_at: now };
         Self {
-            sent: start,
-            finished: start,
-            finished_at: now,
-            in_flight: VecDeque::new(),
-            intake_at: now,
+            last,
+            last_intake: start,
+            last_commit: last,
+            finished_at: Some(now),
+            committing_since: None,
             intake_took: Duration::ZERO,
-            is_intake_called_for: false,
-            is_inbox_full: false,
-            next_timed: now + settings.barrier_interval,
-            hurried: false,
-            nudged: false,
             bare_took: Duration::ZERO,
-            last_commit: (start, now),
-            timed_since_commit: 0,
-            is_committing: false,
-            commit_ran_at: now,
             upload_took: Duration::ZERO,
-            between: settings.barrier_interval * settings.commit_every,
-            awaited: start,
-            forced: true,
+            backpressure_since: None,
+            published_intake_at: now,
+            last_peak: Duration::ZERO,
+            next_timed: now + settings.barrier_interval,
+            asked: [start; 3],
+            must_take_in: false,
+            must_commit: true,
             held: false,
             open_transactions: 0,
             settings,
         }
     }
 
-    pub(crate) fn sent(&self) -> Epoch {
-        self.sent
+    /// The epoch of the next barrier.
+    pub(crate) fn next_epoch(&self) -> Epoch {
+        self.last.epoch.next()
     }
 
-    /// As the settings have it.
-    pub(crate) fn between_commits(&self) -> Duration {
-        self.settings.barrier_interval * self.settings.commit_every
+    /// Asks that `epoch` or a later one meet a need. Nothing more is sent if one already has.
+    pub(crate) fn ask(&mut self, need: Need, epoch: Epoch) {
+        self.asked[need as usize] = self.asked[need as usize].max(epoch);
     }
 
-    /// Returns the time since the last epoch was finished, how much of it this one took, and whether streams needed it.
-    pub(crate) fn finish(&mut self, epoch: Epoch, now: Duration) -> (Duration, Duration, bool) {
-        assert_eq!(epoch, self.finished.next(), "epochs finish in order");
-        self.finished = epoch;
-        let before = std::mem::replace(&mut self.finished_at, now);
-        if epoch == self.last_commit.0 {
-            self.commit_ran_at = now;
-        }
-        let sent = self.in_flight.pop_front().expect("its barrier");
-        let took = now - before.max(sent.at);
-        *if sent.is_intake { &mut self.intake_took } else { &mut self.bare_took } = took;
-        (now - before, took, sent.is_needed)
-    }
-
-    /// A worker's inbox is full. The others empty theirs with it, or each would bring on an epoch's costs by itself.
-    pub(crate) fn make_room(&mut self, after: Epoch) {
-        match after.0.checked_sub(self.finished.0).and_then(|place| self.in_flight.get_mut(place as usize)) {
-            Some(next) => next.is_needed = true,
-            None => self.is_inbox_full |= after >= self.sent,
-        }
-        self.hurry(after);
-    }
-
-    /// Does nothing if the barrier that follows `after` has already gone.
-    pub(crate) fn hurry(&mut self, after: Epoch) {
-        self.hurried |= after >= self.sent;
-    }
-
-    /// The same, but the barrier waits for a rest. Among many workers some backfill always wants one, and epochs that
-    /// came back to back would leave the backfills no time.
-    pub(crate) fn nudge(&mut self, after: Epoch) {
-        self.nudged |= after >= self.sent;
-    }
-
-    pub(crate) fn await_commit(&mut self, epoch: Epoch) {
-        self.awaited = self.awaited.max(epoch);
-    }
-
-    pub(crate) fn call_for_intake(&mut self) {
-        self.is_intake_called_for = true;
+    pub(crate) fn force_intake(&mut self) {
+        self.must_take_in = true;
     }
 
     pub(crate) fn force_commit(&mut self) {
-        self.forced = true;
+        self.must_commit = true;
     }
 
-    pub(crate) fn committed(&mut self, now: Duration) {
-        (self.is_committing, self.upload_took) = (false, now.saturating_sub(self.commit_ran_at));
-    }
-
-    /// Whether the next intake should commit, whatever the time. Writes that wait for a long one are late already; and
-    /// a flush of one intake merges nothing, so it costs little more than its part of a larger one.
-    fn commits_each_intake(&self) -> bool {
-        let is_cheap = self.is_inbox_full && self.upload_took < self.intake_took / 2;
-        self.settings.early_commit
-            && self.intake_took > LONG_INTAKE
-            && (is_cheap || self.intake_took > self.between / 2)
-    }
-
-    /// Until when barriers wait for the commit in flight. An intake that began a moment too soon couldn't commit.
-    fn pause(&self) -> Duration {
-        let is_next = self.is_committing && self.sent == self.last_commit.0;
-        if is_next && self.commits_each_intake() { self.finished_at + self.intake_took / 2 } else { Duration::ZERO }
-    }
-
-    /// When the timer or a nudge will call for a barrier, unless that has to wait for the workers anyway.
-    pub(crate) fn deadline(&self) -> Option<Duration> {
-        let rested = (self.nudged && self.in_flight.is_empty()).then(|| self.finished_at + self.bare_took * REST);
-        // Behind a long epoch, a barrier would have to say a whole epoch too soon whether it can commit.
-        let most = if self.intake_took > LONG_INTAKE { 1 } else { MAX_IN_FLIGHT };
-        let at = rested.map_or(self.next_timed, |at| at.min(self.next_timed));
-        (self.in_flight.len() < most).then(|| at.max(self.pause()))
-    }
-
-    /// The barrier to send now, if any. It can't commit while another commit is in flight. The regular commit comes
-    /// sooner by `lead`, if early commits are allowed.
-    pub(crate) fn next(&mut self, now: Duration, lead: Duration) -> Option<DueBarrier> {
-        let Settings { barrier_interval, commit_every, early_commit, .. } = self.settings;
-        let (is_time, timed) = (now >= self.deadline()?, now >= self.next_timed);
-        let may_commit = !self.is_committing && self.open_transactions == 0 && (self.forced || !self.held);
-        let urgent = may_commit && (self.forced || early_commit && self.awaited > self.last_commit.0);
-        if !(is_time || urgent || self.hurried && self.finished == self.sent && now >= self.pause()) {
-            return None;
+    /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and whether streams needed it.
+    pub(crate) fn finished(&mut self, now: Duration, has_backpressure: bool) -> (Duration, bool) {
+        let (took, was_intake) = (now - self.last.at, self.last_intake == self.last.epoch);
+        *if was_intake { &mut self.intake_took } else { &mut self.bare_took } = took;
+        self.backpressure_since =
+            self.backpressure_since.or(was_intake.then_some(self.last.at)).filter(|_| has_backpressure);
+        self.finished_at = Some(now);
+        if self.last_commit.epoch == self.last.epoch {
+            self.committing_since = Some(now);
         }
-        if timed {
-            self.timed_since_commit = self.timed_since_commit.saturating_add(1);
+        (took, was_intake || took >= self.interval())
+    }
+
+    /// Notes that the commit in flight is durable.
+    pub(crate) fn published(&mut self, now: Duration) {
+        self.upload_took = now - self.committing_since.take().expect("a commit in flight");
+        self.last_peak = now - self.published_intake_at;
+        self.published_intake_at = self.published_intake_at.max(self.last_commit.intake_at);
+    }
+
+    /// The age of the oldest change that no commit shows: now, or just before the last commit if it was higher then.
+    /// Changes that wait in their producers can't be seen, so they are taken to be as old as the backpressure.
+    pub(crate) fn staleness(&self, now: Duration) -> Duration {
+        self.last_peak.max(now - self.published_intake_at.min(self.backpressure_since.unwrap_or(now)))
+    }
+
+    /// When the next barrier is due, unless that has to wait for the workers.
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        let finished_at = self.finished_at?;
+        let at_once = (self.is_commit_urgent() || self.is_asked(Need::Intake)).then_some(finished_at);
+        let rested = self.is_asked(Need::Barrier).then(|| finished_at + self.bare_took * REST);
+        let regular = (self.settings.early_commit && self.may_commit()).then(|| self.commit_due_at());
+        [at_once, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
+    }
+
+    /// The barrier to send now, if any.
+    pub(crate) fn next(&mut self, now: Duration) -> Option<DueBarrier> {
+        self.deadline().filter(|&deadline| now >= deadline)?;
+        let Settings { barrier_interval, early_commit, .. } = self.settings;
+        let is_timed = now >= self.next_timed;
+        if is_timed {
             // Barriers keep to a grid, but those that were missed are not made up.
             let on_time = now < self.next_timed + barrier_interval / 2;
             self.next_timed = if on_time { self.next_timed } else { now } + barrier_interval;
         }
-        (self.sent, self.hurried, self.nudged) = (self.sent.next(), false, false);
 
-        self.between = self.between_commits().saturating_sub(if early_commit { lead } else { Duration::ZERO });
-        let regular = self.last_commit.1 + self.between;
-        // No barrier can follow an intake until it has ended.
-        let next_chance = now + if early_commit && self.is_inbox_full { self.intake_took } else { Duration::ZERO };
-        let is_late = self.is_inbox_full && self.commits_each_intake();
-        let due = self.timed_since_commit >= commit_every || next_chance >= regular || is_late;
-        let commit = urgent || may_commit && due;
-        let spacing = (self.intake_took * INTAKE_SPACING).min(self.between_commits());
-        let spaced = self.intake_at + spacing;
-        // One just before the regular commit's own would be wasted.
-        let next_intake = if regular <= spaced + spacing / 2 { spaced.max(regular) } else { spaced };
-        let is_needed = std::mem::take(&mut self.is_inbox_full) || commit && due || now >= next_intake;
-        let intake = std::mem::take(&mut self.is_intake_called_for) || is_needed || commit && self.forced;
+        let is_regular = self.may_commit() && (early_commit || is_timed) && now >= self.commit_due_at();
+        let commit = is_regular || self.is_commit_urgent();
+        let is_wanted = if !commit {
+            self.is_asked(Need::Intake) || is_timed && (!early_commit || self.held || self.open_transactions > 0)
+        } else {
+            // An intake that has only just ended is committed by itself, instead of waiting for another as long.
+            let is_recent =
+                self.last_intake > self.last_commit.epoch && now < self.last.intake_at + 2 * self.intake_took;
+            self.must_commit || is_regular && !(early_commit && is_recent)
+        };
+        let intake = std::mem::take(&mut self.must_take_in) || is_wanted;
+
+        (self.last.epoch, self.last.at, self.finished_at) = (self.next_epoch(), now, None);
         if intake {
-            self.intake_at = now;
+            (self.last_intake, self.last.intake_at) = (self.last.epoch, now);
         }
         if commit {
-            (self.last_commit, self.timed_since_commit, self.forced) = ((self.sent, self.intake_at), 0, false);
-            self.is_committing = true;
+            (self.last_commit, self.committing_since, self.must_commit) = (self.last, Some(now), false);
         }
-        self.in_flight.push_back(Sent { at: now, is_intake: intake, is_needed });
-        Some(DueBarrier { epoch: self.sent, commit, intake })
+        if self.held {
+            // A drill isn't to throttle the scans that it is about.
+            (self.published_intake_at, self.last_peak) = (now, Duration::ZERO);
+        }
+        Some(DueBarrier { epoch: self.last.epoch, commit, intake })
+    }
+
+    /// The time from one regular commit's intake to the next. Staleness peaks at this plus the next commit's latency.
+    ///
+    /// So it is what the latency leaves of the freshness that is asked for. It is longer if intakes are costly, but not so
+    /// long that the peak passes half of the promise: the other half is for surprises.
+    fn interval(&self) -> Duration {
+        let leaving = |staleness: Duration| staleness.saturating_sub(self.intake_took + self.upload_took);
+        let affordable = (self.intake_took * INTAKE_SPACING).min(leaving(PROMISED_STALENESS / 2));
+        leaving(self.settings.freshness).max(affordable).min(self.settings.fixed_interval())
+    }
+
+    fn commit_due_at(&self) -> Duration {
+        match self.settings.early_commit {
+            true => self.last_commit.intake_at + self.interval(),
+            // Timed barriers are a little late, and not all by as much.
+            false => self.last_commit.at + self.settings.fixed_interval() - self.settings.barrier_interval / 2,
+        }
+    }
+
+    fn may_commit(&self) -> bool {
+        self.committing_since.is_none() && self.open_transactions == 0 && (self.must_commit || !self.held)
+    }
+
+    fn is_commit_urgent(&self) -> bool {
+        self.may_commit() && (self.must_commit || self.settings.early_commit && self.is_asked(Need::Commit))
+    }
+
+    fn is_asked(&self, need: Need) -> bool {
+        let met_by = match need {
+            Need::Barrier => self.last.epoch,
+            Need::Intake => self.last_intake,
+            Need::Commit => self.last_commit.epoch,
+        };
+        self.asked[need as usize] > met_by
     }
 }
 
@@ -236,44 +225,66 @@ impl Cadence {
 mod tests {
     use super::*;
 
-    /// Whether the barrier at `milliseconds` commits, if there is one.
-    fn commits_at(cadence: &mut Cadence, milliseconds: u64) -> Option<bool> {
-        cadence.next(Duration::from_millis(milliseconds), Duration::ZERO).map(|beat| beat.commit)
+    /// Plays a minute in which each intake and each upload take so many milliseconds. Returns the commits and the intakes
+    /// of its last 30 s, and the highest age of the oldest intake that was not yet published, in milliseconds.
+    fn play(freshness: u64, intake_took: u64, upload_took: u64, is_saturated: bool) -> (u32, u32, u64) {
+        let settings = Settings { freshness: Duration::from_millis(freshness), ..Settings::default() };
+        let mut cadence = Cadence::new(settings, Epoch(0), Duration::ZERO);
+        let (mut finishes_at, mut published_at, mut found) = (None, None, (0, 0, 0));
+        for millisecond in 0..60_000 {
+            let now = Duration::from_millis(millisecond);
+            found = if millisecond == 30_000 { (0, 0, 0) } else { found };
+            if finishes_at == Some(millisecond) {
+                cadence.finished(now, false);
+                is_saturated.then(|| cadence.ask(Need::Intake, cadence.next_epoch()));
+            }
+            if published_at == Some(millisecond) {
+                cadence.published(now);
+            }
+            if let Some(DueBarrier { commit, intake, .. }) = cadence.next(now) {
+                let ends = millisecond + if intake { intake_took } else { 1 };
+                (finishes_at, published_at) = (Some(ends), commit.then_some(ends + upload_took).or(published_at));
+                found = (found.0 + u32::from(commit), found.1 + u32::from(intake), found.2);
+            }
+            found.2 = found.2.max(cadence.staleness(now).as_millis() as u64);
+        }
+        found
     }
 
-    /// An intake that commits has taken two seconds, and an inbox is full again.
-    fn after_a_long_intake() -> Cadence {
+    #[test]
+    fn staleness_peaks_at_the_freshness_that_is_asked_for_with_one_intake_for_each_commit() {
+        assert_eq!(play(1000, 50, 150, false), (37, 37, 1000));
+        assert_eq!(play(500, 50, 150, false), (100, 100, 500));
+    }
+
+    #[test]
+    fn a_slow_store_gets_each_commit_as_soon_as_the_last_is_durable() {
+        assert_eq!(play(1000, 50, 950, false), (30, 30, 2000));
+    }
+
+    #[test]
+    fn costly_intakes_are_spaced_out_as_far_as_half_of_the_promise() {
+        assert_eq!(play(1000, 300, 100, false), (25, 25, 1600));
+        assert_eq!(play(1000, 900, 100, false), (20, 20, 2500));
+    }
+
+    #[test]
+    fn at_saturation_each_long_intake_is_committed_and_none_waits_for_an_upload() {
+        let (commits, intakes, staleness) = play(1000, 1499, 300, true);
+        assert_eq!((commits, intakes), (20, 20));
+        assert!(staleness <= 2 * 1500 + 300, "{staleness}");
+    }
+
+    #[test]
+    fn backpressure_counts_as_staleness_until_an_intake_has_left_nobody_waiting() {
         let mut cadence = Cadence::new(Settings::default(), Epoch(0), Duration::ZERO);
-        assert_eq!(commits_at(&mut cadence, 0), Some(true));
-        cadence.finish(Epoch(1), Duration::from_secs(2));
-        cadence.make_room(Epoch(1));
-        cadence
-    }
-
-    #[test]
-    fn the_next_intake_waits_for_the_commit_so_that_it_can_commit_too() {
-        let mut cadence = after_a_long_intake();
-        assert_eq!(commits_at(&mut cadence, 2000), None);
-        cadence.committed(Duration::from_millis(2100));
-        assert_eq!(commits_at(&mut cadence, 2100), Some(true));
-    }
-
-    #[test]
-    fn but_not_for_long() {
-        let mut cadence = after_a_long_intake();
-        assert_eq!([2900, 3000].map(|at| commits_at(&mut cadence, at)), [None, Some(false)]);
-    }
-
-    #[test]
-    fn while_inboxes_are_full_each_long_intake_commits_unless_uploads_are_slow() {
-        let second_commits = |upload: u64| {
-            let mut cadence = Cadence::new(Settings::default(), Epoch(0), Duration::ZERO);
-            commits_at(&mut cadence, 0);
-            cadence.finish(Epoch(1), Duration::from_millis(600));
-            cadence.committed(Duration::from_millis(600 + upload));
-            cadence.make_room(Epoch(1));
-            commits_at(&mut cadence, 600 + upload)
-        };
-        assert_eq!([100, 400].map(second_commits), [Some(true), Some(false)]);
+        let peaks = [true, true, true, false, false, false].into_iter().zip(0..).map(|(has_backpressure, second)| {
+            let now = Duration::from_secs(second);
+            assert!(cadence.next(now).unwrap().commit);
+            cadence.finished(now, has_backpressure);
+            cadence.published(now);
+            cadence.staleness(now).as_secs()
+        });
+        assert_eq!(Vec::from_iter(peaks), [0, 1, 2, 1, 1, 1]);
     }
 }

@@ -21,7 +21,7 @@ use crate::builds::{self, Builds};
 use crate::catalog::{commands, indexes};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::roster::Roster;
-use crate::message::{FromLeader, Start, Ticket};
+use crate::message::{FromLeader, Need, Start, Ticket};
 use crate::{Action, Holdings, LinkId, Now, Proposal, Settings};
 
 /// Scans go on for this long behind a commit in flight. A failure undoes twice that at most: behind it, and behind the
@@ -41,7 +41,6 @@ struct Uncommitted {
     catalog_changed: bool,
     row_count: u64,
     slowest_epoch: Duration,
-    last_epoch: Duration,
     object_count: u64,
     manifest_bytes: u64,
     answers: Vec<(Asker, Result<Outcome>)>,
@@ -82,16 +81,19 @@ pub(crate) struct LiveGeneration {
     pub(crate) catalog: Catalog,
     definitions: Vec<Definition>,
     cadence: Cadence,
-    /// Without protection, it hears of nothing and so holds nothing back.
     pub(crate) governor: Governor,
     traffic: Traffic,
     protection: bool,
     course: Course,
-    reports: BTreeMap<Epoch, BTreeMap<WorkerIndex, EpochReport>>,
+    /// Those of the epoch that is running.
+    reports: BTreeMap<WorkerIndex, EpochReport>,
     uncommitted: Uncommitted,
     committing: Option<Committing>,
-    /// As of the last epoch that all have run.
+    /// When all had run the last epoch, and whether any was congested then.
+    last_ran_at: Duration,
     congested: bool,
+    /// Whether any view was being built then.
+    is_building: bool,
     /// Why a worker can't reach a table's source.
     pub(crate) sources_down: BTreeMap<(RelationId, WorkerIndex), String>,
     /// The objects that the workers had named by the last proposal.
@@ -102,7 +104,9 @@ impl LiveGeneration {
     pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
         let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
         Self {
-            governor: if is_building && settings.protection { Governor::wary() } else { Governor::new() },
+            governor: Governor::new(&settings, now),
+            last_ran_at: now,
+            is_building,
             traffic: Traffic::default(),
             protection: settings.protection,
             cadence: Cadence::new(settings, terms.epoch(), now),
@@ -187,8 +191,8 @@ impl LiveGeneration {
 
     pub(crate) fn command(&mut self, asker: Asker, command: Command, out: &mut Vec<Action>) {
         // What was sent before a `FLUSH`, or before the end of a source's transaction, belongs in the next commit.
-        if !matches!(command, Command::Create { .. }) {
-            self.cadence.call_for_intake();
+        if matches!(command, Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..)) {
+            self.cadence.force_intake();
         }
         if let Command::HoldCommits(held) | Command::HoldForSource(_, held) = command {
             match command {
@@ -221,7 +225,7 @@ impl LiveGeneration {
             outcome
         });
         self.uncommitted.answers.push((asker, outcome));
-        self.cadence.await_commit(self.cadence.sent().next());
+        self.ask(Need::Commit, self.cadence.next_epoch());
     }
 
     /// Has these views built anew, or failed, as their upkeep has come to an impasse.
@@ -234,24 +238,16 @@ impl LiveGeneration {
             definitions.iter().for_each(|definition| self.catalog.apply(definition));
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
-            self.cadence.hurry(self.cadence.sent());
+            self.ask(Need::Barrier, self.cadence.next_epoch());
             definitions = [commands::swaps(&self.catalog), indexes::sweep(&self.catalog)].concat();
             if definitions.is_empty() {
-                definitions = builds::dequeue(&self.catalog, self.governor.has_slack());
+                definitions = builds::dequeue(&self.catalog);
             }
         }
     }
 
-    pub(crate) fn nudge(&mut self, after: Epoch) {
-        self.cadence.nudge(after);
-    }
-
-    pub(crate) fn hurry(&mut self, after: Epoch) {
-        self.cadence.make_room(after);
-    }
-
-    pub(crate) fn await_commit(&mut self, epoch: Epoch) {
-        self.cadence.await_commit(epoch);
+    pub(crate) fn ask(&mut self, need: Need, epoch: Epoch) {
+        self.cadence.ask(need, epoch);
     }
 
     pub(crate) fn ran(
@@ -270,15 +266,17 @@ impl LiveGeneration {
             }
         }
 
-        let reports = self.reports.entry(epoch).or_default();
-        reports.insert(worker, report);
-        if reports.len() < self.links.len() {
+        self.reports.insert(worker, report);
+        if self.reports.len() < self.links.len() {
             return;
         }
-        let reports = Vec::from_iter(self.reports.remove(&epoch).expect("just added to").into_values());
+        let reports = Vec::from_iter(take(&mut self.reports).into_values());
         self.congested = reports.iter().any(EpochReport::is_congested);
-        let (elapsed, took, was_needed) = self.cadence.finish(epoch, now);
-        let was_calm = self.governor.share() == 1.0 && reports.iter().all(|report| !report.pushed_back);
+        self.is_building = reports.iter().any(|report| !report.builds.is_empty());
+        let has_backpressure = self.congested || reports.iter().any(|report| report.pushed_back);
+        let (took, was_needed) = self.cadence.finished(now, has_backpressure);
+        let elapsed = now - replace(&mut self.last_ran_at, now);
+        let was_calm = self.governor.throttled_by().is_none() && !has_backpressure;
         let timing = EpochTiming {
             now,
             elapsed,
@@ -290,27 +288,19 @@ impl LiveGeneration {
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += timing.changes;
-        (contents.slowest_epoch, contents.last_epoch) = (contents.slowest_epoch.max(took), took);
-
-        if self.cadence.held {
-            self.governor.forget_latency();
-        }
-        if self.protection {
-            let waiting = self.committing.as_ref().map(|committing| now - committing.barrier_at.elapsed);
-            self.governor.observe(timing, waiting.unwrap_or_default(), &reports);
-        }
+        contents.slowest_epoch = contents.slowest_epoch.max(took);
 
         if self.traffic.observe(epoch, &reports) {
-            self.cadence.nudge(epoch);
+            self.ask(Need::Barrier, epoch.next());
         }
 
         let steps = builds.observe(timing, &self.catalog, &reports, self.protection);
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
         if steps.iter().any(is_final) {
-            self.cadence.await_commit(self.cadence.sent().next());
+            self.ask(Need::Commit, self.cadence.next_epoch());
         }
-        let steps = if steps.is_empty() { builds::dequeue(&self.catalog, self.governor.has_slack()) } else { steps };
+        let steps = if steps.is_empty() { builds::dequeue(&self.catalog) } else { steps };
         self.define(steps);
     }
 
@@ -359,10 +349,7 @@ impl LiveGeneration {
             self.uncommitted.answers.extend(put_off);
         }
         out.extend(contents.answers.into_iter().map(|(asker, outcome)| answer(asker, outcome)));
-        self.cadence.committed(now.elapsed);
-        if self.protection {
-            self.governor.committed(now.elapsed - barrier_at.elapsed, contents.last_epoch);
-        }
+        self.cadence.published(now.elapsed);
         let Uncommitted { row_count, slowest_epoch, object_count, manifest_bytes, .. } = contents;
         let (barrier_at, committed_at) = (barrier_at.wall, now.wall);
         (
@@ -376,8 +363,7 @@ impl LiveGeneration {
         if !self.goes_on() {
             return None;
         }
-        let DueBarrier { epoch, commit, intake } =
-            self.cadence.next(now.elapsed, self.governor.lead(self.cadence.between_commits()))?;
+        let DueBarrier { epoch, commit, intake } = self.cadence.next(now.elapsed)?;
         if commit {
             self.committing = Some(Committing {
                 epoch,
@@ -393,15 +379,16 @@ impl LiveGeneration {
             }
         }
         let is_stuck = self.committing.as_ref().is_some_and(|it| now.elapsed >= it.barrier_at.elapsed + STUCK_AFTER);
+        let staleness = self.cadence.staleness(now.elapsed);
+        let share = self.governor.update(now.elapsed, staleness, self.protection && self.is_building);
         let allowance = Allowance {
-            share: self.governor.share(),
-            may_scan: !is_stuck,
+            share: if is_stuck { 0.0 } else { share },
             is_enforced: self.protection,
             scanners: roster.scanners(),
             clearance: if self.protection { self.traffic.clear(epoch) } else { Clearance::UNLIMITED },
         };
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
-        let barrier = Barrier { epoch, at: now.wall, commit, intake, congested, definitions, allowance };
+        let barrier = Barrier { epoch, at: now.wall, commit, intake, staleness, congested, definitions, allowance };
         if !barrier.definitions.is_empty() || epoch == self.terms.epoch().next() {
             self.define(indexes::settle(&self.catalog));
         }

@@ -276,9 +276,7 @@ impl Leader {
                 match progress {
                     Progress::Ran(epoch, report) => live.ran(now, worker, epoch, report, &mut self.builds),
                     Progress::Uploaded(upload) => out.extend(live.uploaded(now, worker, upload)),
-                    Progress::Hurry(after) => live.hurry(after),
-                    Progress::Nudge(after) => live.nudge(after),
-                    Progress::Awaited(epoch) => live.await_commit(epoch),
+                    Progress::Needs(need, epoch) => live.ask(need, epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(live.sources_down.remove(&(table, worker))),
                     Progress::Unreachable(_) | Progress::Impasse(..) | Progress::Failed(_) => live.abandon(),

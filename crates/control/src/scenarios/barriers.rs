@@ -6,40 +6,42 @@ fn every_fourth_barrier_commits() {
 }
 
 #[test]
-fn slow_workers_get_two_barriers_and_then_no_burst_but_a_commit() {
+fn slow_workers_get_one_barrier_and_then_no_burst_but_a_commit() {
     let mut story = Story::running(true);
-    story.stall(RAN).wait(5000).expect("2; 3");
-    story.resume().expect("4!; committed 4");
-    story.wait(249).expect("").wait(1).expect("5");
+    story.stall(RAN).wait(5000).expect("2");
+    story.resume().expect("3!; committed 3");
+    story.wait(249).expect("").wait(1).expect("4");
 }
 
 #[test]
 fn barriers_go_on_while_a_commit_is_slow() {
     let mut story = Story::running(true);
     story.stall(UPLOADS).wait(2500).expect("2; 3; 4; 5!; 6; 7; 8; 9; 10; 11");
-    story.resume().wait(250).expect("committed 5; 12!; committed 12");
+    story.resume().expect("committed 5; 12!; committed 12");
 }
 
 #[test]
 fn a_waiting_statement_brings_the_commit_forward_only_if_allowed() {
-    Story::running(true).report("a", Progress::Awaited(Epoch(2))).expect("2!; committed 2");
-    Story::running(false).report("a", Progress::Awaited(Epoch(2))).wait(1000).expect("2; 3; 4; 5!; committed 5");
+    Story::running(true).report("a", Progress::Needs(Need::Commit, Epoch(2))).expect("2!; committed 2");
+    Story::running(false)
+        .report("a", Progress::Needs(Need::Commit, Epoch(2)))
+        .wait(1000)
+        .expect("2; 3; 4; 5!; committed 5");
 }
 
 #[test]
 fn hurried_barriers_do_not_bring_the_commit_forward() {
     let mut story = Story::running(false);
-    (1..=5).for_each(|after| _ = story.report("a", Progress::Hurry(Epoch(after))));
-    story.report("b", Progress::Hurry(Epoch(5))).expect("2; 3; 4; 5; 6");
+    (1..=5).for_each(|after| _ = story.report("a", Progress::Needs(Need::Intake, Epoch(after + 1))));
+    story.report("b", Progress::Needs(Need::Intake, Epoch(6))).expect("2; 3; 4; 5; 6");
     story.wait(1000).expect("7; 8; 9; 10!; committed 10");
 }
 
 #[test]
 fn a_backfill_gets_its_barrier_after_a_rest_twice_as_long_as_the_last() {
     let mut story = Story::running(true);
-    story.wait(250).stall(RAN).wait(350).resume().expect("2; 3");
-    story.stall(RAN).report("a", Progress::Nudge(Epoch(3))).wait(20).resume().expect("4");
-    story.report("a", Progress::Nudge(Epoch(4))).wait(39).expect("").wait(1).expect("5");
+    story.stall(RAN).report("a", Progress::Needs(Need::Barrier, Epoch(2))).wait(20).resume().expect("2");
+    story.report("a", Progress::Needs(Need::Barrier, Epoch(3))).wait(39).expect("").wait(1).expect("3");
 }
 
 #[test]
@@ -52,34 +54,22 @@ fn a_hold_is_answered_once_the_last_commit_is_in() {
 }
 
 #[test]
-fn costly_intakes_are_spaced_out_but_a_flush_has_one() {
+fn only_regular_commits_and_flushes_are_intakes() {
     let mut story = Story::running(true);
-    story.wait(250).stall(RAN).wait(350).resume().expect("2; 3");
-    story.create("t", None).wait(900).expect("4! +t; committed 4; ok; 5; 6; 7; 8!; committed 8");
-    assert_eq!(story.intakes, [1, 2, 3, 8]);
+    story.wait(500).create("t", None).wait(500).expect("2; 3; 4! +t; committed 4; ok; 5; 6!; committed 6");
+    story.command(Command::Flush).expect("7!; committed 7; ok");
+    assert_eq!(story.intakes, [1, 6, 7]);
+}
 
-    let mut story = Story::running(true);
-    story.wait(250).stall(RAN).wait(350).resume().command(Command::Flush).expect("2; 3; 4!; committed 4; ok");
-    assert_eq!(story.intakes, [1, 2, 3, 4]);
+#[test]
+fn while_commits_are_held_or_not_early_every_timed_barrier_is_an_intake() {
+    assert_eq!(Story::running(false).wait(1000).intakes, [1, 2, 3, 4, 5]);
+    assert_eq!(Story::running(true).command(Command::HoldCommits(true)).wait(750).intakes, [1, 2, 3, 4]);
 }
 
 #[test]
 fn a_commit_without_an_intake_does_not_put_off_the_regular_one() {
     let mut story = Story::running(true);
-    story.stall(RAN).wait(300).resume().wait(400).create("t", None).expect("2; 3; 4! +t; committed 4; ok");
-    story.wait(550).expect("5; 6; 7!; committed 7");
-}
-
-#[test]
-fn no_intake_comes_just_before_the_regular_commit() {
-    let mut story = Story::running(true);
-    story.wait(250).stall(RAN).wait(350).resume().wait(390).report("a", Progress::Nudge(Epoch(4)));
-    story.wait(10).expect("2; 3; 4; 5; 6!; committed 6");
-    assert_eq!(story.intakes, [1, 2, 3, 6]);
-}
-
-#[test]
-fn no_barrier_queues_behind_a_long_intake() {
-    let mut story = Story::running(true);
-    story.slow_epochs(1, 1000).wait(2000).expect("2; 3");
+    story.wait(700).create("t", None).expect("2; 3; 4! +t; committed 4; ok");
+    story.wait(299).expect("5").wait(1).expect("6!; committed 6");
 }

@@ -19,7 +19,7 @@ use seamline_core::{
     Addresses, Barrier, BuildProgress, Clearance, EpochReport, ObjectName, RelationId, SqlState, Upload,
 };
 
-use super::message::{Progress, Role};
+use super::message::{Need, Progress, Role};
 use super::*;
 
 const NOWHERE: Extent =
@@ -52,7 +52,6 @@ struct Story {
     warmed: Vec<(&'static str, Vec<u16>)>,
     /// Those of the last barrier.
     share: f64,
-    may_scan: bool,
     clearance: Clearance,
     /// The epochs that were intakes.
     intakes: Vec<u64>,
@@ -80,7 +79,6 @@ impl Story {
             halted: Vec::new(),
             warmed: Vec::new(),
             share: 1.0,
-            may_scan: true,
             clearance: Clearance::UNLIMITED,
             intakes: Vec::new(),
             reassured_at: Duration::ZERO,
@@ -294,7 +292,7 @@ impl Story {
         }
         self.trace.push(line);
         self.intakes.extend(barrier.intake.then_some(barrier.epoch.0));
-        (self.share, self.may_scan) = (barrier.allowance.share, barrier.allowance.may_scan);
+        self.share = barrier.allowance.share;
         self.clearance = barrier.allowance.clearance.clone();
 
         let mut news = Vec::new();

@@ -249,7 +249,6 @@ impl Dataflow {
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
         EpochReport {
             row_count,
-            most_runs: self.state.most_runs(),
             builds,
             threads: self.host.threads,
             store_free_bytes,

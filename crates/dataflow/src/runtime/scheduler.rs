@@ -38,8 +38,6 @@ const FLUSHES_AHEAD: u64 = 3;
 const SECONDS_FOR_A_FLUSH: f64 = 0.5;
 /// Each stops at a sixty-fourth of the memory.
 const MOST_STEPS: usize = 16;
-/// Below this share, processor time is limited in proportion.
-const SHARE_OF_ALL_THREADS: f64 = 0.25;
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
 
@@ -100,7 +98,7 @@ impl Scheduler {
             owners,
             ownership,
             // Only a barrier says what steps may send, and whether any that wait will be cleared.
-            allowance: Allowance { may_scan: false, ..Allowance::default() },
+            allowance: Allowance { share: 0.0, ..Allowance::default() },
             lags: Lags::new(start),
             processor: RateLimiter::default(),
             spending: Spending::default(),
@@ -116,13 +114,13 @@ impl Scheduler {
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
         self.gate.renew(&barrier.allowance.clearance);
-        self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < SHARE_OF_ALL_THREADS));
+        self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < 1.0));
         self.processor.fill(barrier.at);
         let most = self.host.tuning.sizes.flush_bytes as f64;
         let speed = state.flush_bytes_per_second().filter(|_| self.allowance.is_enforced);
         // Smaller flushes than this would only seem slower still, in a store that takes a while to answer.
         let in_time = speed.map_or(most, |speed| (speed as f64 * SECONDS_FOR_A_FLUSH).max(most / 16.0));
-        self.flush_bytes = in_time.min(most * self.allowance.share).ceil() as u64;
+        self.flush_bytes = in_time.min(most).ceil() as u64;
         state.set_unfinished(unfinished(views).collect());
         state.flush_early(self.flush_bytes);
     }
@@ -131,7 +129,7 @@ impl Scheduler {
     pub fn launch(&mut self, views: &mut Views, state: &State) -> bool {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         let unfinished: Vec<_> = unfinished(views).collect();
-        if !self.allowance.may_scan || unfinished.is_empty() {
+        if self.allowance.share == 0.0 || unfinished.is_empty() {
             return false;
         }
         if unflushed_bytes(views, state) + output_bytes(views) + self.gate.waiting_bytes()
@@ -206,7 +204,7 @@ impl Scheduler {
 
     /// The threads' worth of time that scans may take. Twice as many steps run, as none is started during an epoch.
     fn threads(&self) -> f64 {
-        self.host.threads as f64 * (self.allowance.share / SHARE_OF_ALL_THREADS).min(1.0)
+        self.host.threads as f64 * self.allowance.share
     }
 
     fn busy(&self, at: Option<&String>) -> f64 {

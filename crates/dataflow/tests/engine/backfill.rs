@@ -182,14 +182,14 @@ fn a_view_that_trails_takes_its_backlog_through_crashes_and_moves() {
         let view = cluster.create_view(totals(table), Some(200), Placement::Other);
         for (round, workers) in (0..).zip([3, 1, 2, 3, 2, 3]) {
             for epoch in 0..12 {
-                cluster.allowance.may_scan = epoch < 3;
+                cluster.allowance.share = f64::from(epoch < 3);
                 write(&mut cluster, table, epoch * 17..epoch * 17 + 30, (epoch % 4 > 0).then_some(round + epoch));
                 let _ = if epoch % 5 == 0 { cluster.commit().await } else { cluster.epoch().await };
             }
             assert!(round > 0 || !cluster.catalog.get(view).unwrap().is_ready());
             cluster.restart(workers).await;
         }
-        cluster.allowance.may_scan = true;
+        cluster.allowance.share = 1.0;
         cluster.finish_backfills().await;
     });
 }
@@ -261,10 +261,10 @@ fn a_backfill_resumes_without_protection_however_late_the_first_barrier_is() {
         let (mut cluster, table) = loaded(seed, 2, 4).await;
         let rows = Box::new(Plan::Scan { relation: table, columns: vec![0, 1] });
         let by_value = Plan::Aggregate { input: rows, keys: vec![1], aggregates: vec![Aggregate::Min(0)] };
-        cluster.allowance.may_scan = false;
+        cluster.allowance.share = 0.0;
         cluster.create_view(by_value, None, Placement::Owner);
         cluster.commit().await;
-        (cluster.allowance.may_scan, cluster.tuning.sizes.flush_bytes) = (true, 1_000);
+        (cluster.allowance.share, cluster.tuning.sizes.flush_bytes) = (1.0, 1_000);
         cluster.restart(2).await;
         for worker in &mut cluster.workers {
             let _ = timeout(BARRIER_INTERVAL, worker.idle()).await;

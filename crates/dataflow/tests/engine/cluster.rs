@@ -295,7 +295,16 @@ impl Cluster {
         }
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
-        let barrier = Barrier { epoch: self.epoch, at, commit, intake: true, congested: false, definitions, allowance };
+        let barrier = Barrier {
+            epoch: self.epoch,
+            at,
+            commit,
+            intake: true,
+            staleness: Duration::ZERO,
+            congested: false,
+            definitions,
+            allowance,
+        };
         let mut writes = vec![Vec::new(); self.workers.len()];
         self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
         let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));

@@ -141,14 +141,14 @@ fn a_panic_in_a_backfill_fails_its_view_alone() {
 fn epochs_do_none_of_an_unfinished_views_work() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
-        cluster.allowance.may_scan = false;
+        cluster.allowance.share = 0.0;
         cluster.create_view(Plan::Project(scan(table), vec![Op::Slow(100).of(&[0])]), None, Placement::Owner);
         cluster.epoch().await;
         let before = PROCESSOR_TIME.get();
         write(&mut cluster, table, 10..100);
         cluster.commit().await;
         assert_eq!(PROCESSOR_TIME.get(), before);
-        cluster.allowance.may_scan = true;
+        cluster.allowance.share = 1.0;
         cluster.finish_backfills().await;
         assert!(PROCESSOR_TIME.get() > before);
     });
@@ -173,7 +173,7 @@ fn a_small_share_slows_scans_in_proportion_and_views_take_turns() {
         cluster.tuning.step_rows = 10;
         cluster.restart(1).await;
         // An eighth of a thread is 125 of these rows a second.
-        cluster.allowance.share = 1.0 / 64.0;
+        cluster.allowance.share = 1.0 / 16.0;
         let slow = || Plan::Project(scan(table), vec![Op::Slow(1).of(&[0])]);
         let views = [(); 2].map(|()| cluster.create_view(slow(), None, Placement::Owner));
         for _ in 0..160 {
@@ -190,13 +190,13 @@ fn a_small_share_slows_scans_in_proportion_and_views_take_turns() {
 fn no_scan_starts_while_the_leader_forbids_it() {
     for_seeds(2, |seed| async move {
         let (mut cluster, table) = bounded(seed, 100, 1 << 30, 1 << 30).await;
-        cluster.allowance.may_scan = false;
+        cluster.allowance.share = 0.0;
         let view = cluster.create_view(*scan(table), None, Placement::Owner);
         for _ in 0..10 {
             cluster.epoch().await;
         }
         assert_eq!(cluster.rows_scanned[&view], 0);
-        cluster.allowance.may_scan = true;
+        cluster.allowance.share = 1.0;
         cluster.finish_backfills().await;
     });
 }

@@ -1,8 +1,8 @@
 //! The writes that wait for a worker's next epoch, and then for the barrier that commits them.
 //!
-//! All that is admitted goes into one epoch: the next intake, or the very next if a statement waits or the inbox is full.
-//! So bounding the inbox bounds the epoch, and pushes back on clients. It calls for no intake before it is full, as
-//! smaller epochs cost more for each change, and would fill the time that a high load leaves for backfills.
+//! All that is admitted goes into one epoch: the next intake, or the very next if a statement waits. So bounding the inbox
+//! bounds the epoch, and gives clients backpressure. Much of an epoch's cost is fixed, so it asks for no intake before it
+//! is full, and it grows with the cluster's staleness: larger epochs are how a cluster that is behind catches up.
 //!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
@@ -12,10 +12,11 @@ use std::mem::{replace, take};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
-use seamline_control::message::Progress;
+use seamline_control::message::{Need, Progress};
 use seamline_core::inlet::Batch;
 use seamline_core::write::{Action, Edit, Put, Replay, RowSizes, Write};
 use seamline_core::{Barrier, Epoch, EpochReport, Result, SqlState};
@@ -26,8 +27,12 @@ use super::producers::Key;
 use super::recovering;
 use super::reporter::Reporter;
 
-/// The most bytes of writes in one worker's epoch, unless one write alone is larger.
-const MAX_EPOCH_BYTES: u64 = 16 << 20;
+/// The most bytes of writes in one worker's epoch while the cluster keeps up, unless one write alone is larger.
+const BASE_CAPACITY_BYTES: u64 = 16 << 20;
+/// Beyond this staleness, the capacity grows in proportion to it.
+const GROWS_BEYOND: Duration = Duration::from_millis(2500);
+/// By this factor at most, since a statement has to wait for the epoch that is running.
+const MAX_GROWTH: f64 = 4.0;
 
 /// What a write counts for besides its rows.
 const BYTES_PER_WRITE: usize = 1024;
@@ -46,7 +51,9 @@ pub(super) struct Inbox {
     pub(super) row_sizes: RowSizes,
     leader: Reporter,
     room: Arc<Semaphore>,
+    /// The capacity in bytes while the cluster keeps up, and the most that it grows to.
     capacity: usize,
+    max_capacity: usize,
     /// See [`Barrier::congested`].
     congested: watch::Sender<bool>,
     /// None once it is closed.
@@ -59,6 +66,8 @@ struct State {
     taken: Epoch,
     commits: u64,
     next: Admitted,
+    /// The bytes by which the capacity has grown.
+    grown: usize,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
     running: Vec<Writer>,
     run: Vec<(oneshot::Sender<Receipt>, Result<u64>)>,
@@ -76,12 +85,13 @@ struct Admitted {
 
 impl Inbox {
     pub(super) fn new(start: Epoch, memory_bytes: u64, leader: Reporter) -> Self {
-        let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, MAX_EPOCH_BYTES) as usize;
+        let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, BASE_CAPACITY_BYTES) as usize;
         Self {
             row_sizes: RowSizes::default(),
             leader,
             room: Arc::new(Semaphore::new(capacity)),
             capacity,
+            max_capacity: capacity.max(memory_bytes as usize / 32),
             congested: watch::Sender::new(false),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
         }
@@ -139,7 +149,7 @@ impl Inbox {
 
     fn await_commit(&self, next: &mut Admitted, epoch: Epoch) {
         if !replace(&mut next.is_awaited, true) {
-            self.leader.report(Progress::Awaited(epoch));
+            self.leader.report(Progress::Needs(Need::Commit, epoch));
         }
     }
 
@@ -172,20 +182,34 @@ impl Inbox {
     /// given what there was.
     fn hurry_if_full(&self, State { taken, next, .. }: &mut State) {
         if self.room.available_permits() == 0 && !next.writes.is_empty() && !replace(&mut next.is_hurried, true) {
-            self.leader.report(Progress::Hurry(*taken));
+            self.leader.report(Progress::Needs(Need::Intake, taken.next()));
         }
     }
 
     /// The writes of the barrier's epoch. Those admitted from now on are a later one's.
     pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
-        let is_due = barrier.intake || state.next.is_awaited || state.next.is_hurried;
-        let Admitted { mut writes, writers, offsets, .. } =
+        let is_due = barrier.intake || state.next.is_awaited;
+        let Admitted { mut writes, writers, offsets, rooms, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };
+        self.resize(&mut state.grown, barrier.staleness, rooms);
         (state.taken, state.running) = (barrier.epoch, writers);
         state.commits += u64::from(barrier.commit);
         writes.extend(offsets.iter().map(|((table, name), &offset)| Write::Put(offsets::put(*table, name, offset))));
         writes
+    }
+
+    /// Frees `rooms`, and brings the capacity as near to what `staleness` calls for as they allow.
+    fn resize(&self, grown: &mut usize, staleness: Duration, rooms: Vec<Room>) {
+        let growth = staleness.div_duration_f64(GROWS_BEYOND).clamp(1.0, MAX_GROWTH);
+        let wanted = ((self.capacity as f64 * growth) as usize).min(self.max_capacity) - self.capacity;
+        let freed: usize = rooms.iter().map(Room::num_permits).sum();
+        rooms.into_iter().for_each(Room::forget);
+        if freed > 0 {
+            let permits = (freed + wanted).saturating_sub(*grown);
+            *grown = *grown + permits - freed;
+            self.room.add_permits(permits);
+        }
     }
 
     /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that

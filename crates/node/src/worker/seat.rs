@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use seamline_control::message::{Progress, Start};
+use seamline_control::message::{Need, Progress, Start};
 use seamline_core::{Barrier, Epoch, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Assignment, Brake, Dataflow, Host, Scans, Spending};
 use tokio::runtime::Handle;
@@ -35,7 +35,7 @@ pub(super) struct Seat {
     /// Once the dataflow is open.
     pub(super) brake: OnceLock<Brake>,
     pub(super) spending: OnceLock<Spending>,
-    /// Bounded by the leader, which has two epochs in flight at most.
+    /// Bounded by the leader, which has one epoch in flight at most.
     barriers: mpsc::UnboundedSender<Barrier>,
     committed: watch::Sender<Epoch>,
     /// The last epoch whose barrier changed the catalog.
@@ -144,7 +144,7 @@ impl Seat {
                 Some(barrier) = barriers.recv() => barrier,
                 idle = dataflow.idle() => {
                     idle?;
-                    self.leader.report(Progress::Nudge(last));
+                    self.leader.report(Progress::Needs(Need::Barrier, last.next()));
                     continue;
                 }
             };
