@@ -444,3 +444,12 @@
 - **Fix.** Nothing is mapped. Every read from the disk is copied and verified, and a failure is a cache miss. The file in which a large
   upstream transaction waits has checksums too. Both chaos and the simulation now damage live caches.
   Test: `test_a_cache_that_is_harmed_under_a_running_worker_costs_only_fetches`.
+## The healthy workers were blamed
+
+- **Found by** a firewall rule that kept one of 8 workers from dialling the others, and by a worker with a mistyped `--store`.
+- **Cause.** The leader left out whoever couldn't be dialled, so the faulty worker had its peers thrown out in turn. And a probe that
+  found nothing in the store counted as an answer, whichever store that was.
+- **Why the checks missed it.** Their cuts held up packets between two nodes, never all of one node's dials; they had four workers at
+  most; and all nodes were configured alike.
+- **Fix.** [Blame the common node, and have newcomers prove themselves.](recovery.md) Tests: `scenarios/membership.rs`, the simulation's
+  seeds from 2000000 on, and three new faults in `seamline chaos`.

@@ -13,12 +13,31 @@ compare-and-swap. A leader that can't write to the log, or has no workers, keeps
 
 **One failure detector.** The first plan had heartbeats in the leader's state machine. But exchanges, calls and streams
 each needed a timeout too, and no fixed timeout suits a call that may scan for a minute. So every link has heartbeats,
-and breaks after eight silent waits of 0.5 s. Counting waits, not time, keeps a node that was stalled from blaming others.
+and breaks after six silent waits of 0.5 s. Counting waits, not time, keeps a node that was stalled from blaming others.
 
 **Heartbeats aren't enough.** A worker that can dial out but can't be dialed looks healthy to the leader. So a member
 that fails to dial another says so, and the leader leaves the other out for 15 s. At first only the exchange reported
 this. That missed the first member, which dials all the others and is dialed only by streams: its producers could never
 connect. Now every dial within a generation reports.
+
+**Whom to blame.** Leaving out whoever was accused goes wrong when the accuser is at fault: one of 8 workers that couldn't dial had the
+healthy ones left out in turn, and nothing committed. With two, both were blamed, and so both were kept. Now the leader keeps the failed
+dials as a graph, and picks a set of workers with no edge inside it, those with the fewest edges first (`control/leader/reachability`).
+One edge says nothing about which end is at fault, so both ends *check*: they dial all workers and are dialled back. The next generation
+doesn't wait for that; if its guess was wrong it is given up when the answer comes, which is no later than waiting would have been.
+
+| option | why not |
+| --- | --- |
+| count accusations over generations | each costs a dial's timeout and a recovery, and the last worker in the mesh dials only for streams: too slow for 10 s |
+| all workers probe each other all the time | a dial for each pair, for ever, to prepare for something rare |
+| try the worker again in a generation, every 15 s | that was the old way, and stalled commits each time; a check costs the others nothing |
+
+A newcomer makes the same check, and must also find the log's latest entry in its store's [mirror](commit-log.md#when-the-log-loses-entries).
+That tells the live store from an empty one, from another cluster's and from a copy, which a cluster id in the store would not. It is asked of every process,
+as a member that restarts with a mistyped `--store` and a warm cache would write objects where nobody looks.
+
+The leader also tells all workers which peers are worth dialling. Reads of an older commit went to its members, and waited out a dial's
+timeout in each statement if one was gone. **Left out:** with a single member and a single newcomer that can't reach each other, the member stays, even if it is at fault.
 
 **What a client is told.** A write gets its receipt before its worker starts to upload. Without a receipt it can't be in
 any commit, so it is tried again for 6 s, and then fails with `57P03`. With one, but no word of the commit, the log is

@@ -259,6 +259,8 @@ pub enum Harm {
     Kill,
     /// One node of a healthy cluster was paused.
     LonePause,
+    /// One worker of a healthy cluster lost its means to dial the others, or a misconfigured one came.
+    LoneMisfit,
     /// Any other pause, a cut or a restart.
     Disruption,
     /// A worker joins or drains, which is no failure.

@@ -1,5 +1,7 @@
 //! What a leader and the other nodes say to each other.
 
+use std::collections::BTreeSet;
+
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
     Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Ownership, Partition, RelationId, Result, Upload,
@@ -43,8 +45,12 @@ pub enum ToLeader {
     Reads(Reads),
     /// What has lately gone wrong in its use of the store, if anything.
     Trouble(Option<String>),
-    /// Whether the store has answered its last probe.
+    /// Its store is this cluster's. No worker gets any work before it has said so.
+    SameStore,
+    /// Whether the store has answered its last probe. A yes implies `SameStore`.
     Probed(bool),
+    /// The answer to a [`FromLeader::Check`], for each of those peers.
+    Checked(Vec<Dials>),
     /// News of its part in a generation. That of any other than the present one is ignored, but for `Unreachable`.
     Progress(Generation, Progress),
     /// A client's command, with the last commit that the worker had heard of on this link.
@@ -55,6 +61,17 @@ pub enum ToLeader {
     Drain,
     /// It has done what it can about a [`FromLeader::Warm`].
     Warmed(Ticket),
+}
+
+/// What a worker finds when it dials a peer, and has the peer dial back.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Dials {
+    /// Each can dial the other.
+    BothWork,
+    /// It can't dial the peer.
+    OutboundFails,
+    /// The peer can't dial it.
+    InboundFails,
 }
 
 /// A worker's news of one generation.
@@ -107,6 +124,10 @@ pub enum FromLeader {
     Status(Ticket, Status),
     /// These partitions are about to come to it.
     Warm(Ticket, Vec<Partition>),
+    /// Dial the workers at these addresses, and have them dial back.
+    Check(Vec<String>),
+    /// The addresses of the workers that are worth dialling. Nothing should wait for any other.
+    LivePeers(BTreeSet<String>),
     /// A draining worker is no longer needed.
     Released,
     /// To a standby: there is no need to take over.

@@ -28,6 +28,8 @@ pub struct Causes {
     stranded: Vec<Name>,
     recoveries_until: Duration,
     recoveries: u64,
+    /// When the bucket last ailed for any node.
+    ailed_at: Duration,
     /// When each node's requests to the bucket last could fail.
     failing: Spells,
     replaceable_until: BTreeMap<Name, Duration>,
@@ -54,12 +56,24 @@ impl Causes {
         }
         self.stranded = stranded;
 
+        // Taking one back needs a commit first, so the time for that runs from when the bucket is well for all.
+        let ails = |name| {
+            [Ailment::Slow, Ailment::Down, Ailment::Flaky].map(|it| cluster.world.ails(Service::Bucket, name, it))
+        };
+        if cluster.nodes().iter().any(|node| ails(node.name).contains(&true)) {
+            self.ailed_at = clock::now();
+        }
+        let entry = cluster.world.audit().entry().cloned();
+        let commit = entry.as_ref().and_then(|entry| entry.commit.as_ref());
+        let is_any_out =
+            workers.iter().any(|name| commit.is_some_and(|it| it.members.iter().all(|it| it.name != *name)));
+        let is_returning = entry.as_ref().map(|entry| entry.generation) > commit.map(|commit| commit.generation);
+        let is_return_timely = clock::now() < self.ailed_at + AFTERMATH;
+        assert!(!is_any_out || is_returning || is_return_timely, "a stranded worker is still out");
+
         let recoveries = Mark::GenerationReplaced.count();
         if std::mem::replace(&mut self.recoveries, recoveries) < recoveries {
-            // Taking one back needs a commit first, and an ailing bucket can put that off for any time.
-            let latest = cluster.world.audit().latest();
-            let is_out = |name: &Name| latest.iter().any(|it| it.commit.members.iter().all(|it| it.name != *name));
-            assert!(clock::now() < self.recoveries_until || workers.iter().any(is_out), "a recovery without cause");
+            assert!(clock::now() < self.recoveries_until || is_any_out && is_return_timely, "a recovery without cause");
             assert!(recoveries <= 2 * Mark::WorkerStranded.count(), "more recoveries than stranded workers need");
         }
     }

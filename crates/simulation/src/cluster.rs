@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use object_store::memory::InMemory;
 use seamline_core::{Addresses, SqlState};
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
 use seamline_node::{Coordinator, Hooks, Observer, Settings, Worker};
-use seamline_store::{Sizes, Store};
+use seamline_store::{Bucket, Sizes, Store};
 use tokio::task::JoinHandle;
 
 use crate::clients::{Session, Task};
 use crate::marks::Mark;
-use crate::names::{COORDINATORS, Name, SCANNER, WORKERS};
+use crate::names::{COORDINATORS, MISFITS, MORE_WORKERS, Name, SCANNER, WORKERS, WRONG_ADDRESS, WRONG_STORE};
 use crate::world::{Disks, Node, Process, World};
 use crate::{clock, dice};
 
@@ -35,10 +36,10 @@ struct Shape {
 }
 
 impl Shape {
-    fn random(is_governed: bool) -> Self {
+    fn random(is_governed: bool, is_large: bool) -> Self {
         let settings = Settings {
-            partitions: dice::within(1..9),
-            expected_workers: dice::pick(&[1, 2, 2, 3, 3]),
+            partitions: dice::within(if is_large { 8..20 } else { 1..9 }),
+            expected_workers: dice::pick(if is_large { &[8, 9] } else { &[1, 2, 2, 3, 3] }),
             commit_every: dice::pick(&[1, 10, 10]),
             early_commit: dice::chance(0.5),
             freshness: Duration::from_millis(dice::pick(&[200, 1000, 5000])),
@@ -85,10 +86,11 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn random(is_governed: bool) -> Self {
-        let shape = Shape::random(is_governed);
+    pub fn random(is_governed: bool, is_large: bool) -> Self {
+        let shape = Shape::random(is_governed, is_large);
         tracing::info!("{shape:?}");
-        let names = COORDINATORS[..shape.coordinators].iter().chain(&WORKERS[..shape.settings.expected_workers]);
+        let workers = WORKERS.iter().chain(&MORE_WORKERS).take(shape.settings.expected_workers);
+        let names = COORDINATORS[..shape.coordinators].iter().chain(workers);
         let restarts = names.chain(is_governed.then_some(&SCANNER)).map(|&name| (name, dice::millis(0..300))).collect();
         let world = World::new(if shape.one_slot_queues { 2 << 10 } else { 1 << 20 });
         Self {
@@ -124,10 +126,10 @@ impl Cluster {
         self.running.values().map(|running| running.process.node).collect()
     }
 
-    /// The workers that are up and not draining, but for the scanner.
+    /// The workers that are up and not draining, but for the scanner and the misfits.
     pub fn workers(&self) -> Vec<Name> {
         let staying = self.running.iter().filter(|(_, running)| running.worker.is_some() && running.main.is_none());
-        staying.map(|(name, _)| *name).filter(|&name| name != SCANNER).collect()
+        staying.map(|(name, _)| *name).filter(|&name| name != SCANNER && !MISFITS.contains(&name)).collect()
     }
 
     /// Whether workers exchange their frames by way of others, as those of a large cluster do.
@@ -159,9 +161,15 @@ impl Cluster {
         self.restarts.values_mut().for_each(|time| *time = clock::now());
     }
 
+    /// Removes the misconfigured workers for good.
+    pub fn dismiss_misfits(&mut self) {
+        self.running.retain(|name, _| !MISFITS.contains(name));
+        self.restarts.retain(|name, _| !MISFITS.contains(name));
+    }
+
     pub fn join(&mut self, name: Name) {
         if !self.running.contains_key(name) && !self.restarts.contains_key(name) {
-            Mark::Joined.hit();
+            if MISFITS.contains(&name) { Mark::MisfitCame } else { Mark::Joined }.hit();
             self.start(name);
         }
     }
@@ -187,7 +195,8 @@ impl Cluster {
         });
         let (mut worker, mut main) = (None, None);
         if !COORDINATORS.contains(&name) {
-            let store = Store::new(process.bucket(), self.disks.mount(name)).expect("a usable cache");
+            let bucket = if name == WRONG_STORE { Bucket::new(Arc::new(InMemory::new())) } else { process.bucket() };
+            let store = Store::new(bucket, self.disks.mount(name)).expect("a usable cache");
             let host = Host {
                 store: if matches!(self.disks, Disks::Absent) {
                     store
@@ -205,7 +214,8 @@ impl Cluster {
                 tuning: shape.tuning,
             };
             let _inside = process.foreground().enter();
-            let addresses = Addresses { peer: name.into(), ..Addresses::default() };
+            let peer = if name == WRONG_ADDRESS { "nowhere" } else { name };
+            let addresses = Addresses { peer: peer.into(), ..Addresses::default() };
             let start = if name == SCANNER { Worker::start_backfill_only } else { Worker::start };
             worker = Some(start(name.into(), addresses, host, environment));
         } else {
@@ -213,7 +223,9 @@ impl Cluster {
                 Coordinator::new(name.into(), name.into(), shape.settings.clone(), process.bucket(), environment);
             main = Some(process.foreground().spawn(async move {
                 let error = coordinator.run().await;
-                assert!(error.state == SqlState::CORRUPT && Mark::ReadGarbled.count() > 0, "{name} gives up: {error}");
+                let is_garbled = error.state == SqlState::CORRUPT && Mark::ReadGarbled.count() > 0;
+                let is_behind = error.message.contains("rebuild-log") && Mark::LogRestored.count() > 0;
+                assert!(is_garbled || is_behind, "{name} gives up: {error}");
             }));
         }
         self.running.insert(name, Running { process, worker, main });

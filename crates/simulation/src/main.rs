@@ -10,6 +10,8 @@
 //! ```
 //!
 //! Seeds from [`GOVERNED`] on also have a scanner, and work that is now and then so costly that views are refused.
+//! Those from [`EXTENDED`] on may have eight workers or more, dialling cuts, misconfigured newcomers and a commit log
+//! that is restored from a backup; every other one of them is governed.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -35,6 +37,7 @@ use parking_lot::Mutex;
 use tracing_subscriber::prelude::*;
 
 const GOVERNED: u64 = 1_000_000;
+const EXTENDED: u64 = 2_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
 #[derive(Parser)]
@@ -85,7 +88,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     let log = (!quiet).then(|| log.with_writer(std::io::stderr));
     tracing_subscriber::registry().with(log).with(marks::FromLog).init();
     dice::seed(seed);
-    scenario::run(seed >= GOVERNED);
+    scenario::run(seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1), seed >= EXTENDED);
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));
     ExitCode::SUCCESS
 }

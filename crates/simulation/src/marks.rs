@@ -34,6 +34,8 @@ marks! {
 
     ObjectDeleted OrphanDeleted ReadOfLongReplacedObjects
 
+    DiallingCut CommonNodeBlamed MisfitCame LogRestored LogRebuilt
+
     ScannerScanned WorkWasCostly ViewFailed
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::cluster::Cluster;
 use crate::marks::Mark;
 use crate::names::Name;
-use crate::names::{SCANNER, WORKERS};
+use crate::names::{MISFITS, SCANNER, WORKERS};
 use crate::world::{Ailment, Service, Trouble};
 use crate::{clock, dice};
 
@@ -33,6 +33,10 @@ enum Fault {
     Lag,
     Starvation,
     Skew,
+    /// A worker can't dial the others.
+    DiallingCut,
+    /// A misconfigured worker comes.
+    Misfit,
 }
 
 /// These cost time, but give no cause for a recovery, with the exceptions in [`crate::causes`].
@@ -83,15 +87,23 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn random() -> Self {
+    pub fn random(is_extended: bool) -> Self {
         let harsh = if dice::chance(0.12) { &[][..] } else { &HARSH };
-        let faults = GENTLE.iter().chain(harsh).copied().filter(|_| dice::chance(0.5)).collect();
+        let extended = [Fault::Misfit, Fault::DiallingCut, Fault::DiallingCut];
+        let extended = &extended[..if !is_extended {
+            0
+        } else if harsh.is_empty() {
+            1
+        } else {
+            3
+        }];
+        let faults = GENTLE.iter().chain(harsh).chain(extended).copied().filter(|_| dice::chance(0.5)).collect();
         let longest_gap_ms = dice::pick(&[3_000, 6_000, 10_000]);
         Self { faults, longest_gap_ms, next_at: dice::millis(0..6_000), cues_seen: 0, crash: None }
     }
 
     pub fn is_gentle(&self) -> bool {
-        self.faults.iter().all(|fault| GENTLE.contains(fault))
+        self.faults.iter().all(|fault| GENTLE.contains(fault) || *fault == Fault::Misfit)
     }
 
     pub fn step(&mut self, cluster: &mut Cluster) {
@@ -173,11 +185,23 @@ impl Nemesis {
             Fault::Ailment(service, ailment) => {
                 afflict(Trouble::Ailing(service, dice::pick(&[None, Some(name)]), ailment))
             }
+            Fault::DiallingCut => cut_dials(cluster, name, duration),
+            // A new cluster would take it for one of the workers that it waits for.
+            Fault::Misfit if world.audit().latest().is_none() => {}
+            Fault::Misfit => cluster.join(dice::pick(&MISFITS)),
             Fault::Lag => afflict(Trouble::Lagging(name)),
             Fault::Starvation => afflict(Trouble::Starved(dice::pick(&WORKERS))),
             Fault::Skew => afflict(Trouble::Skewed(name, dice::pick(&[-1, 1]))),
         }
     }
+}
+
+/// Keeps a node from dialling workers, and breaks some of the connections that it has.
+pub fn cut_dials(cluster: &Cluster, name: Name, duration: Duration) {
+    Mark::DiallingCut.hit();
+    cluster.world.afflict(Trouble::NoDialling(name, dice::chance(0.5)), duration);
+    let node = cluster.nodes().into_iter().find(|node| node.name == name).expect("a node that is up");
+    node.reset_connections(dice::pick(&[0.0, 0.4, 1.0]));
 }
 
 /// The time that it takes to notice a failure lies among these.

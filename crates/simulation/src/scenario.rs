@@ -13,6 +13,7 @@ use crate::cluster::Cluster;
 use crate::marks::Mark;
 use crate::names::Name;
 use crate::nemesis::{self, Loss, Nemesis};
+use crate::world::{Ailment, Service, Trouble};
 use crate::{clock, dice};
 
 /// How long the cluster gets for each thing that it owes, once faults have stopped.
@@ -47,16 +48,23 @@ struct Scenario {
     causes: Option<Causes>,
 }
 
-pub fn run(is_governed: bool) {
-    let cluster = Cluster::random(is_governed);
-    let mut nemesis = Nemesis::random();
+pub fn run(is_governed: bool, is_extended: bool) {
+    let cluster = Cluster::random(is_governed, is_extended && dice::chance(0.3));
+    let mut nemesis = Nemesis::random(is_extended);
     let mut scenario = Scenario { cluster, sessions: Vec::new(), causes: nemesis.is_gentle().then(Causes::default) };
     scenario.storm(&mut nemesis);
     scenario.calm();
     if scenario.causes.take().is_some() && Mark::GenerationReplaced.count() + Mark::LeaderReplaced.count() == 0 {
         Mark::DroppedWithoutRecovery.hit_if(Mark::DroppedMidBackfill.count() > 0);
     }
-    scenario.bereave();
+    if is_extended && dice::chance(0.4) {
+        scenario.restore_old_log();
+    }
+    if is_extended && dice::chance(0.5) && scenario.cluster.workers().len() > 1 {
+        scenario.cut_dials_for_good();
+    } else {
+        scenario.bereave();
+    }
     assert!(is_governed || Mark::ViewFailed.count() == 0, "a view is refused, though work is free");
     Mark::Seed.hit();
 }
@@ -97,6 +105,7 @@ impl Scenario {
     fn calm(&mut self) {
         tracing::info!("faults stop");
         self.cluster.world.heal();
+        self.cluster.dismiss_misfits();
         self.cluster.restart_all_now();
         let epoch = |audit: &Audit| audit.latest().map(|latest| latest.commit.epoch);
         let last = epoch(&self.cluster.world.audit());
@@ -118,6 +127,60 @@ impl Scenario {
         for task in [Task::CreateTables, Task::Produce(0), Task::Insert, Task::ReadAll] {
             assert!(self.gets_through(dice::pick(&workers), task), "{task:?} fails on a healthy cluster");
         }
+    }
+
+    /// Runs sessions for a while: one of each task at its usual rate. `check` is called at every step.
+    fn work_for(&mut self, time: Duration, check: impl Fn(&Self)) {
+        let end = clock::now() + time;
+        let mut due = WORKLOAD.map(|(_, gap)| clock::now() + dice::millis(0..gap));
+        while clock::now() < end {
+            self.step();
+            check(self);
+            for ((task, gap), due) in WORKLOAD.into_iter().zip(&mut due).filter(|(_, due)| **due <= clock::now()) {
+                *due = clock::now() + dice::millis(0..gap);
+                if task != Task::HoldCommits {
+                    self.begin(task);
+                }
+            }
+        }
+    }
+
+    /// The log is down for a moment, and comes back older or empty. Some nodes restart on it before it is rebuilt. All the
+    /// checks of reads and acknowledgements go on meanwhile.
+    fn restore_old_log(&mut self) {
+        let (world, downtime) = (self.cluster.world, dice::millis(100..3_000));
+        self.work_for(dice::millis(0..3_000), |_| {});
+        world.afflict(Trouble::Ailing(Service::Log, None, Ailment::Down), downtime + Duration::from_millis(20));
+        self.work_for(downtime, |_| {});
+        let crash_chance = dice::pick(&[0.0, 0.5, 1.0]);
+        for node in self.cluster.nodes().into_iter().filter(|_| dice::chance(crash_chance)) {
+            self.cluster.crash(node.name, dice::millis(1..2_000));
+        }
+        world.audit().restore_log(dice::pick(&[1, 1, 2, 3, 20, usize::MAX]));
+        let outage = dice::millis(0..10_000);
+        self.cluster.nodes().iter().for_each(|node| world.audit().out_of_touch(node.name, outage));
+        self.work_for(outage, |_| {});
+        world.audit().rebuild_log();
+        self.calm();
+    }
+
+    /// One worker can never again dial the others. Under load, commits go on, and nobody else is left out for it.
+    fn cut_dials_for_good(&mut self) {
+        let (world, workers) = (self.cluster.world, self.cluster.workers());
+        let victim = dice::pick(&workers);
+        nemesis::cut_dials(&self.cluster, victim, Duration::from_secs(3_600));
+        self.work_for(4 * FAILOVER, |_| {
+            assert!(clock::now() < world.audit().latest().expect("a commit").at + FAILOVER, "commits have stopped");
+        });
+        let out = || {
+            let members = world.audit().latest().expect("a commit").commit.members.clone();
+            Vec::from_iter(workers.iter().copied().filter(|name| members.iter().all(|member| member.name != *name)))
+        };
+        // Of two, either will do.
+        self.run_until("only the cut worker is left out", FAILOVER, |_| {
+            out().iter().all(|name| *name == victim) || workers.len() == 2
+        });
+        Mark::CommonNodeBlamed.hit_if(workers.len() >= 8 && out() == [victim]);
     }
 
     fn bereave(&mut self) {

@@ -14,14 +14,18 @@ fn simulate(arguments: &[&str]) -> Output {
 }
 
 #[test]
-fn seven_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
+fn eight_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let counts = String::from_utf8(simulate(&["0..500"]).stdout).unwrap();
     assert!(counts.contains(" 500 Seed\n"), "{counts}");
     let governed = String::from_utf8(simulate(&["1000000..1000200"]).stdout).unwrap();
     let only_there = ["ScannerScanned", "WorkWasCostly", "ViewFailed"];
     let is_only_there = |line: &&str| only_there.iter().any(|mark| line.ends_with(mark));
     assert!(counts.lines().filter(is_only_there).all(|line| line.trim().starts_with("0 ")), "{counts}");
-    let lines = counts.lines().filter(|line| !is_only_there(line)).chain(governed.lines().filter(is_only_there));
+    let extended = String::from_utf8(simulate(&["2000000..2000100"]).stdout).unwrap();
+    let only_extended = ["DiallingCut", "CommonNodeBlamed", "MisfitCame", "LogRestored", "LogRebuilt"];
+    let is_only_extended = |line: &&str| only_extended.iter().any(|mark| line.ends_with(mark));
+    let lines = counts.lines().filter(|line| !is_only_there(line) && !is_only_extended(line));
+    let lines = lines.chain(governed.lines().filter(is_only_there)).chain(extended.lines().filter(is_only_extended));
     let untested: Vec<_> = lines.filter(|line| line.trim().starts_with("0 ")).collect();
     assert!(untested.is_empty(), "these never happened: {untested:?}");
 }

@@ -230,6 +230,15 @@ impl Bucket {
         Ok(())
     }
 
+    pub(crate) async fn has_file(&self, folder: &str, name: &str) -> Result<bool> {
+        let path = Path::from_iter([folder, name]);
+        match self.hedged(0, || self.objects.head(&path)).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
     /// The whole of a small file. The caller must check its contents.
     pub(crate) async fn get_file(&self, folder: &str, name: &str) -> Result<Bytes> {
         let path = Path::from_iter([folder, name]);

@@ -74,7 +74,11 @@ fn check_resumption(index: &Index, report: &mut Report) {
         report.observe(Promise::ResumesPromptly, resumed <= healed.plus(RESUME), || remark.clone());
         report.remarks.push(remark);
     }
-    let pauses = faults.iter().filter(|(_, harm, _)| *harm == Harm::LonePause).map(|(what, _, at)| (*what, *at));
+    let pauses = faults.iter().filter(|(_, harm, _)| matches!(harm, Harm::LonePause | Harm::LoneMisfit));
+    let pauses = pauses.map(|(what, _, at)| (*what, *at));
+    // A cut is felt only once a link has been silent for a while, so what is sent a moment later must get through too.
+    let misfits = faults.iter().filter(|(_, harm, _)| *harm == Harm::LoneMisfit);
+    let pauses = pauses.chain(misfits.map(|(what, _, at)| (*what, at.plus(Duration::from_secs(1)))));
     let mut worst = 0.0_f64;
     for (what, at) in pauses.chain(heals.iter().copied()) {
         let (resumed, deadline) = (commits.reached(at.0 as i64), at.plus(RESUME));

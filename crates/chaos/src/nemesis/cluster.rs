@@ -71,6 +71,10 @@ impl Node {
         Some(Worker { name: self.name.clone(), target: Target::parse(self.sql.as_ref()?).ok()? })
     }
 
+    fn flag(&self, flag: &str) -> Option<&String> {
+        self.argv.iter().skip_while(|argument| *argument != flag).nth(1)
+    }
+
     fn set_flag(&mut self, flag: &str, value: &str) {
         match self.argv.iter().position(|argument| argument == flag) {
             Some(at) => self.argv[at + 1] = value.into(),
@@ -167,10 +171,48 @@ impl Cluster {
         self.nodes.values().filter_map(Node::as_worker).collect()
     }
 
+    /// The store and the commit log, as the nodes reach them.
+    pub fn storage(&self) -> (String, String) {
+        let node = self.nodes.values().next().expect("a node");
+        let store = node.flag("--store").expect("every node has a store").clone();
+        let meta = node.flag("--meta").cloned().unwrap_or_else(|| format!("{store}/meta"));
+        (store, meta)
+    }
+
+    /// Runs `seamline rebuild-log`, and returns whether that succeeded.
+    pub async fn rebuild_log(&self) -> Result<bool> {
+        let ((store, meta), mut command) = (self.storage(), self.command(&std::env::current_exe()?, "rebuild-log")?);
+        Ok(command.args(["rebuild-log", "--store", &store, "--meta", &meta]).spawn()?.wait().await?.success())
+    }
+
     /// Starts a worker like the others, under a new name.
     pub async fn join(&mut self) -> Result<Worker> {
+        let node = self.new_worker()?;
+        let worker = node.as_worker().expect("it was given its addresses");
+        self.adopt(node).await?;
+        Ok(worker)
+    }
+
+    /// Starts a worker whose `--store` is mistyped, or else the address that its peers dial. Returns its name.
+    pub fn join_misconfigured(&mut self, has_wrong_store: bool) -> Result<String> {
+        let (mut node, (store, meta)) = (self.new_worker()?, self.storage());
+        let (name, peer) = (node.name.clone(), node.peer.clone());
+        node.set_flag("--peer-advertise", &if has_wrong_store { peer } else { format!("{}:1", self.host) });
+        if has_wrong_store {
+            // On S3, this is a prefix inside the cluster's own, and so takes no other permissions.
+            node.set_flag("--store", &format!("{store}/mistyped"));
+            node.set_flag("--meta", &meta);
+        }
+        // It gets no clients.
+        node.sql = None;
+        self.nodes.insert(name.clone(), node);
+        self.started += 1;
+        self.launch(&name).map(|()| name)
+    }
+
+    fn new_worker(&self) -> Result<Node> {
         let (name, host, port) = (format!("worker-{}", self.started), self.host, FIRST_PORT + PORTS * self.started);
-        let like = self.nodes.values().find(|node| node.is_worker()).context("there is no worker")?;
+        let like = self.nodes.values().find(|node| node.sql.is_some()).context("there is no worker")?;
         let mut node = Node {
             name: name.clone(),
             role: like.role.clone(),
@@ -183,9 +225,7 @@ impl Cluster {
         node.set_flag("--name", &name);
         node.set_flag("--dir", &node.dir.display().to_string());
         node.set_flag("--port", &port.to_string());
-        let worker = node.as_worker().expect("it was given its addresses");
-        self.adopt(node).await?;
-        Ok(worker)
+        Ok(node)
     }
 
     pub fn launch(&mut self, name: &str) -> Result<()> {

@@ -6,6 +6,7 @@
 
 mod cluster;
 mod folder;
+mod log;
 mod network;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 pub use self::cluster::{Cluster, ClusterOptions};
 use self::folder::Damage;
+use self::log::Backup;
 use self::network::Cut;
 use crate::history::{Event, Goal, Harm};
 use crate::load::{Load, between};
@@ -52,9 +54,15 @@ enum Fault {
     RollingRestart,
     /// Harms the cached files of all workers while they run.
     CacheDamage,
+    /// One worker can't dial the others, which can still dial it.
+    DiallingCut,
+    /// A worker comes with a mistyped store or address.
+    Misconfigured,
+    /// The commit log is put back from a backup, and later rebuilt.
+    OldLog,
 }
 
-const DECK: [Fault; 22] = [
+const DECK: [Fault; 25] = [
     Fault::Kill(Target::Worker, None),
     Fault::Kill(Target::Worker, Some(Damage::Wipe)),
     Fault::Kill(Target::Worker, Some(Damage::Stale)),
@@ -77,6 +85,9 @@ const DECK: [Fault; 22] = [
     Fault::RollingRestart,
     Fault::CacheDamage,
     Fault::CacheDamage,
+    Fault::DiallingCut,
+    Fault::Misconfigured,
+    Fault::OldLog,
 ];
 
 /// What ends a fault. Departures come last, as they may need the rest of the cluster.
@@ -211,6 +222,9 @@ impl Nemesis {
                 let rng = &mut StdRng::from_seed(self.rng.random());
                 self.cluster.nodes.values().for_each(|node| folder::damage_live(&node.dir, rng));
             }
+            Fault::DiallingCut => self.cut_dials().await,
+            Fault::Misconfigured => self.join_misconfigured().await?,
+            Fault::OldLog => self.restore_old_log().await?,
         }
         Ok(())
     }
@@ -256,10 +270,61 @@ impl Nemesis {
         let (arrow, ways) =
             [("-/->", 0..1), ("<-/-", 1..2), ("<-/->", 0..2), ("<-/->", 0..2)][self.rng.random_range(0..4)].clone();
         self.announce(format!("cut {near:?} {arrow} {far:?}, breaks: {breaks}"), Harm::Disruption);
-        let outward = Cut { from: near.clone(), to: far.clone(), breaks };
-        let cuts = [outward, Cut { from: far, to: near, breaks }][ways].to_vec();
+        let outward = Cut { from: near.clone(), to: far.clone(), is_of_dials: false, breaks };
+        let cuts = [outward, Cut { from: far, to: near, is_of_dials: false, breaks }][ways].to_vec();
         self.cluster.network.cut(&cuts);
         self.remedies.push(Remedy::Reconnect(cuts));
+    }
+
+    async fn cut_dials(&mut self) {
+        let from = self.choose(Target::Worker).await;
+        let to = self.cluster.workers().into_iter().map(|worker| worker.name).filter(|it| !from.contains(it)).collect();
+        let harm = if self.healthy { Harm::LoneMisfit } else { Harm::Disruption };
+        self.announce(format!("{from:?} can't dial {to:?}"), harm);
+        let cuts = vec![Cut { from, to, is_of_dials: true, breaks: self.rng.random() }];
+        self.cluster.network.cut(&cuts);
+        self.remedies.push(Remedy::Reconnect(cuts));
+        sleep(LONG).await;
+    }
+
+    async fn join_misconfigured(&mut self) -> Result<()> {
+        let (has_wrong_store, harm) =
+            (self.rng.random(), if self.healthy { Harm::LoneMisfit } else { Harm::Disruption });
+        let name = self.cluster.join_misconfigured(has_wrong_store)?;
+        self.announce(format!("{name} comes with a wrong {}", if has_wrong_store { "store" } else { "address" }), harm);
+        sleep(Duration::from_secs(2)).await;
+        self.load.any_commit(LONG).await;
+        self.cluster.reap(&name, Duration::ZERO).await?;
+        self.cluster.nodes.remove(&name);
+        Ok(())
+    }
+
+    /// The coordinators, and perhaps the workers, start again on the old log before it is rebuilt.
+    async fn restore_old_log(&mut self) -> Result<()> {
+        self.heal().await?;
+        let backup = Backup::take(&self.cluster.storage().1).await?;
+        self.load.any_commit(LONG).await;
+        sleep(between(&mut self.rng, 0, 3000)).await;
+
+        let with_workers = self.rng.random();
+        let nodes = self.cluster.nodes.iter().filter(|(_, node)| with_workers || !node.is_worker());
+        let nodes = Vec::from_iter(nodes.map(|(name, _)| name.clone()));
+        self.announce(format!("the commit log is restored from a backup, under {nodes:?}"), Harm::Disruption);
+        for node in &nodes {
+            self.cluster.reap(node, Duration::ZERO).await?;
+        }
+        backup.restore().await?;
+        nodes.iter().try_for_each(|node| self.cluster.launch(node))?;
+        sleep(between(&mut self.rng, 500, 4000)).await;
+
+        let coordinators = Vec::from_iter(nodes.into_iter().filter(|node| !self.cluster.nodes[node].is_worker()));
+        for node in &coordinators {
+            self.cluster.reap(node, Duration::ZERO).await?;
+        }
+        let from = self.load.history.now();
+        self.load.awaited(Goal::Service, "a rebuilt commit log".into(), from, self.cluster.rebuild_log().await?);
+        self.remedies.push(Remedy::Restart(coordinators));
+        self.heal().await
     }
 
     /// Keeps the number of workers within one of the usual.

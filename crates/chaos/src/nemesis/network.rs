@@ -19,6 +19,8 @@ use tokio::sync::watch;
 pub struct Cut {
     pub from: Vec<String>,
     pub to: Vec<String>,
+    /// If so, it holds up the connections that `from` has dialled to `to`, both ways, and no others.
+    pub is_of_dials: bool,
     /// Whether the connections that it held up break when it heals.
     pub breaks: bool,
 }
@@ -77,7 +79,8 @@ impl Network {
                 if !cuts.borrow().is_empty() {
                     let dialler = identify().await;
                     let blocks = |cut: &Cut| {
-                        let (near, far) = if inbound { (&cut.to, &cut.from) } else { (&cut.from, &cut.to) };
+                        let (near, far) =
+                            if inbound || cut.is_of_dials { (&cut.to, &cut.from) } else { (&cut.from, &cut.to) };
                         near.contains(&party) && dialler.as_ref().is_none_or(|node| far.contains(node))
                     };
                     let breaks = cuts.borrow().iter().any(|cut| blocks(cut) && cut.breaks);
@@ -126,7 +129,9 @@ mod tests {
         let address = network.proxy("b", &listener.local_addr().unwrap().to_string()).await.unwrap();
         let mut a = TcpStream::connect(address).await.unwrap();
         let (mut b, _) = listener.accept().await.unwrap();
-        let cut = |from: &str, to: &str| [Cut { from: vec![from.into()], to: vec![to.into()], breaks: false }];
+        let cut = |from: &str, to: &str| {
+            [Cut { from: vec![from.into()], to: vec![to.into()], is_of_dials: false, breaks: false }]
+        };
         network.cut(&cut("a", "b"));
         network.cut(&cut("b", "c"));
 

@@ -11,6 +11,7 @@ mod balance;
 mod cadence;
 mod generation;
 mod handover;
+mod reachability;
 mod roster;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -123,13 +124,21 @@ impl Leader {
     pub fn step(&mut self, now: Now, event: Event) -> Vec<Action> {
         let mut out = Vec::new();
         // Counting who has gathered looks at every worker, so it isn't done for each thing that each of them says.
-        let can_wait = matches!((&self.phase, &event), (Phase::Gathering { .. }, Event::Heard(..)));
+        let can_wait = match (&self.phase, &event) {
+            (Phase::Gathering { .. }, Event::Heard(link, _)) => {
+                self.roster.nodes.get(link).is_none_or(|node| node.has_same_store)
+            }
+            _ => false,
+        };
         match event {
             Event::Tick if now.elapsed < self.next_tick => {}
             Event::Tick => self.tick(now.elapsed, &mut out),
             Event::Arrived(link, introduction) => self.arrived(now.elapsed, link, introduction, &mut out),
             Event::Heard(link, message) => self.heard(now, link, message, &mut out),
-            Event::Lost(link) => self.lost(now.elapsed, link),
+            Event::Lost(link) => {
+                self.lost(now.elapsed, link);
+                self.announce_live_peers(now.elapsed, &mut out);
+            }
             Event::Reserve(has_reserve) => self.has_reserve = has_reserve,
             Event::Raised => self.raised(now.elapsed, &mut out),
             Event::Published(commit) => self.published(now, commit, &mut out),
@@ -166,6 +175,8 @@ impl Leader {
         }
         let candidates = self.roster.candidates(now);
         self.change_members(now, &candidates, out);
+        self.roster.begin_checks(now, out);
+        self.announce_live_peers(now, out);
 
         // Reads go to the last commit's members, so a worker stays until a commit names its successors.
         for (link, node) in self.roster.nodes.iter().filter(|(_, node)| node.draining) {
@@ -191,16 +202,26 @@ impl Leader {
         }
     }
 
+    /// Says nothing before its first generation, as most workers may have yet to find it.
+    fn announce_live_peers(&mut self, now: Duration, out: &mut Vec<Action>) {
+        if self.attempts > 0 || !self.recent_commits.is_empty() {
+            self.roster.announce_live_peers(now, out);
+        }
+    }
+
     /// Ends the generation if others should be its members. One that has been blamed is not kept waiting for them.
     fn change_members(&mut self, now: Duration, candidates: &[LinkId], out: &mut Vec<Action>) {
         let Phase::Running(live) = &mut self.phase else { return };
         if live.links == candidates {
-            // If all have been blamed, all are kept, and must not be left out one by one as the blame wears off.
+            // If all lack the store, all are kept, and must not be left out one by one as they get it back.
             self.roster.enlist(candidates, live.terms.generation);
             return self.handover.end();
         }
         let leaving = Vec::from_iter(live.links.iter().filter(|link| !candidates.contains(link)));
         let is_draining = |link: &&LinkId| self.roster.nodes.get(link).is_some_and(|node| node.draining);
+        if self.roster.cut_off(now).iter().any(|link| live.links.contains(link)) {
+            return live.abandon();
+        }
         if candidates.is_empty() || !leaving.iter().all(is_draining) {
             return live.close();
         }
@@ -227,7 +248,11 @@ impl Leader {
         }
         let is_member = |commit: &Commit| commit.members.iter().any(|member| member.name == introduction.name);
         let is_expected = self.commit.as_ref().is_none_or(is_member);
+        let is_newcomer = !is_expected && introduction.role == Role::Worker;
         self.roster.add(link, introduction, is_expected);
+        if is_newcomer {
+            self.roster.begin_checks(now, out);
+        }
     }
 
     fn lost(&mut self, now: Duration, link: LinkId) {
@@ -247,6 +272,11 @@ impl Leader {
             ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Probed(answered) => node.probed(answered, now),
+            ToLeader::SameStore => node.has_same_store = true,
+            ToLeader::Checked(outcomes) => {
+                self.roster.checked(link, &outcomes, now);
+                self.change_members(now, &self.roster.candidates(now), out);
+            }
             ToLeader::Drain => node.draining = true,
             ToLeader::Warmed(ticket) => {
                 self.handover.warmed(link, ticket);
@@ -261,10 +291,10 @@ impl Leader {
                 out.push(Action::Send(vec![link], FromLeader::Status(ticket, self.status(clock))))
             }
             ToLeader::Progress(generation, progress) => {
-                // The reporter has reached us, so the fault is more likely the other's. This counts even once the
-                // generation is over, as a bystander's report of the same failure may have come first.
+                // This counts even once the generation is over, as a bystander's report may have come first.
                 if let Progress::Unreachable(name) = &progress {
-                    self.roster.exclude(name, generation, now);
+                    self.roster.dial_failed(link, name, generation, now);
+                    self.roster.begin_checks(now, out);
                 }
                 if let Progress::Impasse(view, error) = &progress {
                     self.damage_met_at = error.is_damage().then_some(now).or(self.damage_met_at);
@@ -347,7 +377,7 @@ impl Leader {
                 let candidates = self.roster.candidates(now.elapsed).len();
                 *since = (candidates > 0).then(|| since.unwrap_or(now.elapsed));
                 let Some(waited) = since.map(|since| now.elapsed - since) else { return };
-                let is_back = |name| self.roster.find(name).is_some();
+                let is_back = |name| self.roster.find(name).is_some_and(|(_, node)| node.has_same_store);
                 let gathered = match &self.commit {
                     Some(commit) => waited >= *wait || commit.members.iter().all(|member| is_back(&member.name)),
                     None => candidates >= self.settings.expected_workers,
@@ -372,6 +402,7 @@ impl Leader {
             error: None,
         };
         let mut nodes = vec![NodeStatus { is_leader: true, ..row(&self.me, "coordinator", "active", 0) }];
+        let cut_off = self.roster.cut_off(now);
         for (link, node) in &self.roster.nodes {
             let share = self.live().and_then(|live| {
                 let worker = live.links.iter().position(|member| member == link)?;
@@ -382,11 +413,14 @@ impl Leader {
                 _ if node.draining => ("worker", "draining"),
                 (Role::Scanner { .. }, _) => ("worker", "backfill-only"),
                 (Role::Worker, Some(_)) => ("worker", "active"),
-                (Role::Worker, None) if now < node.excluded_until => ("worker", "unreachable"),
+                (Role::Worker, None) if cut_off.contains(link) || self.roster.is_stranded(*link, now) => {
+                    ("worker", "unreachable")
+                }
                 (Role::Worker, None) => ("worker", "joining"),
             };
             let row = row(&node.introduction, role, state, share.unwrap_or(0));
-            nodes.push(NodeStatus { error: node.trouble.clone(), ..row });
+            let cuts = cut_off.contains(link).then(|| self.roster.describe_cuts(*link));
+            nodes.push(NodeStatus { error: cuts.or(node.trouble.clone()), ..row });
         }
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         Status {

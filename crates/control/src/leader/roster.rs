@@ -1,18 +1,20 @@
 //! The nodes that are connected to the leader, and which of them the next generation should have.
+//!
+//! A worker gets partitions only if its store is the cluster's, that store answers it, and it and the others can dial
+//! each other ([`Reachability`]).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::{Epoch, Generation, Scanner};
 
-use crate::message::{Introduction, Role};
-use crate::{LinkId, Reads};
+use crate::leader::reachability::Reachability;
+use crate::message::{Dials, FromLeader, Introduction, Role};
+use crate::{Action, LinkId, Reads};
 
 /// How long the reads of a worker that has lost its link are still protected from garbage collection.
 const ABSENCE: Duration = Duration::from_secs(20);
-
-/// How long a worker that its peers can't reach is left out, before it is tried again.
-const EXCLUSION: Duration = Duration::from_secs(15);
 
 /// How long a worker may lack the store while another has it. An outage for all begins and ends for each in less.
 const STRANDING: Duration = Duration::from_secs(3);
@@ -24,12 +26,19 @@ pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
     pub(crate) trouble: Option<String>,
+    /// Whether it has shown that its store is the cluster's.
+    pub(crate) has_same_store: bool,
     store: Reach,
     pub(crate) draining: bool,
-    pub(crate) excluded_until: Duration,
+    /// Until when it is left out for having been without the store.
+    stranded_until: Duration,
     /// The last commit that answered a `FLUSH` while it was no member.
     pub(crate) missed_flush: Epoch,
     first_generation: Option<Generation>,
+    /// Whether it is a member of the latest generation.
+    is_member: bool,
+    /// What it was last told with [`FromLeader::LivePeers`].
+    live_peers: Option<Arc<BTreeSet<String>>>,
 }
 
 /// What a worker's probes of the store have shown.
@@ -49,6 +58,7 @@ enum Reach {
 
 impl Node {
     pub(crate) fn probed(&mut self, answered: bool, now: Duration) {
+        self.has_same_store |= answered;
         match self.store {
             _ if answered => self.store = Reach::Has(now),
             Reach::Has(_) => self.store = Reach::Lacks,
@@ -56,8 +66,12 @@ impl Node {
         }
     }
 
+    fn is_willing(&self) -> bool {
+        self.introduction.role == Role::Worker && self.has_same_store && !self.draining
+    }
+
     fn is_eligible(&self, now: Duration) -> bool {
-        !self.draining && self.excluded_until <= now && self.store != Reach::Unproven
+        self.is_willing() && self.stranded_until <= now && self.store != Reach::Unproven
     }
 }
 
@@ -65,6 +79,7 @@ pub(crate) struct Roster {
     pub(crate) nodes: BTreeMap<LinkId, Node>,
     /// The last reads of each worker that has gone lately, and when that was.
     absent: BTreeMap<String, (Reads, Duration)>,
+    reachability: Reachability,
 }
 
 impl Roster {
@@ -72,21 +87,36 @@ impl Roster {
     pub(crate) fn new(expected: impl Iterator<Item = String>) -> Self {
         Self {
             nodes: BTreeMap::new(),
+            reachability: Reachability::default(),
             absent: expected.map(|name| (name, (Reads::default(), Duration::ZERO))).collect(),
         }
     }
 
-    /// Unless it `is_expected`, a worker has to show that it has the store.
+    /// Unless it `is_expected`, a worker has to show that the store answers it, and that it can reach its peers.
     pub(crate) fn add(&mut self, link: LinkId, introduction: Introduction, is_expected: bool) {
         self.absent.remove(&introduction.name);
         let store = if is_expected { Reach::Has(Duration::ZERO) } else { Reach::Unproven };
-        let (reads, trouble, draining, excluded_until, missed_flush, first_generation) = Default::default();
-        let node =
-            Node { introduction, reads, trouble, store, draining, excluded_until, missed_flush, first_generation };
+        if !is_expected && introduction.role == Role::Worker {
+            self.reachability.add_newcomer(link);
+        }
+        let node = Node {
+            introduction,
+            reads: Reads::default(),
+            trouble: None,
+            has_same_store: false,
+            store,
+            draining: false,
+            stranded_until: Duration::ZERO,
+            missed_flush: Epoch::default(),
+            first_generation: None,
+            is_member: false,
+            live_peers: None,
+        };
         self.nodes.insert(link, node);
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, now: Duration) {
+        self.reachability.remove(link);
         self.absent.retain(|_, (_, since)| now < *since + ABSENCE);
         if let Some(node) = self.nodes.remove(&link).filter(|node| node.introduction.role != Role::Standby) {
             self.absent.insert(node.introduction.name, (node.reads, now));
@@ -97,30 +127,68 @@ impl Roster {
         self.nodes.iter().find(|(_, node)| node.introduction.name == name).map(|(link, node)| (*link, node))
     }
 
-    /// Any of them that was being left out is now being tried again.
+    /// Notes the members of a generation. Any that was left out for lack of the store is now being tried again.
     pub(crate) fn enlist(&mut self, members: &[LinkId], generation: Generation) {
+        self.nodes.values_mut().for_each(|node| node.is_member = false);
         for member in members {
             let node = self.nodes.get_mut(member).expect("a candidate");
             node.first_generation.get_or_insert(generation);
-            node.excluded_until = Duration::ZERO;
+            (node.is_member, node.stranded_until) = (true, Duration::ZERO);
             if matches!(node.store, Reach::Unproven | Reach::Stranded) {
                 node.store = Reach::Lacks;
             }
         }
     }
 
-    /// Leaves out a worker that couldn't be reached in `generation`, unless its link is newer: then it had restarted.
-    pub(crate) fn exclude(&mut self, name: &str, generation: Generation, now: Duration) {
-        if let Some(node) = self.nodes.values_mut().find(|node| node.introduction.name == name)
+    /// Notes that `from` couldn't dial a worker in `generation`, unless that one's link is newer: then it had restarted.
+    pub(crate) fn dial_failed(&mut self, from: LinkId, name: &str, generation: Generation, now: Duration) {
+        if let Some((to, node)) = self.find(name)
             && node.first_generation.is_some_and(|first| first <= generation)
         {
-            node.excluded_until = now + EXCLUSION;
+            self.reachability.dial_failed(from, to, now);
+        }
+    }
+
+    pub(crate) fn checked(&mut self, worker: LinkId, outcomes: &[Dials], now: Duration) {
+        self.reachability.checked(worker, outcomes, |peer| self.nodes.contains_key(&peer), now);
+    }
+
+    /// Asks for the checks that are due.
+    pub(crate) fn begin_checks(&mut self, now: Duration, out: &mut Vec<Action>) {
+        let (workers, cut_off) = (self.links(Role::Worker), self.cut_off(now));
+        for (worker, peers) in self.reachability.begin_checks(&workers, &cut_off, now) {
+            let addresses = peers.iter().map(|peer| self.nodes[peer].introduction.addresses.peer.clone());
+            out.push(Action::Send(vec![worker], FromLeader::Check(addresses.collect())));
+        }
+    }
+
+    /// Tells each worker which others are worth dialling, if that has changed. For one that is cut off, those are the
+    /// ones that it isn't known to fail to dial.
+    pub(crate) fn announce_live_peers(&mut self, now: Duration, out: &mut Vec<Action>) {
+        let (readers, cut_off) = (self.readers(), self.cut_off(now));
+        let address = |link: &LinkId| self.nodes[link].introduction.addresses.peer.clone();
+        let live = Arc::new(BTreeSet::from_iter(readers.iter().filter(|it| !cut_off.contains(it)).map(address)));
+        let mut news = BTreeMap::<_, Vec<_>>::new();
+        for &reader in &readers {
+            let mut peers = live.clone();
+            if cut_off.contains(&reader) {
+                for ((_, to), _) in self.reachability.cuts_of(reader).filter(|((from, _), _)| *from == reader) {
+                    Arc::make_mut(&mut peers).remove(&address(to));
+                }
+            }
+            if self.nodes[&reader].live_peers.as_ref() != Some(&peers) {
+                news.entry(peers).or_default().push(reader);
+            }
+        }
+        for (peers, readers) in news {
+            readers.iter().for_each(|it| self.nodes.get_mut(it).expect("a reader").live_peers = Some(peers.clone()));
+            out.push(Action::Send(readers, FromLeader::LivePeers(BTreeSet::clone(&peers))));
         }
     }
 
     /// Leaves out the workers that are stranded without the store, for as long as they are, and returns their links.
     pub(crate) fn exclude_stranded(&mut self, now: Duration) -> Vec<LinkId> {
-        let fit = self.nodes.values().filter(|node| node.introduction.role == Role::Worker && node.is_eligible(now));
+        let fit = self.nodes.values().filter(|node| node.is_eligible(now));
         let last_answered = fit.filter_map(|node| if let Reach::Has(at) = node.store { Some(at) } else { None }).max();
         let mut stranded = Vec::new();
         for (link, node) in &mut self.nodes {
@@ -136,7 +204,7 @@ impl Roster {
                 (reach, _) => reach,
             };
             if node.store == Reach::Stranded {
-                node.excluded_until = node.excluded_until.max(now + STRANDING);
+                node.stranded_until = now + STRANDING;
                 stranded.push(*link);
             }
         }
@@ -153,8 +221,8 @@ impl Roster {
     }
 
     pub(crate) fn scanners(&self) -> Vec<Scanner> {
-        let scanner = |Node { introduction: node, draining, .. }: &Node| match node.role {
-            Role::Scanner { threads } if !draining => {
+        let scanner = |Node { introduction: node, draining, has_same_store, .. }: &Node| match node.role {
+            Role::Scanner { threads } if *has_same_store && !draining => {
                 Some(Scanner { name: node.name.clone(), address: node.addresses.peer.clone(), threads })
             }
             _ => None,
@@ -164,11 +232,36 @@ impl Roster {
 
     /// The workers that should own partitions, in the order of their names.
     pub(crate) fn candidates(&self, now: Duration) -> Vec<LinkId> {
-        let mut willing = self.links(Role::Worker);
-        willing.retain(|link| !self.nodes[link].draining);
-        willing.sort_by_key(|link| &self.nodes[link].introduction.name);
-        let reachable: Vec<_> = willing.iter().copied().filter(|link| self.nodes[link].is_eligible(now)).collect();
-        if reachable.is_empty() { willing } else { reachable }
+        self.reachability.connected(&self.eligible(now), |link| self.nodes[&link].is_member)
+    }
+
+    /// The workers that would be candidates if all could dial each other. If none has the store, any will do.
+    fn eligible(&self, now: Duration) -> Vec<LinkId> {
+        let mut willing = Vec::from_iter(self.nodes.iter().filter(|(_, node)| node.is_willing()));
+        willing.retain(|(link, node)| node.is_member || self.reachability.is_checked(**link));
+        willing.sort_by_key(|(_, node)| &node.introduction.name);
+        if willing.iter().any(|(_, node)| node.is_eligible(now)) {
+            willing.retain(|(_, node)| node.is_eligible(now));
+        }
+        willing.into_iter().map(|(link, _)| *link).collect()
+    }
+
+    /// The workers that are left out because of failed dials.
+    pub(crate) fn cut_off(&self, now: Duration) -> Vec<LinkId> {
+        let candidates = BTreeSet::from_iter(self.candidates(now));
+        self.eligible(now).into_iter().filter(|link| !candidates.contains(link)).collect()
+    }
+
+    pub(crate) fn is_stranded(&self, link: LinkId, now: Duration) -> bool {
+        now < self.nodes[&link].stranded_until
+    }
+
+    /// A worker's failed dials, for operators.
+    pub(crate) fn describe_cuts(&self, link: LinkId) -> String {
+        let name = |link| &self.nodes[link].introduction.name;
+        let cuts =
+            self.reachability.cuts_of(link).map(|((from, to), _)| format!("{} can't dial {}", name(from), name(to)));
+        Vec::from_iter(cuts.take(3)).join(", ")
     }
 
     /// The commits that any worker may read.

@@ -84,25 +84,57 @@ fn it_is_left_out_although_another_report_has_already_ended_the_generation() {
     story.resume().expect("stop; start aaaaaa from 1; 2!; committed 2");
 }
 
-#[test]
-fn when_all_were_left_out_and_all_are_tried_again_none_is_left_out_later() {
-    let mut story = Story::running(true);
-    let first = story.generation;
-    story.report("a", Progress::Unreachable("b".into())).wait(1_000);
-    story.say("b", ToLeader::Progress(first, Progress::Unreachable("a".into()))).wait(1_000);
-    let together = story.generation;
-    assert_eq!(story.wait(20_000).generation, together);
+/// The owners in each generation that has started since the last look.
+fn starts(story: &mut Story) -> String {
+    let owners = Vec::from_iter(story.trace.iter().filter_map(|line| line.strip_prefix("start ")?.get(..6))).join(" ");
+    story.skip();
+    owners
 }
 
 #[test]
-fn late_reports_that_blame_all_members_leave_none_out_later() {
+fn of_two_workers_that_blame_each_other_one_is_left_out_until_the_cut_heals() {
+    for bystander_is_first in [false, true] {
+        let mut story = Story::running(true);
+        let first = story.generation;
+        story.is_cut = |_, _| true;
+        if bystander_is_first {
+            story.report("a", Progress::Failed("a link broke".into())).wait(1_000).skip();
+        }
+        story.say("a", ToLeader::Progress(first, Progress::Unreachable("b".into()))).wait(1);
+        story.say("b", ToLeader::Progress(first, Progress::Unreachable("a".into())));
+        assert_eq!(starts(story.wait(60_000)), "aaaaaa");
+        story.is_cut = |_, _| false;
+        assert_eq!(starts(story.wait(60_000)), "aaabbb");
+    }
+}
+
+#[test]
+fn the_worker_that_failed_dials_have_in_common_is_left_out_and_not_tried_again_while_they_fail() {
+    let cannot_dial: fn(&str, &str) -> bool = |from, _| from == "c";
+    let cannot_be_dialed: fn(&str, &str) -> bool = |_, to| to == "c";
+    for (is_cut, from, to) in [(cannot_dial, "c", "a"), (cannot_be_dialed, "a", "c")] {
+        let mut story = Story::running(true);
+        story.connect("c").wait(1_000).skip().is_cut = is_cut;
+        story.report(from, Progress::Unreachable(to.into()));
+        assert_eq!(starts(story.wait(60_000)), "aaabbb");
+    }
+}
+
+#[test]
+fn a_newcomer_gets_no_partitions_until_it_reaches_all_its_peers() {
     let mut story = Story::running(true);
-    let first = story.generation;
-    story.report("a", Progress::Failed("a bystander's report".into())).wait(1_000);
-    story.say("a", ToLeader::Progress(first, Progress::Unreachable("b".into()))).wait(1);
-    story.say("b", ToLeader::Progress(first, Progress::Unreachable("a".into()))).wait(1_000);
-    let together = story.generation;
-    assert_eq!(story.wait(20_000).generation, together);
+    story.is_cut = |from, to| (from, to) == ("c", "b");
+    assert_eq!(starts(story.connect("c").wait(60_000)), "");
+    story.is_cut = |_, _| false;
+    assert_eq!(starts(story.wait(16_000)), "aaccbb");
+}
+
+#[test]
+fn a_member_that_restarts_on_another_store_gets_no_partitions_even_if_it_is_the_last() {
+    let mut story = Story::running(true);
+    story.lose("b").arrive("b", introduce("b", Role::Worker)).say("b", ToLeader::Probed(false));
+    assert_eq!(starts(story.wait(60_000)), "aaaaaa");
+    assert_eq!(starts(story.lose("a").wait(60_000)), "");
 }
 
 #[test]

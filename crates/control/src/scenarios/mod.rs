@@ -19,7 +19,7 @@ use seamline_core::{
     Addresses, Barrier, BuildProgress, Clearance, EpochReport, ObjectName, RelationId, SqlState, Upload,
 };
 
-use super::message::{Need, Progress, Role};
+use super::message::{Dials, Need, Progress, Role};
 use super::*;
 
 const NOWHERE: Extent =
@@ -56,6 +56,8 @@ struct Story {
     /// The epochs that were intakes.
     intakes: Vec<u64>,
     reassured_at: Duration,
+    /// Whether the first worker fails to dial the second.
+    is_cut: fn(&str, &str) -> bool,
 }
 
 impl Story {
@@ -82,6 +84,7 @@ impl Story {
             clearance: Clearance::UNLIMITED,
             intakes: Vec::new(),
             reassured_at: Duration::ZERO,
+            is_cut: |_, _| false,
         }
     }
 
@@ -264,6 +267,16 @@ impl Story {
                 self.warmed.push((self.names[to[0].0 as usize], partitions));
                 return vec![Event::Heard(to[0], ToLeader::Warmed(ticket))];
             }
+            FromLeader::Check(peers) => {
+                let me = self.names[to[0].0 as usize];
+                let dials = |peer: &String| match ((self.is_cut)(me, peer), (self.is_cut)(peer, me)) {
+                    (true, _) => Dials::OutboundFails,
+                    (_, true) => Dials::InboundFails,
+                    _ => Dials::BothWork,
+                };
+                return vec![Event::Heard(to[0], ToLeader::Checked(peers.iter().map(dials).collect()))];
+            }
+            FromLeader::LivePeers(_) => {}
             FromLeader::Released => self.trace.push(format!("release {}", self.names[to[0].0 as usize])),
             FromLeader::Leading => self.reassured_at = self.now,
         }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_control::{Garbage, Holdings, Reads};
-use seamline_core::{Commit, Extent, ObjectName, Result};
-use seamline_store::Manifest;
+use seamline_core::{Commit, Epoch, Extent, ObjectName, Result};
+use seamline_store::{Manifest, log};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +29,7 @@ impl Coordinator {
         reads: watch::Receiver<Reads>,
     ) -> Infallible {
         let (mut garbage, mut chapters, mut next_listing) = (Garbage::default(), BTreeMap::new(), Instant::now());
+        let mut judged_by = Epoch::default();
         loop {
             sleep(PAUSE).await;
             let round = async {
@@ -37,11 +38,12 @@ impl Coordinator {
                     let latest = published.borrow_and_update().clone().expect("a commit has been published");
                     let objects = self.objects_outside(latest.1.chapters(), &mut chapters).await?;
                     garbage.condemn(&latest.0, &latest.1, objects);
+                    judged_by = latest.0.epoch;
                     // However large the bucket, listing it takes a fraction of the time.
                     next_listing = started + started.elapsed().min(10 * PAUSE) * 5;
                 }
                 let reads = reads.borrow().clone();
-                self.delete(&mut garbage, &reads).await
+                self.delete(&mut garbage, &reads, judged_by).await
             };
             if let Err(error) = round.await {
                 tracing::warn!("garbage will be collected later: {error}");
@@ -78,10 +80,12 @@ impl Coordinator {
     }
 
     /// Whatever this fails to delete is condemned again after the next listing.
-    async fn delete(&self, garbage: &mut Garbage, reads: &Reads) -> Result<()> {
+    async fn delete(&self, garbage: &mut Garbage, reads: &Reads, judged_by: Epoch) -> Result<()> {
         let objects = garbage.take(reads);
-        // A leader that has been replaced no longer hears of every worker's reads.
-        if objects.is_empty() || self.environment.log.latest().await?.is_none_or(|entry| entry.leader != self.me) {
+        // A leader that has been replaced no longer hears of every worker's reads. Nor is anything deleted while the log
+        // names an older commit than the garbage was judged by, as one does that was restored from a backup.
+        let leads = |entry: log::Entry| entry.leader == self.me && entry.commit.is_some_and(|it| it.epoch >= judged_by);
+        if objects.is_empty() || !self.environment.log.latest().await?.is_some_and(leads) {
             return Ok(());
         }
         stream::iter(objects).map(Ok).try_for_each_concurrent(DELETES_AT_ONCE, |name| self.bucket.delete(name)).await

@@ -161,6 +161,14 @@ impl Coordinator {
         if !is_vacant {
             return Ok(None);
         }
+        let is_mirrored = async |entry: Option<Entry>| match entry {
+            Some(entry) if !self.mirror.has_copy(&entry).await? => {
+                let reason = "the store doesn't have the commit log's latest entry: check --store and --meta";
+                Err(SqlState::INVALID_ARGUMENT.error(reason))
+            }
+            _ => Ok(()),
+        };
+        let is_mirrored = is_mirrored(latest.clone());
         let entry = match latest {
             Some(last) => {
                 Entry { number: last.number + 1, generation: Generation(last.generation.0 + 1), leader, ..last }
@@ -176,10 +184,9 @@ impl Coordinator {
             }
         };
         let mut catalogs = Catalogs::default();
-        if let Some(commit) = &entry.commit
-            && let Err(error) = catalogs.read(&self.bucket, &commit.catalog).await
-        {
-            // The leader may be alive after all, and have collected it.
+        let layers = entry.commit.as_ref().map_or(&[][..], |commit| &commit.catalog);
+        if let Err(error) = futures::try_join!(is_mirrored, catalogs.read(&self.bucket, layers)) {
+            // The leader may be alive after all, and have collected them.
             let has_moved_on = log.latest().await?.is_some_and(|latest| latest.number >= entry.number);
             return if has_moved_on { Ok(None) } else { Err(error) };
         }

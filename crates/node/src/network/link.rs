@@ -26,7 +26,7 @@ const HEARTBEAT: Duration = Duration::from_millis(500);
 
 /// Silence is counted in waits rather than read from the clock. A stall of this node, however long, is one wait, so
 /// it doesn't blame its peers for that.
-const MISSED_HEARTBEATS: u32 = 8;
+const MISSED_HEARTBEATS: u32 = 6;
 
 const MAX_MESSAGE_BYTES: usize = 2 << 30;
 

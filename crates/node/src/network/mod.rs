@@ -26,7 +26,7 @@ pub(crate) use link::{Encoded, Link, Sender};
 pub use tcp::{Tcp, Tls};
 
 /// How long connecting and the handshake may take.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Bytes in both directions.
 pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -61,6 +61,8 @@ pub(crate) enum Purpose {
     Call,
     /// To learn a worker's other addresses.
     Locate,
+    /// To learn whether a worker can dial this address.
+    DialBack(String),
 }
 
 impl Environment {

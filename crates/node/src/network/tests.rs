@@ -30,7 +30,7 @@ async fn a_silent_peer_is_given_up_but_not_for_a_stall_of_our_own() {
 
     let woken = Instant::now();
     assert_eq!(near.receiver.recv::<u8>().await.unwrap_err().state, SqlState::UNAVAILABLE);
-    assert_eq!(woken.elapsed().as_secs(), 3);
+    assert_eq!(woken.elapsed().as_millis() / 100, 25);
     assert!(near.sender.is_broken());
 }
 

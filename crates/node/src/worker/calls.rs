@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::exchange::grid_of;
+use super::peers::LivePeers;
 use super::{Seat, Shared, recovering};
 use crate::Environment;
 use crate::network::{Link, Purpose};
@@ -57,13 +58,14 @@ pub(super) struct Calls {
     own_address: String,
     host: Host,
     environment: Environment,
+    pub(super) live_peers: LivePeers,
     /// By address, the links that are not in use, and since when.
     idle: Mutex<BTreeMap<String, Vec<(Link, Instant)>>>,
 }
 
 impl Calls {
     pub(super) fn new(own_address: String, host: Host, environment: Environment) -> Self {
-        Self { own_address, host, environment, idle: Mutex::default() }
+        Self { own_address, host, environment, live_peers: LivePeers::default(), idle: Mutex::default() }
     }
 
     pub(super) fn close_idle(&self) {
@@ -84,7 +86,8 @@ impl Calls {
     }
 
     async fn ask<T: DeserializeOwned>(&self, address: &str, call: Call) -> Result<T> {
-        self.ask_on(self.link(address).await?, address, call).await?
+        let asking = async { self.ask_on(self.link(address).await?, address, call).await? };
+        self.live_peers.unless_gone(address, asking).await
     }
 
     async fn link(&self, address: &str) -> Result<Link> {
@@ -144,7 +147,8 @@ impl Shared {
     pub(super) async fn pass_on(&self, write: Write) -> Result<u64> {
         let latest = self.snapshots.latest().await?;
         let member = latest.commit.members.iter().find(|member| member.name != self.me.name).ok_or_else(recovering)?;
-        let mut link = self.calls.link(&member.address).await?;
+        let (address, peers) = (&member.address, &self.calls.live_peers);
+        let mut link = peers.unless_gone(address, self.calls.link(address)).await?;
         link.sender.send(&Call::Write(write)).await?;
         let mut answer = link.receiver.recv().await?;
         if let Passed::IsItWanted = answer {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use seamline_core::{Error, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Frame, Peers};
 use serde::de::{DeserializeOwned, Error as _};
@@ -55,7 +55,8 @@ impl Mesh {
         let (me, grid) = (seat.me, grid_of(seat, environment));
         let (before, after): (Vec<_>, Vec<_>) = grid.neighbours_of(me).into_iter().partition(|&other| other < me);
         let dial = |&member| seat.dial(environment, member, Purpose::Exchange(seat.terms.generation, me));
-        let dialed = try_join_all(after.iter().map(dial)).await?;
+        // All dials run to their end, so that the leader hears of each failure, and sees whom they have in common.
+        let dialed: Vec<_> = join_all(after.iter().map(dial)).await.into_iter().collect::<Result<_>>()?;
         let mut links: Vec<_> = after.into_iter().zip(dialed).collect();
         for _ in before {
             links.push(arriving.recv().await.ok_or_else(recovering)?);

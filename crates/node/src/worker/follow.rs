@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Ticket, ToLeader};
 use seamline_core::{Epoch, Result};
-use seamline_store::log::Incumbent;
+use seamline_store::log::{Incumbent, Mirror};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
@@ -24,7 +24,18 @@ const UPKEEP_EVERY: Duration = Duration::from_millis(500);
 /// With the wait before the first look at the log, this is as long as a standby waits.
 const QUIET: Duration = Duration::from_millis(2500);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// The pause between attempts at a [`StoreProof`].
+const PROVE_EVERY: Duration = Duration::from_millis(250);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Whether a worker's store is the one that the cluster's log is mirrored in. A worker with another would write objects
+/// where nobody else looks, and commits would name them.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum StoreProof {
+    Pending,
+    Failed,
+    Passed,
+}
 
 /// Carries questions to the leader.
 pub(super) struct LeaderLink {
@@ -87,19 +98,49 @@ impl Shared {
         }
     }
 
-    /// A worker without the store would stall every commit, however well it hears the leader. A new leader is told at once,
-    /// as it lets none join before that.
+    /// Tells the leader whether the store answers, since a worker without it would stall every commit. A new leader is
+    /// told at once, as it lets none join before that.
     pub(super) async fn probe_store(self: Arc<Self>) {
         let mut leaders = self.leader.subscribe();
         loop {
-            let answered = self.host.store.bucket().answers(PROBE_PATIENCE).await;
+            let is_proven = *self.store_proof.lock() == StoreProof::Passed;
+            let answered = if is_proven {
+                self.host.store.bucket().answers(PROBE_PATIENCE).await
+            } else {
+                self.prove_store().await
+            };
             if let Some(line) = &*leaders.borrow_and_update() {
                 line.sender.post(&ToLeader::Probed(answered));
             }
-            if answered {
-                let _ = timeout(PROBE_EVERY, leaders.changed()).await;
+            if answered || !is_proven {
+                let _ = timeout(if answered { PROBE_EVERY } else { PROVE_EVERY }, leaders.changed()).await;
             }
         }
+    }
+
+    /// Looks for the log's latest entry in the store.
+    async fn prove_store(&self) -> bool {
+        let (log, bucket) = (&self.environment.log, self.host.store.bucket());
+        let Ok(Some(entry)) = log.latest().await else { return false };
+        let mirror = Mirror::new(log.clone(), bucket.clone());
+        let proof = match timeout(PROBE_PATIENCE, mirror.has_copy(&entry)).await {
+            Ok(Ok(true)) => StoreProof::Passed,
+            Ok(Ok(false)) => StoreProof::Failed,
+            Ok(Err(_)) | Err(_) => {
+                // A probe notes the failure, for operators to see.
+                bucket.answers(PROBE_PATIENCE).await;
+                StoreProof::Pending
+            }
+        };
+        *self.store_proof.lock() = proof;
+        proof == StoreProof::Passed
+    }
+
+    /// What is wrong with its store, for operators.
+    fn store_trouble(&self) -> Option<String> {
+        let is_foreign = *self.store_proof.lock() == StoreProof::Failed;
+        let foreign = is_foreign.then(|| "its store is not this cluster's: check --store".into());
+        foreign.or(self.host.store.bucket().trouble())
     }
 
     async fn obey(self: &Arc<Self>, leader: &Incumbent) -> Result<Infallible> {
@@ -107,6 +148,9 @@ impl Shared {
         let Link { sender, mut receiver } = self.environment.dial(&leader.address, purpose).await?;
         let (tickets, askers, heard_of) = Default::default();
         let line = Arc::new(LeaderLink { sender, tickets, askers, heard_of });
+        if *self.store_proof.lock() == StoreProof::Passed {
+            line.sender.post(&ToLeader::SameStore);
+        }
         self.leader.send_replace(Some(line.clone()));
 
         let mut upkeep = interval(UPKEEP_EVERY);
@@ -121,7 +165,7 @@ impl Shared {
                 }
                 _ = upkeep.tick() => {
                     line.sender.post(&ToLeader::Reads(self.snapshots.reads()));
-                    line.sender.post(&ToLeader::Trouble(self.host.store.bucket().trouble()));
+                    line.sender.post(&ToLeader::Trouble(self.store_trouble()));
                     self.calls.close_idle();
                 }
                 message = receiver.recv() => self.heard(&line, message?),
@@ -157,6 +201,14 @@ impl Shared {
                 }
             }
             FromLeader::Warm(ticket, partitions) => self.start_warming(line.sender.clone(), ticket, partitions),
+            FromLeader::Check(peers) => {
+                let (this, leader) = (self.clone(), line.sender.clone());
+                tokio::spawn(async move {
+                    let outcomes = this.environment.check_peers(&this.me.addresses.peer, &peers).await;
+                    leader.post(&ToLeader::Checked(outcomes));
+                });
+            }
+            FromLeader::LivePeers(addresses) => self.calls.live_peers.set(addresses),
             FromLeader::Released => self.released.cancel(),
             FromLeader::Leading => {}
         }

@@ -12,6 +12,7 @@ mod follow;
 mod grid;
 mod inbox;
 mod inlet;
+mod peers;
 mod producers;
 mod reporter;
 mod seat;
@@ -40,7 +41,7 @@ use crate::Environment;
 use crate::network::{Link, Purpose, unavailable};
 use calls::Calls;
 use costs::LatestCosts;
-use follow::LeaderLink;
+use follow::{LeaderLink, StoreProof};
 use seat::Seat;
 use snapshots::Snapshots;
 
@@ -70,6 +71,7 @@ struct Shared {
     costs: LatestCosts,
     /// From the news of a join or a drain, until the next change of seat.
     warming: Mutex<Option<AbortOnDropHandle<()>>>,
+    store_proof: Mutex<StoreProof>,
     draining: CancellationToken,
     released: CancellationToken,
 }
@@ -104,6 +106,7 @@ impl Worker {
             calls,
             costs: LatestCosts::default(),
             warming: Mutex::default(),
+            store_proof: Mutex::new(StoreProof::Pending),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
         });
@@ -197,6 +200,7 @@ impl Shared {
             Purpose::Produce(generation, table, name) => self.host_producer(generation, (table, name), link).await?,
             Purpose::Call => self.answer_calls(link).await?,
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
+            Purpose::DialBack(address) => self.environment.dial_back(&address, link).await?,
             Purpose::Follow(..) => {}
         }
         Ok(())

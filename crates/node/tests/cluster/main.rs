@@ -127,6 +127,33 @@ async fn a_worker_that_is_left_out_passes_streams_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_snapshot_does_not_wait_for_a_peer_that_has_been_left_out() {
+    let (rig, a, _b) = Rig::start().await;
+    futures::future::try_join_all((0..20).map(|n| a.write(Write::Put(row(n))))).await.unwrap();
+    let pinned = a.snapshot().await.unwrap();
+    rig.cut_off("b");
+    a.command(Command::Flush).await.unwrap();
+    for _ in 0..3 {
+        let began = Instant::now();
+        assert_eq!((rows_at(&*pinned).await.len(), began.elapsed()), (20, Duration::ZERO));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_with_another_store_gets_no_partitions_and_is_told_apart() {
+    let (mut rig, a, _b) = Rig::start().await;
+    rig.bucket = seamline_store::Bucket::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
+    let _c = rig.worker("c");
+    for n in 0..60 {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(a.write(Write::Put(row(n))).await, Ok(1));
+    }
+    let c = a.status().await.unwrap().nodes.into_iter().find(|node| node.name == "c").unwrap();
+    assert!(c.partitions == 0 && c.error.unwrap().contains("--store"));
+    assert_eq!(rig.coordinator("leader").run().await.state, SqlState::INVALID_ARGUMENT);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_takes_over_from_a_silent_leader_but_not_from_one_that_holds_commits() {
     let (rig, a, _b) = Rig::start().await;
     let standby = rig.coordinator("standby");

@@ -18,6 +18,7 @@ use super::ledger::Table;
 use super::{Audit, at_once, contents, indexes};
 use crate::clock;
 use crate::marks::Mark;
+use crate::names::WRONG_STORE;
 
 /// A commit that has passed its checks.
 pub struct Committed {
@@ -65,6 +66,7 @@ impl fmt::Display for Committed {
 
 impl Audit {
     pub(super) fn check_commit(&mut self, commit: Commit) {
+        assert!(commit.members.iter().all(|it| it.name != WRONG_STORE), "a worker with another store is a member");
         let (store, epoch) = (&self.host.store, commit.epoch);
         let catalog = at_once(Catalogs::default().read(store.bucket(), &commit.catalog));
         let catalog = Arc::unwrap_or_clone(catalog.expect("a commit's catalog"));

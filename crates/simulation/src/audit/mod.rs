@@ -21,7 +21,7 @@ use object_store::memory::InMemory;
 use seamline_core::Epoch;
 use seamline_dataflow::{Host, Tuning};
 use seamline_model::Ops;
-use seamline_store::log::{CommitLog, Entry, Memory};
+use seamline_store::log::{CommitLog, Entry, Memory, Mirror, Register};
 use seamline_store::{Bucket, Cut, Key, Sorted, Store, Trace};
 use tokio::runtime::{Builder, Runtime};
 
@@ -38,7 +38,11 @@ pub struct Audit {
     host: Host,
     _runtime: Runtime,
     log: CommitLog,
+    register: Arc<Memory>,
+    /// The latest entry that the log has ever had.
     entry: Option<Entry>,
+    /// The numbers and bytes of all its entries.
+    entries: Vec<(u64, Vec<u8>)>,
     /// Whether the latest generation is only a coordinator's claim to lead, in which nothing runs.
     is_claim: bool,
     /// Who first put each file that is no object. The copies of the log's entries are among those.
@@ -68,7 +72,9 @@ impl Audit {
             ledger,
             host,
             _runtime: runtime,
-            log: CommitLog::new(register),
+            log: CommitLog::new(register.clone()),
+            register,
+            entries: Vec::new(),
             entry,
             is_claim: true,
             authors: BTreeMap::new(),
@@ -107,6 +113,10 @@ impl Audit {
         }
         let was_leading = self.leads(by);
         let entry = at_once(self.log.latest()).ok().flatten().expect("a readable entry");
+        if let Some(last) = self.entry.as_ref().filter(|last| entry.number <= last.number) {
+            return assert_eq!(entry, *last, "a restored log has taken an entry that it never had");
+        }
+        self.entries.push((entry.number, at_once(self.register.read()).ok().flatten().expect("just read")));
         let Some(last) = self.entry.replace(entry.clone()) else { return };
         assert!(self.leads(by), "{by:?} wrote an entry in another's name");
         if entry.commit == last.commit {
@@ -129,6 +139,43 @@ impl Audit {
         assert_eq!([entry.generation, commit.generation], [last.generation; 2], "a commit of another generation");
         assert!(last.commit.is_none_or(|last| last.epoch < commit.epoch), "the epoch went back to {}", commit.epoch);
         self.check_commit(commit);
+    }
+
+    /// Has the log lose its last `count` entries.
+    pub fn restore_log(&mut self, count: usize) {
+        Mark::LogRestored.hit();
+        let kept = &self.entries[..self.entries.len().saturating_sub(count)];
+        tracing::info!("the log goes back to entry {:?}", kept.last().map(|(number, _)| number));
+        self.register.restore(kept.last().cloned());
+    }
+
+    /// Whether the log has lost entries, and has not got them back.
+    pub fn is_log_behind(&self) -> bool {
+        at_once(self.log.latest()).expect("a readable entry") != self.entry
+    }
+
+    /// Does what an operator would. The rebuilt log must have the last commit, or the one that was in flight.
+    pub fn rebuild_log(&mut self) {
+        let mirror = Mirror::new(self.log.clone(), self.host.store.bucket().clone());
+        if at_once(mirror.highest()).expect("a listing")
+            <= at_once(self.log.latest()).ok().flatten().map_or(0, |it| it.number) + 1
+        {
+            return;
+        }
+        Mark::LogRebuilt.hit();
+        let entry = at_once(mirror.rebuild()).expect("a rebuilt log").after.expect("a new entry");
+        let last = self.entry.replace(entry.clone()).expect("an entry");
+        assert!(entry.generation > last.generation, "generation {} is used again", entry.generation);
+        self.is_claim = true;
+        if entry.commit != last.commit {
+            let commit = entry.commit.expect("a commit");
+            assert!(
+                last.commit.is_none_or(|last| last.epoch < commit.epoch),
+                "the epoch went back to {}",
+                commit.epoch
+            );
+            self.check_commit(commit);
+        }
     }
 
     pub fn leads(&self, actor: Actor) -> bool {

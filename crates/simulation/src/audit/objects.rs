@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_core::{Epoch, ObjectName};
 
-use super::{Actor, Audit};
+use super::{Actor, Audit, at_once};
 use crate::clock;
 use crate::marks::Mark;
 
@@ -67,6 +67,9 @@ impl Audit {
     pub fn deletion_begun(&self, by: Actor, object: ObjectName) {
         let has_warrant = self.objects.warrants.get(&by) == Some(&clock::now());
         assert!(self.leads(by) || has_warrant, "{by:?} deletes {object}, but is deposed");
+        let epoch = at_once(self.log.latest()).ok().flatten().and_then(|entry| entry.commit).map(|commit| commit.epoch);
+        let is_named = epoch.is_none_or(|epoch| self.at(epoch).objects.contains(&object));
+        assert!(!(is_named && self.is_log_behind()), "{by:?} deletes {object} under a log that is behind");
     }
 
     pub fn object_deleted(&mut self, object: ObjectName) {

@@ -37,6 +37,8 @@ const LONGEST_STEP: Duration = Duration::from_millis(10);
 pub enum Trouble {
     /// Nothing gets from the first node to the second.
     Cut(Name, Name),
+    /// The node can't open connections to workers: its dials are refused if `true`, or else get no answer.
+    NoDialling(Name, bool),
     /// Nothing gets between this node and any other.
     Isolated(Name),
     /// What the node sends to others is late, but not so late that it seems dead.

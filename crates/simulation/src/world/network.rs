@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 
 use super::{Node, Trouble};
 use crate::dice;
+use crate::names::{COORDINATORS, NO_ROUTE};
 
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 
@@ -49,6 +50,13 @@ impl Node {
 #[async_trait]
 impl Network for &'static Node {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
+        while !COORDINATORS.contains(&address) && self.world.has(Trouble::NoDialling(self.name, false)) {
+            tokio::time::sleep(RETRANSMIT_AFTER).await;
+        }
+        let is_refused = self.name == NO_ROUTE || self.world.has(Trouble::NoDialling(self.name, true));
+        if !COORDINATORS.contains(&address) && is_refused {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
         let listener = self.world.listeners.lock().get(address).copied();
         let peer = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
         let [there, back] =

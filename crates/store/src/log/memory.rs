@@ -12,6 +12,13 @@ pub struct Memory {
     latest: Mutex<(u64, Option<Vec<u8>>)>,
 }
 
+impl Memory {
+    /// Puts back an earlier number and value, or none, as a restore from a backup would.
+    pub fn restore(&self, backup: Option<(u64, Vec<u8>)>) {
+        *self.latest.lock() = backup.map_or((0, None), |(number, value)| (number, Some(value)));
+    }
+}
+
 #[async_trait]
 impl Register for Memory {
     async fn read(&self) -> Result<Option<Vec<u8>>> {

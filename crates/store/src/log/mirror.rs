@@ -57,6 +57,11 @@ impl Mirror {
         self.bucket.put_file(FOLDER, &file_name(entry.number, &bytes), bytes.into()).await
     }
 
+    /// Whether the bucket has a recent `entry` of the log. If not, it is another cluster's, or none's.
+    pub async fn has_copy(&self, entry: &Entry) -> Result<bool> {
+        self.bucket.has_file(FOLDER, &file_name(entry.number, &encode(entry))).await
+    }
+
     /// The log's latest entry, checked against the bucket: it has every commit that was ever acknowledged.
     pub async fn latest(&self) -> Result<Option<Entry>> {
         // Listed first, so that a log that merely moves on meanwhile doesn't seem to be behind.
@@ -72,11 +77,11 @@ impl Mirror {
         }
         let (true, Some(current)) = (highest > last, &latest) else { return Ok(latest) };
         match self.with_newest_commit(&files).await?.filter(|undecided| undecided.commit != current.commit) {
-            Some(undecided) => {
+            Some(undecided) if self.has_copy(current).await? => {
                 self.log.append(&undecided).await;
                 self.log.latest().await
             }
-            None => Ok(latest),
+            _ => Ok(latest),
         }
     }
 

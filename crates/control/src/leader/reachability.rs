@@ -1,0 +1,130 @@
+//! Which workers can't dial which, and whom to leave out for it.
+//!
+//! A failed dial shows that one of two workers is at fault, but not which. So both are asked to *check* their
+//! connections with all others, in both directions, and the blame goes to whoever the failures have in common. A newcomer
+//! makes the same check before it gets partitions, and so does a worker that was left out, before it is taken back.
+//!
+//! Invariant: no two of the workers that [`Reachability::connected`] picks have a known cut between them, and it picks
+//! at least one. So each failed dial shrinks the choice, and no cut can stall commits for long.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::LinkId;
+use crate::message::Dials;
+
+/// How long a failed dial is held against two workers before a check may clear it. This bounds how often a flapping
+/// network causes recoveries.
+const CUT_REMEMBERED_FOR: Duration = Duration::from_secs(15);
+
+/// What the leader knows of the connections among workers.
+#[derive(Default)]
+pub(crate) struct Reachability {
+    /// When the first worker last failed to dial the second.
+    cuts: BTreeMap<(LinkId, LinkId), Duration>,
+    /// The workers that are to be asked for a check.
+    wanted: BTreeSet<LinkId>,
+    /// The workers that have been asked, each with the peers that it was given.
+    checking: BTreeMap<LinkId, Vec<LinkId>>,
+    /// The newcomers that have yet to answer their first check.
+    unchecked: BTreeSet<LinkId>,
+}
+
+impl Reachability {
+    pub(crate) fn add_newcomer(&mut self, worker: LinkId) {
+        self.unchecked.insert(worker);
+        self.wanted.insert(worker);
+    }
+
+    pub(crate) fn remove(&mut self, worker: LinkId) {
+        self.cuts.retain(|&(from, to), _| from != worker && to != worker);
+        self.wanted.remove(&worker);
+        self.checking.remove(&worker);
+        self.unchecked.remove(&worker);
+    }
+
+    pub(crate) fn is_checked(&self, worker: LinkId) -> bool {
+        !self.unchecked.contains(&worker)
+    }
+
+    /// Notes a failed dial. Both workers are asked for a check, unless earlier failures already have one of them in
+    /// common: then a check by each of that one's peers would cost a dial for every pair.
+    pub(crate) fn dial_failed(&mut self, from: LinkId, to: LinkId, now: Duration) {
+        let is_suspect = |worker| self.cuts_of(worker).nth(1).is_some();
+        if !is_suspect(from) && !is_suspect(to) {
+            self.wanted.extend([from, to]);
+        }
+        self.cuts.insert((from, to), now);
+    }
+
+    /// The checks to ask for now: each worker with its peers among `workers`. Those that are `left_out` make one whenever
+    /// it could clear them.
+    pub(crate) fn begin_checks(
+        &mut self,
+        workers: &[LinkId],
+        left_out: &[LinkId],
+        now: Duration,
+    ) -> Vec<(LinkId, Vec<LinkId>)> {
+        let may_be_cleared = |worker: &LinkId| self.cuts_of(*worker).all(|(_, at)| now >= *at + CUT_REMEMBERED_FOR);
+        let mut due = BTreeSet::from_iter(left_out.iter().copied().filter(may_be_cleared));
+        due.append(&mut self.wanted);
+        due.retain(|worker| !self.checking.contains_key(worker));
+        let peers_of = |worker| Vec::from_iter(workers.iter().copied().filter(|peer| *peer != worker));
+        let checks = Vec::from_iter(due.into_iter().map(|worker| (worker, peers_of(worker))));
+        self.checking.extend(checks.iter().cloned());
+        checks
+    }
+
+    /// Takes a check's answer: for each peer, which dial has failed, if any. Peers that `is_present` denies are gone.
+    pub(crate) fn checked(
+        &mut self,
+        worker: LinkId,
+        outcomes: &[Dials],
+        is_present: impl Fn(LinkId) -> bool,
+        now: Duration,
+    ) {
+        let Some(peers) = self.checking.remove(&worker) else { return };
+        self.unchecked.remove(&worker);
+        self.cuts.retain(|&(from, to), at| from != worker && to != worker || now < *at + CUT_REMEMBERED_FOR);
+        for (peer, outcome) in peers.into_iter().zip(outcomes).filter(|(peer, _)| is_present(*peer)) {
+            match outcome {
+                Dials::BothWork => None,
+                Dials::OutboundFails => self.cuts.insert((worker, peer), now),
+                Dials::InboundFails => self.cuts.insert((peer, worker), now),
+            };
+        }
+    }
+
+    /// Those of `workers` that can all dial each other, in the same order.
+    ///
+    /// They are picked greedily, those with the fewest cuts first. Between equals, one that `is_member` stays. After that
+    /// the dialer stays, since the other can still pass its clients' writes on to it.
+    pub(crate) fn connected(&self, workers: &[LinkId], is_member: impl Fn(LinkId) -> bool) -> Vec<LinkId> {
+        if self.cuts.is_empty() {
+            return workers.to_vec();
+        }
+        let mut cut_from = BTreeMap::from_iter(workers.iter().map(|worker| (*worker, BTreeSet::new())));
+        let mut undialable = BTreeSet::new();
+        for &(from, to) in self.cuts.keys() {
+            if cut_from.contains_key(&from) && cut_from.contains_key(&to) {
+                cut_from.entry(from).or_default().insert(to);
+                cut_from.entry(to).or_default().insert(from);
+                undialable.insert(to);
+            }
+        }
+        let mut by_merit = workers.to_vec();
+        by_merit.sort_by_key(|worker| (cut_from[worker].len(), !is_member(*worker), undialable.contains(worker)));
+        let mut picked = BTreeSet::new();
+        for worker in by_merit {
+            if cut_from[&worker].is_disjoint(&picked) {
+                picked.insert(worker);
+            }
+        }
+        workers.iter().copied().filter(|worker| picked.contains(worker)).collect()
+    }
+
+    /// The failed dials by or to a worker, each with its time.
+    pub(crate) fn cuts_of(&self, worker: LinkId) -> impl Iterator<Item = (&(LinkId, LinkId), &Duration)> {
+        self.cuts.iter().filter(move |((from, to), _)| *from == worker || *to == worker)
+    }
+}
