@@ -453,3 +453,11 @@
   most; and all nodes were configured alike.
 - **Fix.** [Blame the common node, and have newcomers prove themselves.](recovery.md) Tests: `scenarios/membership.rs`, the simulation's
   seeds from 2000000 on, and three new faults in `seamline chaos`.
+## A reader took a worker past its memory, and its work went on after it had left
+
+- **Found by** hostile statements from outside: 260M elements in one array, a pattern of 62 MB, 500 cursors, 500 prepared statements of 4 MB,
+  and a quadratic `regexp_count` under a timeout.
+- **Cause.** Only a column's bytes were limited, to a constant, and not what a kernel made of them or what a session kept. A statement could
+  stop only between batches, and nobody read the socket while it ran.
+- **Fix.** [Checkpoints and one measured pool](cancellation.md). Tests: `tests/test_hostile_reads.py`.
+- **Missed because** the memory tests had many small rows and no large value, and the cancellation tests looked at the answer, not at the processor.

@@ -56,7 +56,7 @@ impl Expr {
 }
 
 /// Compiled code. A row's result, or its failure, must depend on that row alone, so that its +1 and its -1 meet the
-/// same fate.
+/// same fate. A long call can be stopped by a [`crate::cancel::Cancel`].
 pub trait Function: Send + Sync {
     /// One value for each row of `arguments`, or the error of any row that fails.
     fn call(&self, arguments: &RecordBatch) -> Result<ArrayRef>;

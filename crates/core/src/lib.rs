@@ -7,12 +7,14 @@
 //! * Clients reach all of it through a [`cluster::Cluster`].
 
 pub mod batches;
+pub mod cancel;
 pub mod catalog;
 pub mod cluster;
 pub mod expr;
 pub mod index;
 pub mod inlet;
 pub mod ipc;
+pub mod memory;
 pub mod plan;
 pub mod source;
 pub mod subscription;

@@ -1,12 +1,15 @@
 //! Finding the rows that a read or an edit is about. Unlike a flow, these see only rows that really are there.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
+use seamline_core::cancel::Cancel;
 use seamline_core::expr::{Expr, Pin, Selection};
+use seamline_core::memory::metered;
 use seamline_core::plan::SortKey;
-use seamline_core::{Changes, Epoch, Extent, Member, Partition, Result, batches};
+use seamline_core::{Changes, Epoch, Extent, Member, Partition, Result, SqlState, batches};
 use seamline_store::{ArrangementId, Block, Cut, History, Key, Layout, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +25,8 @@ const FEW_KEYS: usize = 16;
 const SMALL_KEY_BYTES: usize = 1024;
 /// Scans of more rows than this give way to epochs.
 const LARGE_READ_ROWS: u64 = 1 << 20;
+/// The most work, in the units of a cancellation's checkpoints, that a page's filter does beside the epochs: tens of milliseconds.
+const CHEAP_PAGE_WORK: usize = 1 << 24;
 
 /// A [`Selection`], with its pins turned into keys where they can be.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -77,7 +82,7 @@ impl Selector {
         let wanted = columns.map(|columns| [columns, self.filter.as_ref().map_or(&[], Expr::columns)].concat());
         let (mut rows, next) = self.candidates(host, trace, from, bytes, wanted.as_deref()).await?;
         if let Some(filter) = &self.filter {
-            rows = rows.filter(&truth(&Scalar::from(filter).evaluate(&*host.compiler, &rows)?));
+            rows = rows.filter(&truth(&metered(|| Scalar::from(filter).evaluate(&*host.compiler, &rows))??));
         }
         Ok(Selected {
             rows: (!rows.is_empty()).then(|| columns.map_or(rows.clone(), |columns| rows.project(columns))),
@@ -183,16 +188,26 @@ impl PageRead {
         let Some(trace) = trace else {
             return Ok(Selected { rows: None, next: None });
         };
-        let (pool, lent) = match &self.selector.keys {
-            Some(keys) if keys.rows() <= FEW_KEYS => (None, host.clone()),
-            None if trace.stored_rows() > LARGE_READ_ROWS => (Some(&host.background), host.in_background()),
-            _ => (Some(&host.foreground), host.clone()),
+        let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
+        let has_few_keys = self.selector.keys.as_ref().is_some_and(|keys| keys.rows() <= FEW_KEYS);
+        let shared = Arc::new((self, trace));
+        let page = |host: Host| {
+            let shared = shared.clone();
+            async move {
+                let (read, trace) = &*shared;
+                read.selector.page(&host, trace, read.from.clone(), read.bytes, Some(&read.columns)).await
+            }
         };
-        let page = async move { self.selector.page(&lent, &trace, self.from, self.bytes, Some(&self.columns)).await };
-        match pool {
-            Some(pool) => run_on(pool, page).await,
-            None => page.await,
+        if !is_large {
+            // A page whose filter proves costly starts again in the background, where no epoch waits for it.
+            let cheap = Cancel::after(CHEAP_PAGE_WORK, || SqlState::POSTPONED.error("the page is costly"));
+            let tried = cheap.run(page(host.clone()));
+            match if has_few_keys { tried.await } else { run_on(&host.foreground, tried).await } {
+                Err(error) if error.state == SqlState::POSTPONED => {}
+                page => return page?,
+            }
         }
+        run_on(&host.background, page(host.in_background())).await
     }
 }
 

@@ -2,12 +2,15 @@
 
 use std::any::Any;
 
+use seamline_core::cancel::Cancel;
+use seamline_core::memory::metered;
 use seamline_core::{Error, Result, SqlState};
 use tokio::task::JoinError;
 
-/// Does `work` off the threads that serve sockets.
+/// Does `work` off the threads that serve sockets. Dropping the future stops it, even within an expression.
 pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    joined(tokio::task::spawn_blocking(work).await)
+    let (cancel, _guard) = Cancel::on_drop();
+    joined(tokio::task::spawn_blocking(move || cancel.call(|| metered(work))??).await)
 }
 
 /// A task's result, with its panic as an error.

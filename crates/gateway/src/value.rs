@@ -188,7 +188,7 @@ fn read_array(ty: Type, mut bytes: &[u8]) -> Result<String> {
     if !bytes.is_empty() || Type::from_oid(oid as u32) != Some(element) {
         return Err(malformed(ty));
     }
-    Ok(ty.array_of(&read(element, Format::Binary, &items).map_err(|(_, error)| error)?))
+    ty.array_of(&read(element, Format::Binary, &items).map_err(|(_, error)| error)?)
 }
 
 fn read_interval(bytes: [u8; 16]) -> String {

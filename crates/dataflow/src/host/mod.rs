@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::Result;
+use seamline_core::cancel::Cancel;
 use seamline_core::expr::Compiler;
 use seamline_store::{Sizes, Store, joined};
 use tokio::runtime::Handle;
@@ -102,12 +103,16 @@ impl Tuning {
     }
 }
 
-/// Starts `work` on `pool` at once. Dropping the future stops it.
+/// Starts `work` on `pool` at once. Dropping the future stops it, even within an expression.
 pub(crate) fn run_on<T, F>(pool: &Handle, work: F) -> impl Future<Output = Result<T>> + use<T, F>
 where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
-    let task = AbortOnDropHandle::new(pool.spawn(work));
-    async { joined(task.await) }
+    let (cancel, guard) = Cancel::on_drop();
+    let task = AbortOnDropHandle::new(pool.spawn(async { cancel.run(work).await? }));
+    async {
+        let _guard = guard;
+        joined(task.await)
+    }
 }

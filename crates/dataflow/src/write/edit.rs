@@ -4,8 +4,11 @@
 //! takes effect only if no vote is an error. If it can change keys, a second vote says whether they are still unique.
 
 use arrow::array::{BooleanArray, UInt32Array};
+use futures::FutureExt;
+use seamline_core::cancel::Cancel;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
+use seamline_core::memory::metered;
 use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Changes, Result, SqlState};
 use seamline_store::{ArrangementId, Key, Sorted, Trace, persevere};
@@ -18,6 +21,9 @@ use crate::host::pages;
 use crate::scalar::{Scalar, truth};
 use crate::selection::Selector;
 
+/// The most work, in the units of a cancellation's checkpoints, that an edit's expressions do on one worker: about two
+/// seconds. An edit runs within an epoch, where no client can cancel it and every commit waits for it.
+const MAX_EDIT_WORK: usize = 1 << 29;
 const NEW_ROWS_AT_ONCE: usize = 4096;
 
 pub(super) struct Editor<'a> {
@@ -47,7 +53,9 @@ impl Editor<'_> {
     pub async fn apply(&self, action: &Action) -> Result<Result<(u64, Sorted)>> {
         let layout = self.latest.layout();
         let sorted = |rows: &Changes| Sorted::new(layout, rows, self.partition_count());
-        let (vote, proposal) = match persevere(|| self.propose(action)).await {
+        let too_costly = || SqlState::LIMIT_EXCEEDED.error("the statement's expressions take too long; split it");
+        let propose = || Cancel::after(MAX_EDIT_WORK, too_costly).run(self.propose(action)).map(Result::flatten);
+        let (vote, proposal) = match persevere(propose).await {
             Ok(proposal) => (Ok(proposal.row_count), proposal),
             Err(error) => (Err(error), Proposal::default()),
         };
@@ -152,7 +160,7 @@ impl Editor<'_> {
     fn new_rows(&self, row: &[Expr], inputs: &Changes, old: &Changes) -> Result<Changes> {
         let (mut new, key) = (old.clone(), self.latest.layout().key_columns());
         for (index, (expr, column)) in row.iter().zip(&self.table.columns).enumerate() {
-            new.columns[index] = Scalar::from(expr).evaluate(&*self.host.compiler, inputs)?;
+            new.columns[index] = metered(|| Scalar::from(expr).evaluate(&*self.host.compiler, inputs))??;
             if (column.not_null || key.contains(&index)) && new.columns[index].null_count() > 0 {
                 let (column, table) = (&column.name, &self.table.name);
                 let message =

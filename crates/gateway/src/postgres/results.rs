@@ -58,7 +58,7 @@ async fn stream<P: Printer>(
 ) -> Result<(usize, P), Failure> {
     let (mut sent, mut effort) = (0, Effort::default());
     while sent < limit
-        && let Some(batch) = interrupt.guard(rows.next(limit - sent)).await?
+        && let Some(batch) = wire.unless_closed(interrupt.guard(rows.next(limit - sent))).await??
     {
         let mut row = 0;
         while row < batch.num_rows() {

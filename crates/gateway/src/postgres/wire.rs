@@ -10,7 +10,7 @@ use pgwire::messages::{
 };
 use seamline_core::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::copy::BadData;
 use crate::port::{Socket, Tls};
@@ -24,6 +24,11 @@ const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 32 << 10;
 /// Output is sent once there is this much, asked for or not.
 pub const FULL_BYTES: usize = 256 << 10;
+/// How long a client waits for an answer before its socket is watched. Until then, one that has sent its statements and
+/// hung up at once is still served.
+const WATCH_AFTER: Duration = Duration::from_secs(1);
+/// The most input that is read while watching.
+const MAX_AHEAD_BYTES: usize = 1 << 20;
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a message could not be served.
@@ -57,6 +62,9 @@ pub struct Wire {
     socket: Box<dyn Socket>,
     context: DecodeContext,
     input: BytesMut,
+    /// Input that came while a statement ran. It may know of later commits than `input` does, so it is kept apart.
+    ahead: BytesMut,
+    last_heard: Instant,
     /// What is not yet sent.
     pub output: BytesMut,
     sql_encoding: Result<()>,
@@ -66,8 +74,8 @@ impl Wire {
     pub fn new(socket: Box<dyn Socket>) -> Self {
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         context.authentication_in_progress = true;
-        let (input, output) = Default::default();
-        Self { socket, context, input, output, sql_encoding: Ok(()) }
+        let (input, ahead, output) = Default::default();
+        Self { socket, context, input, ahead, last_heard: Instant::now(), output, sql_encoding: Ok(()) }
     }
 
     pub async fn start_tls(&mut self, tls: &Tls) -> Result<(), Failure> {
@@ -94,9 +102,30 @@ impl Wire {
                 return Ok(message);
             }
             self.input.reserve(READ_BYTES);
-            if !matches!(self.socket.read_buf(&mut self.input).await, Ok(1..)) {
+            if !self.ahead.is_empty() {
+                self.input.unsplit(std::mem::take(&mut self.ahead));
+            } else if !matches!(self.socket.read_buf(&mut self.input).await, Ok(1..)) {
                 return Err(Failure::Disconnected);
             }
+            self.last_heard = Instant::now();
+        }
+    }
+
+    /// Does `work`, unless the client hangs up first. It must be safe to abandon.
+    pub async fn unless_closed<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Failure> {
+        let closed = async {
+            sleep_until(self.last_heard + WATCH_AFTER).await;
+            while self.ahead.len() < MAX_AHEAD_BYTES {
+                if !matches!(self.socket.read_buf(&mut self.ahead).await, Ok(1..)) {
+                    return;
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            done = work => Ok(done),
+            () = closed => Err(Failure::Disconnected),
         }
     }
 

@@ -18,7 +18,9 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use seamline_connectors::Vault;
+use seamline_core::cancel::Cancel;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
+use seamline_core::memory::measured;
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Error, RelationId, Result, SqlState};
@@ -138,19 +140,22 @@ impl Session {
         if let Some(control) = parsed.control() {
             return self.control(control, tag, interrupt).await;
         }
-        let (statement, snapshot) = interrupt.guard(self.plan(parsed, parameters)).await?;
+        let (statement, snapshot, plan_bytes) = interrupt.guard(self.plan(parsed, parameters)).await?;
         self.recent = None;
         match statement {
             Statement::Query(_) | Statement::Explain(_) | Statement::Subscribe(_) | Statement::Verify(_) => {
-                return Ok(Response::Rows(self.read(statement, snapshot, interrupt).await?));
+                return Ok(Response::Rows(self.read(statement, snapshot, interrupt).await?.with_plan(plan_bytes)?));
             }
             Statement::CopyOut(rows, style) => {
-                return Ok(Response::CopyOut(self.read(*rows, snapshot, interrupt).await?, style));
+                return Ok(Response::CopyOut(
+                    self.read(*rows, snapshot, interrupt).await?.with_plan(plan_bytes)?,
+                    style,
+                ));
             }
             Statement::Declare { name, hold, rows } => {
                 self.cursors.admit(&name, hold || self.block() == Block::Open)?;
                 let rows = self.read(*rows, snapshot, interrupt).await?;
-                self.cursors.declare(name, hold, rows);
+                self.cursors.declare(name, hold, rows.with_plan(plan_bytes)?.open_ended()?);
             }
             Statement::Mutation(mutation) => {
                 let (write, claim) =
@@ -221,8 +226,8 @@ impl Session {
     /// The rows of an `INSERT` that reads nothing, for [`Self::write`].
     pub async fn rows_of_insert(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Put, Claim)> {
         self.admit(parsed)?;
-        if let (Statement::Mutation(insert), snapshot) = self.plan(parsed, parameters).await?
-            && let (Write::Put(put), claim) = insert.into_write(self.cluster.clone(), snapshot).await?
+        if let (Statement::Mutation(insert), snapshot, _) = self.plan(parsed, parameters).await?
+            && let (Write::Put(put), claim) = self.evaluate(insert.into_write(self.cluster.clone(), snapshot)).await?
         {
             return Ok((put, claim));
         }
@@ -316,10 +321,17 @@ impl Session {
         Ok(snapshot)
     }
 
-    async fn plan(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Statement, Arc<dyn Snapshot>)> {
+    /// Returns also the bytes that the plan takes.
+    async fn plan(
+        &mut self,
+        parsed: &Parsed,
+        parameters: Vec<Parameter>,
+    ) -> Result<(Statement, Arc<dyn Snapshot>, usize)> {
         COUNTERS.statements.inc();
         let (snapshot, tag, parsed) = (self.snapshot().await?, parsed.tag(), parsed.clone());
-        let statement = self.in_context(&*snapshot, move |context| parsed.plan(context, &parameters)).await?;
+        let plan = move |context: &Context| Ok(measured(|| parsed.plan(context, &parameters)));
+        let (statement, bytes) = self.in_context(&*snapshot, plan).await?;
+        let statement = statement?;
         let role = statement.role(self.login.name());
         self.login.require(snapshot.catalog(), role)?;
         let held = &mut self.transaction().held;
@@ -327,7 +339,7 @@ impl Session {
         if !statement.only_reads() {
             self.transaction().allow_write(tag)?;
         }
-        Ok((statement, snapshot))
+        Ok((statement, snapshot, bytes))
     }
 
     async fn in_context<T: Send + 'static>(
@@ -344,7 +356,8 @@ impl Session {
 
     /// Starts a query where it, and the tasks that it spawns, can't hold up any socket.
     async fn evaluate<T: Send + 'static>(&self, query: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-        joined(AbortOnDropHandle::new(self.queries.spawn(query)).await)
+        let (cancel, _guard) = Cancel::on_drop();
+        joined(AbortOnDropHandle::new(self.queries.spawn(cancel.run(query))).await)?
     }
 
     /// Has a command carried out, and returns the relations that it created or dropped.

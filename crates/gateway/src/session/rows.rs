@@ -4,6 +4,7 @@ use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use seamline_core::Result;
+use seamline_core::memory::Reservation;
 use seamline_sql::Field;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -13,6 +14,9 @@ use super::interrupt::until;
 use super::transaction::{MAX_PIN, too_old};
 use crate::guard::joined;
 
+/// What a query that is not being fetched from may hold uncounted: a few small batches, in its tasks and channels.
+const IDLE_QUERY_BYTES: usize = 1 << 20;
+
 /// Rows on their way to a client. Dropping them stops the query.
 pub struct Rows {
     pub fields: Vec<Field>,
@@ -20,8 +24,12 @@ pub struct Rows {
     pub is_live: bool,
     /// What is left of the batch being handed over.
     rest: Option<RecordBatch>,
-    batches: mpsc::Receiver<RecordBatch>,
+    /// The memory of that batch.
+    current: Reservation,
+    batches: mpsc::Receiver<(RecordBatch, Reservation)>,
     query: Option<AbortOnDropHandle<Result<()>>>,
+    /// The memory that the query holds apart from its batches.
+    fixed: Vec<Reservation>,
 }
 
 impl Rows {
@@ -34,8 +42,10 @@ impl Rows {
     ) -> Self {
         let (sender, batches) = mpsc::channel(1);
         let run = async move {
-            while let Some(batch) = query.next().await {
-                if timeout(MAX_PIN, sender.send(batch?)).await.map_err(|_| too_old())?.is_err() {
+            while let Some(batch) = query.next().await.transpose()? {
+                let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+                let reservation = Reservation::new(sizes.sum::<Result<_, _>>()?)?;
+                if timeout(MAX_PIN, sender.send((batch, reservation))).await.map_err(|_| too_old())?.is_err() {
                     break;
                 }
             }
@@ -47,7 +57,20 @@ impl Rows {
                 () = until(expires) => Err(too_old()),
             }
         });
-        Self { fields, is_live: false, rest: None, batches, query: Some(AbortOnDropHandle::new(query)) }
+        let (query, current, fixed) = (Some(AbortOnDropHandle::new(query)), Reservation::default(), Default::default());
+        Self { fields, is_live: false, rest: None, current, batches, query, fixed }
+    }
+
+    /// Reserves memory for a plan of this many bytes, of which a running query holds about two copies.
+    pub fn with_plan(mut self, bytes: usize) -> Result<Self> {
+        self.fixed.push(Reservation::new(2 * bytes)?);
+        Ok(self)
+    }
+
+    /// Reserves memory for rows that outlast their request, as a session may have any number of those.
+    pub fn open_ended(mut self) -> Result<Self> {
+        self.fixed.push(Reservation::kept(IDLE_QUERY_BYTES)?);
+        Ok(self)
     }
 
     pub fn live(self, is_live: bool) -> Self {
@@ -58,7 +81,13 @@ impl Rows {
     pub async fn next(&mut self, limit: usize) -> Result<Option<RecordBatch>> {
         let batch = match self.rest.take() {
             Some(rest) => Some(rest),
-            None => self.batches.recv().await,
+            None => {
+                self.current = Reservation::default();
+                self.batches.recv().await.map(|(batch, reservation)| {
+                    self.current = reservation;
+                    batch
+                })
+            }
         };
         let Some(batch) = batch else {
             if let Some(query) = &mut self.query {

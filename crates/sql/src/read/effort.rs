@@ -47,8 +47,8 @@ pub struct Effort {
 impl Effort {
     /// Does a part of the read. Dropping the future stops it, wherever it is by then.
     pub async fn run<T: Send + 'static>(self, work: impl Future<Output = T> + Send + 'static) -> T {
-        let Some(LongReads { pool, processor_time }) = LONG_READS.get() else { return work.await };
         let mut work = Box::pin(CURRENT.scope(self.clone(), work));
+        let Some(LongReads { pool, processor_time }) = LONG_READS.get() else { return work.await };
         let while_short = poll_fn(|context| {
             if Duration::from_nanos(self.nanoseconds.load(Relaxed)) > SHORT {
                 return Poll::Ready(None);

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
@@ -18,10 +19,10 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use seamline_core::SqlState;
+use seamline_core::memory::metered;
 use seamline_core::terms::{self, Term};
-use tokio_util::sync::CancellationToken;
 
+use super::evaluator::Evaluator;
 use super::{Batches, external};
 use crate::rel::Window;
 use crate::scalar::{Frame, Scalar, WindowFunction};
@@ -59,14 +60,33 @@ impl PartitionStream for Opened {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Opaque(Scalar, Signature);
+struct Opaque(Evaluator, Signature);
+
+impl fmt::Debug for Opaque {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.scalar.fmt(f)
+    }
+}
+
+impl PartialEq for Opaque {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.scalar == other.0.scalar
+    }
+}
+
+impl Eq for Opaque {}
+
+impl Hash for Opaque {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.scalar.hash(state);
+    }
+}
 
 /// A closed scalar as a function. It is called volatile so that it runs just where it was put.
 pub fn opaque(scalar: Scalar) -> ScalarUDF {
     let takes_nothing = scalar.columns().is_empty();
     let signature = if takes_nothing { Signature::nullary } else { Signature::variadic_any };
-    Opaque(scalar, signature(Volatility::Volatile)).into()
+    Opaque(Evaluator::new(scalar), signature(Volatility::Volatile)).into()
 }
 
 impl ScalarUDFImpl for Opaque {
@@ -79,7 +99,7 @@ impl ScalarUDFImpl for Opaque {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(self.0.ty.data_type())
+        Ok(self.0.scalar.ty.data_type())
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
@@ -132,24 +152,15 @@ impl PartitionEvaluator for OfPartition {
         let peers =
             Int64Array::from_iter_values(Vec::from_iter(peers.flat_map(|(number, rows)| rows.map(move |_| number))));
         let arguments = [&[values[0].clone(), Arc::new(peers)], own].concat();
-        self.function.apply(self.frame, Rows(&arguments, self.ty)).map_err(external)
+        metered(|| self.function.apply(self.frame, Rows(&arguments, self.ty))).flatten().map_err(external)
     }
-}
-
-/// Passes a join's test through, but fails once the query is `abandoned`. A join that finds no match never gives way,
-/// so dropping its stream would not stop it.
-pub fn unless_abandoned(abandoned: CancellationToken) -> ScalarUDF {
-    let pass = move |test: &[ColumnarValue]| match abandoned.is_cancelled() {
-        true => Err(external(SqlState::CANCELLED.error("the query was abandoned"))),
-        false => Ok(test[0].clone()),
-    };
-    create_udf("unless_abandoned", vec![DataType::Boolean], DataType::Boolean, Volatility::Volatile, Arc::new(pass))
 }
 
 /// Our arrays of this type as Arrow's lists. NULL has no elements.
 pub fn as_list(ty: Type) -> ScalarUDF {
     let convert = move |arrays: &[ColumnarValue]| {
-        Ok(ColumnarValue::Array(Lists::new(ty, &arrays[0].to_array(1)?).map_err(external)?.into_arrow()))
+        let arrays = arrays[0].to_array(1)?;
+        Ok(ColumnarValue::Array(metered(|| Lists::new(ty, &arrays)).flatten().map_err(external)?.into_arrow()))
     };
     create_udf("as_list", vec![DataType::Utf8], ty.list_type(), Volatility::Volatile, Arc::new(convert))
 }

@@ -21,7 +21,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::plan::Ranking;
 
-use super::functions::{Opened, as_list, opaque, opaque_window, sum_of_terms, unless_abandoned};
+use super::functions::{Opened, as_list, opaque, opaque_window, sum_of_terms};
 use super::{Batches, Sources, external};
 use crate::rel::{Aggregate, JoinKind, Rel, Sort, Window};
 use crate::scalar::{Fold, Frame, Function, Id, Scalar, Unit, Var, WindowFunction};
@@ -77,7 +77,7 @@ pub fn lower<'a>(rel: &'a Rel, sources: &'a Sources) -> BoxFuture<'a, Result<Log
         for input in rel.inputs() {
             inputs.push(lower(input, sources).await?);
         }
-        operator(rel, inputs, sources)
+        operator(rel, inputs)
     }
     .boxed()
 }
@@ -95,7 +95,7 @@ fn leaf(columns: &[Var], mut streams: Vec<Batches>) -> Result<LogicalPlan> {
     LogicalPlanBuilder::scan("leaf", provider_as_source(Arc::new(table)), None)?.build()
 }
 
-fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Result<LogicalPlan> {
+fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
     let input = inputs.remove(0);
     match rel {
         Rel::Values(..) | Rel::Scan(..) => unreachable!("a leaf has no input"),
@@ -126,8 +126,9 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, sources: &Sources) -> Resul
                 JoinKind::Mark(_) | JoinKind::Compare(_) => unreachable!("only views have it"),
             };
             let on = keys.iter().map(|(left, right)| (value(right), value(left))).collect();
-            let (held, test) = (Arc::new(inputs.remove(0)), Scalar::all(tests.clone()).as_ref().map(value));
-            let test = test.map(|test| unless_abandoned(sources.abandoned.clone()).call(vec![test]));
+            // A join that finds no match never yields, so only a call in its test can notice a cancellation.
+            let test = Scalar::all(tests.clone()).map(|test| value(&Scalar::test(Function::IsTrue, vec![test])));
+            let held = Arc::new(inputs.remove(0));
             let nulls = NullEquality::NullEqualsNothing;
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
             conform(LogicalPlan::Join(join), rel)

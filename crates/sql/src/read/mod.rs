@@ -5,10 +5,12 @@
 //! make it open a file, but for those that it spills to.
 
 mod effort;
+mod evaluator;
 mod functions;
 mod lower;
 mod scan;
 
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
@@ -32,7 +34,8 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::{Error, Result, SqlState};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::effort::{Effort, move_long_reads};
 use self::scan::Sources;
@@ -115,19 +118,20 @@ impl Query {
     /// Starts it. Dropping the stream cancels it.
     pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
         let effort = Effort::default();
-        Ok(effort.clone().draw(effort.run(self.open(cluster, snapshot)).await?))
+        let (opening, guard) = evaluator::planning(self.open(Sources { cluster, snapshot }, effort.clone()));
+        let batches = effort.clone().run(opening).await?;
+        Ok(effort.draw(batches).inspect(move |_| _ = &guard).boxed())
     }
 
-    async fn open(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
-        let sources = Sources { cluster, snapshot, abandoned: CancellationToken::new() };
+    async fn open(self, sources: Sources, effort: Effort) -> Result<Batches> {
         if let Some(streams) = sources.open(&self.rel).await? {
-            return Ok(stream::select_all(streams).boxed());
+            let batches = stream::select_all(streams).boxed();
+            let computes = matches!(&self.rel, Rel::Project(_, columns) if columns.iter().any(|it| it.1.size() > 0));
+            return Ok(if computes { spawn(effort.draw(batches)) } else { batches });
         }
         let plan = lower::lower(&self.rel, &sources).await.map_err(translate)?;
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, session()).await.map_err(translate)?;
-        let batches = start(plan).map_err(translate)?;
-        let abandon_on_drop = sources.abandoned.drop_guard();
-        Ok(batches.map_err(translate).inspect(move |_| _ = &abandon_on_drop).boxed())
+        Ok(start(plan).map_err(translate)?.map_err(translate).boxed())
     }
 }
 
@@ -139,6 +143,23 @@ fn task_context(plan: &dyn ExecutionPlan) -> Arc<TaskContext> {
     let share = (SORT_RESERVE_BYTES / PARALLELISM / sorts(plan).max(1)).min(1 << 20);
     let config = session().config().clone().with_sort_spill_reservation_bytes(share);
     Arc::new(TaskContext::from(session()).with_session_config(config))
+}
+
+/// Computes batches in a task of the current runtime, so that whoever takes them is always free to drop them.
+fn spawn(mut batches: Batches) -> Batches {
+    let (sender, receiver) = mpsc::channel(1);
+    let task = AbortOnDropHandle::new(tokio::spawn(async move {
+        while let Ok(place) = sender.reserve().await
+            && let Some(batch) = batches.next().await
+        {
+            place.send(batch);
+        }
+    }));
+    let next = async |(mut receiver, task): (mpsc::Receiver<_>, AbortOnDropHandle<()>)| match receiver.recv().await {
+        Some(batch) => Some((batch, (receiver, task))),
+        None => task.await.map_or_else(|failure| resume_unwind(failure.into_panic()), |()| None),
+    };
+    stream::unfold((receiver, task), next).boxed()
 }
 
 /// Runs a plan in tasks of the current runtime, so that whoever takes its rows is always free to drop them.

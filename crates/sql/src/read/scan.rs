@@ -9,9 +9,10 @@ use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Read, Snapshot};
 use seamline_core::expr::Selection;
 use seamline_core::ipc::batch_of;
-use tokio_util::sync::CancellationToken;
+use seamline_core::memory::metered;
 
 use super::Batches;
+use super::evaluator::Evaluator;
 use crate::rel::{Rel, Source, keep};
 use crate::scalar::{Id, Scalar, Var};
 use crate::value::Type;
@@ -21,8 +22,6 @@ const SERIES_BATCH_ROWS: i128 = 8192;
 pub struct Sources {
     pub cluster: Arc<dyn Cluster>,
     pub snapshot: Arc<dyn Snapshot>,
-    /// Raised once nobody wants the rows any more.
-    pub abandoned: CancellationToken,
 }
 
 fn once(batch: RecordBatch) -> Vec<Batches> {
@@ -55,7 +54,7 @@ fn project(streams: Vec<Batches>, ids: &[Id], columns: Vec<(Var, Scalar)>) -> Ve
     let position = |var: Var| Some(Var { id: ids.iter().position(|&id| id == var.id)? as Id, ..var }.into());
     let mut values: Vec<Scalar> = columns.into_iter().map(|column| column.1).collect();
     values.iter_mut().for_each(|value| value.replace(&|part| position(part.as_var()?)));
-    let values = Arc::new(values);
+    let values = Arc::new(Vec::from_iter(values.into_iter().map(Evaluator::new)));
     let streams = streams.into_iter().map(|stream| {
         let values = values.clone();
         stream.map(move |batch| {
@@ -104,7 +103,7 @@ impl Sources {
             (&Rel::Scan(Source::Series { start, stop, step }, _), []) => vec![series(start, stop, step)],
             (Rel::Values(vars, rows), []) => {
                 let column = |(index, var): (usize, &Var)| Scalar::gather(var.ty, rows.iter().map(|row| &row[index]));
-                once(batch_of(vars.iter().enumerate().map(column).collect::<Result<_>>()?, rows.len()))
+                once(batch_of(metered(|| vars.iter().enumerate().map(column).collect::<Result<_>>())??, rows.len()))
             }
             _ => return Ok(None),
         };

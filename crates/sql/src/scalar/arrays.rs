@@ -3,12 +3,13 @@
 use std::collections::HashMap;
 
 use arrow::array::{Array, ArrayRef};
+use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::Comparison;
 use crate::value::array::{Lists, join, quote, split};
-use crate::value::rows::{Rows, check_bytes, reader};
+use crate::value::rows::{Rows, check_value, reader};
 use crate::value::{Type, key};
 
 /// Where one takes an element to look for, that comes as an array of one.
@@ -54,7 +55,8 @@ impl Keys {
 
     fn of(&self, row: usize) -> Option<impl Iterator<Item = Option<&[u8]>> + Clone> {
         let range = self.lists.rows[row.min(self.lists.rows.len() - 1)].clone()?;
-        Some(range.map(|index| self.lists.values.is_valid(index).then(|| self.keys.row(index).data())))
+        let key = |index| self.lists.values.is_valid(index).then(|| self.keys.row(index).data());
+        Some(range.map(key).inspect(|key| checkpoint(key.map_or(1, <[u8]>::len))))
     }
 }
 
@@ -67,7 +69,7 @@ impl Arrays {
             move |row| read.as_ref().and_then(|read| read(row))
         };
         match self {
-            Self::Make => rows.each(|row| Ok(Some(join(arguments.iter().map(|values| printed(values, row)))))),
+            Self::Make => rows.each(|row| join(arguments.iter().map(|values| printed(values, row))).map(Some)),
             Self::Quote => rows.each(|row| {
                 let mut out = String::new();
                 quote(printed(&arguments[0], row).as_deref(), &mut out);
@@ -82,7 +84,7 @@ impl Arrays {
                 super::cast::cast(Type::Text, Rows(&[items], ty))
             }
             Self::Slice => rows.map3(|array, from: i32, to: i32| {
-                Ok(join(first.items(array)?.into_iter().take(to.max(0) as usize).skip(from.max(1) as usize - 1)))
+                join(first.items(array)?.into_iter().take(to.max(0) as usize).skip(from.max(1) as usize - 1))
             }),
             Self::Length => rows.map(|array| Ok(first.items(array)?.len() as i32)),
             Self::Concatenate => {
@@ -100,21 +102,17 @@ impl Arrays {
                 rows.each(|row| {
                     let Some((array, separator)) = arrays(row).zip(separators(row)) else { return Ok(None) };
                     let items = first.items(array)?;
-                    check_bytes(items.len() * (separator.len() + nulls(row).map_or(0, str::len)))?;
                     let items = items.iter().filter_map(|item| item.as_deref().or(nulls(row)));
-                    Ok(Some(items.collect::<Vec<_>>().join(separator)))
+                    super::strings::join(&Vec::from_iter(items), separator).map(Some)
                 })
             }
             Self::Split => {
                 let (texts, separators, nulls) = (text(0), text(1), text(2));
                 let array = |row, text| {
-                    join(
-                        pieces(text, separators(row))
-                            .into_iter()
-                            .map(|it| Some(it).filter(|&it| Some(it) != nulls(row))),
-                    )
+                    let null = nulls(row);
+                    join(pieces(text, separators(row)).map(|it| Some(it).filter(|_| Some(it) != null)))
                 };
-                rows.each(|row| Ok(texts(row).map(|text| array(row, text))))
+                rows.each(|row| texts(row).map(|text| array(row, text)).transpose())
             }
             Self::Lookup => {
                 let pairs = split(text(1)(0).expect("a constant"))?;
@@ -154,7 +152,7 @@ impl Arrays {
                 rows.each(|row| {
                     let Some((array, (left, right))) = arrays(row).zip(both(row)) else { return Ok(None) };
                     let kept = split(array)?.into_iter().zip(left).filter(|(_, own)| right.clone().ne([*own]));
-                    Ok(Some(join(kept.map(|(item, _)| item))))
+                    join(kept.map(|(item, _)| item)).map(Some)
                 })
             }
             other => unreachable!("{other:?} compares nothing"),
@@ -162,12 +160,12 @@ impl Arrays {
     }
 }
 
-fn pieces<'a>(text: &'a str, separator: Option<&str>) -> Vec<&'a str> {
+fn pieces<'a>(text: &'a str, separator: Option<&'a str>) -> Box<dyn Iterator<Item = &'a str> + 'a> {
     match separator {
-        _ if text.is_empty() => Vec::new(),
-        None => text.split_inclusive(|_| true).collect(),
-        Some("") => vec![text],
-        Some(separator) => text.split(separator).collect(),
+        _ if text.is_empty() => Box::new(std::iter::empty()),
+        None => Box::new(text.split_inclusive(|_| true)),
+        Some("") => Box::new(std::iter::once(text)),
+        Some(separator) => Box::new(text.split(separator)),
     }
 }
 
@@ -178,6 +176,6 @@ fn series(start: i64, stop: i64, step: i64) -> Result<String> {
         step if span.signum() == -step.signum() => 0,
         step => span / step + 1,
     };
-    check_bytes(usize::try_from(count * 21).unwrap_or(usize::MAX))?;
-    Ok(join((0..count).map(|index| Some((i128::from(start) + index * i128::from(step)).to_string()))))
+    check_value(0, usize::try_from(count * 2).unwrap_or(usize::MAX))?;
+    join((0..count).map(|index| Some((i128::from(start) + index * i128::from(step)).to_string())))
 }

@@ -62,7 +62,7 @@ impl Documents {
         let as_text = rows.1.element().unwrap_or(rows.1) == Type::Text;
         let shown = move |part: Json<'a>| if as_text { part.as_text() } else { Ok(Some(part.text().into())) };
         let found = |part: Option<Json<'a>>| Ok(part.map(shown).transpose()?.flatten().map(String::from));
-        let list = |parts: Vec<Json<'a>>| Ok(array::join(parts.into_iter().map(shown).collect::<Result<Vec<_>>>()?));
+        let list = |parts: Vec<Json<'a>>| array::join(parts.into_iter().map(shown).collect::<Result<Vec<_>>>()?);
         match self {
             Self::Member => rows.find(|value, key: &str| found(member(value, key)?)),
             Self::Element => rows.find(|value: Json<'a>, place: i32| match value.is_scalar() && first == Type::Jsonb {

@@ -16,6 +16,7 @@ use arrow::compute::kernels::{cmp, zip::zip};
 use arrow::compute::{and_kleene, concat, filter, is_null, not, or_kleene, take};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use recursive::recursive;
+use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 
 use super::{Comparison, Function, Math, Node, Scalar, cast};
@@ -27,7 +28,9 @@ fn broadcast(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
     if array.len() == rows {
         return Ok(array);
     }
-    rows::check_bytes(array.as_string_opt::<i32>().map_or(0, |text| text.value(0).len() * rows))?;
+    let bytes = rows::string_bytes(&array) * rows;
+    rows::check_column(bytes)?;
+    checkpoint(bytes);
     Ok(take(&array, &UInt32Array::from_value(0, rows), None)?)
 }
 
@@ -58,7 +61,15 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
         Some(4) => by_row::<i32>(mask, [then, otherwise]),
         Some(8) => by_row::<i64>(mask, [then, otherwise]),
         Some(16) => by_row::<i128>(mask, [then, otherwise]),
-        _ => Ok(zip(&BooleanArray::new(mask, None), &Operand(then), &Operand(otherwise))?),
+        _ => {
+            // A constant is copied into each row that takes it.
+            let sides = [(then, mask.count_set_bits()), (otherwise, mask.len() - mask.count_set_bits())];
+            let copies = sides.iter().filter(|side| side.0.len() == 1);
+            let bytes = copies.map(|(side, rows)| rows::string_bytes(side) * rows).sum();
+            rows::check_column(bytes)?;
+            checkpoint(bytes);
+            Ok(zip(&BooleanArray::new(mask, None), &Operand(then), &Operand(otherwise))?)
+        }
     }
 }
 
@@ -81,6 +92,7 @@ impl Scalar {
             Node::Literal(text) => return self.ty.parse([text.as_deref()]).map_err(|(_, error)| error),
             Node::Call(function, arguments) => (*function, arguments),
         };
+        checkpoint(rows);
         let nulls = || self.ty.parse([None]).map_err(|(_, error)| error);
         let mut open = BooleanBuffer::new_set(rows);
         match function {
@@ -129,8 +141,14 @@ impl Scalar {
             Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
             Function::Random => f64::collect(self.ty, (0..rows).map(|_| Ok(Some(rand::random())))),
             _ => {
-                let values =
-                    arguments.iter().map(|argument| argument.run(columns, rows)).collect::<Result<Vec<_>>>()?;
+                let (mut values, mut bytes) = (Vec::with_capacity(arguments.len()), 0);
+                for argument in arguments {
+                    let value = argument.run(columns, rows)?;
+                    // Functions such as `concat` take any number of arguments, and hold them all.
+                    bytes += if arguments.len() > 3 { rows::string_bytes(&value) } else { 0 };
+                    rows::check_column(bytes)?;
+                    values.push(value);
+                }
                 apply(function, arguments[0].ty, Rows(&values, self.ty))
             }
         }

@@ -11,9 +11,11 @@ mod cast;
 mod code;
 mod documents;
 mod evaluate;
+mod like;
 mod math;
 mod numerics;
 mod patterns;
+mod regex;
 mod strings;
 mod sums;
 mod templates;
@@ -374,9 +376,10 @@ impl Scalar {
             Node::Column(_) | Node::Literal(_) => true,
             Node::Call(OrNull, _) => return false,
             Node::Call(Cast, from) => cast::is_safe(from[0].ty, self.ty),
-            Node::Call(Strings(function), _) => {
-                matches!(function, self::Strings::Like | self::Strings::Lower | self::Strings::Length)
+            Node::Call(Strings(self::Strings::Like), arguments) => {
+                arguments[1].as_literal().flatten().is_some_and(|pattern| !like::ends_in_escape(pattern))
             }
+            Node::Call(Strings(function), _) => matches!(function, self::Strings::Lower | self::Strings::Length),
             Node::Call(Calendar(self::Calendar::Truncate), arguments) => {
                 matches!(arguments[0].as_literal(), Some(Some("day" | "hour" | "minute" | "second")))
             }

@@ -4,10 +4,11 @@
 use arrow::array::ArrayRef;
 use recursive::recursive;
 use seamline_core::Result;
+use seamline_core::cancel::checkpoint;
 
 use super::cast::cast;
 use super::{Function, Math, Node, Scalar};
-use crate::value::rows::{Rows, check_bytes, reader};
+use crate::value::rows::{Rows, check_column, reader};
 use crate::value::{Numeric, Type};
 
 /// A column, or a constant if it has one row.
@@ -43,8 +44,10 @@ fn combine<B>(a: &Numerics, b: &[Option<B>], f: impl Fn(&Numeric, &B) -> Result<
     let (mut results, mut bytes) = (Vec::with_capacity(a.len().max(b.len())), 0);
     for (a, b) in a.iter().cycle().zip(b.iter().cycle()).take(a.len().max(b.len())) {
         let result = a.as_ref().zip(b.as_ref()).map(|(a, b)| f(a, b)?.storable()).transpose()?;
-        bytes += result.as_ref().map_or(0, Numeric::bytes);
-        check_bytes(bytes)?;
+        let own = result.as_ref().map_or(0, Numeric::bytes);
+        checkpoint(own + a.as_ref().map_or(0, Numeric::bytes));
+        bytes += own;
+        check_column(bytes)?;
         results.push(result);
     }
     Ok(results)

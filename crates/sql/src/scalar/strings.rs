@@ -1,14 +1,13 @@
 //! Functions of text, in the `C` collation: only ASCII letters have a case, and positions count characters from 1.
 
-use std::sync::Arc;
-
 use arrow::array::ArrayRef;
-use arrow::compute::kernels::comparison::like;
+use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{INVALID_ESCAPE, LIMIT_EXCEEDED, SUBSTRING_ERROR};
-use crate::value::rows::{Operand, Rows, check_bytes, reader};
+use super::like;
+use crate::error::{LIMIT_EXCEEDED, SUBSTRING_ERROR};
+use crate::value::rows::{Rows, check_value, reader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Strings {
@@ -40,7 +39,7 @@ pub enum Strings {
     StartsWith,
     Ascii,
     Chr,
-    /// Of a text and a pattern that `Escape` has checked.
+    /// Of a text and a pattern whose escape character is a backslash.
     Like,
     /// A pattern with this escape character, as one with a backslash.
     Escape,
@@ -65,11 +64,11 @@ fn length(text: &str) -> i64 {
 impl Strings {
     pub(super) fn apply<'a>(self, rows: Rows<'a>) -> Result<ArrayRef> {
         match self {
-            Self::Append => rows.map2(|a: &str, b: &str| Ok([a, b].concat())),
+            Self::Append => rows.map2(|a: &str, b: &str| check_value(0, a.len() + b.len()).map(|()| [a, b].concat())),
             Self::Join => {
                 let parts: Vec<_> = rows.0.iter().map(reader::<&str>).collect();
                 let present = |row| parts[1..].iter().filter_map(|part| part(row)).collect::<Vec<_>>();
-                rows.each(|row| Ok(parts[0](row).map(|separator| present(row).join(separator))))
+                rows.each(|row| parts[0](row).map(|separator| join(&present(row), separator)).transpose())
             }
             Self::Length => rows.map(|text| Ok(length(text) as i32)),
             Self::OctetLength => rows.map(|text: &str| Ok(text.len() as i32)),
@@ -100,12 +99,11 @@ impl Strings {
                 Ok(&text[offset(text, skipped)..])
             }),
             Self::Trim { start, end } => rows.map2(|text: &'a str, unwanted: &str| {
-                Ok(text
-                    .trim_start_matches(|c| start && unwanted.contains(c))
-                    .trim_end_matches(|c| end && unwanted.contains(c)))
+                let is_unwanted = |c| place_of(c, unwanted).is_some();
+                Ok(text.trim_start_matches(|c| start && is_unwanted(c)).trim_end_matches(|c| end && is_unwanted(c)))
             }),
             Self::Pad { start } => rows.map3(|text: &str, width: i32, fill: &str| {
-                check_bytes(width.max(0) as usize * 4)?;
+                check_value(0, width.max(0) as usize)?;
                 let text = &text[..offset(text, width.into())];
                 let padding: String =
                     fill.chars().cycle().take((i64::from(width) - length(text)).max(0) as usize).collect();
@@ -116,15 +114,14 @@ impl Strings {
             }
             Self::Replace => rows.map3(|text: &str, from: &str, to: &str| match from {
                 "" => Ok(text.to_owned()),
-                _ => check_bytes(text.matches(from).count() * to.len()).map(|()| text.replace(from, to)),
+                _ => check_value(0, text.matches(from).count() * to.len()).map(|()| text.replace(from, to)),
             }),
             Self::Translate => rows.map3(|text: &str, from: &str, to: &str| {
-                let translate =
-                    |c| from.chars().position(|old| old == c).map_or(Some(c), |index| to.chars().nth(index));
+                let translate = |c| place_of(c, from).map_or(Some(c), |index| to.chars().nth(index));
                 Ok(text.chars().filter_map(translate).collect::<String>())
             }),
             Self::Repeat => rows.map2(|text: &str, times: i32| {
-                check_bytes(text.len() * times.max(0) as usize + 1).map(|()| text.repeat(times.max(0) as usize))
+                check_value(0, text.len() * times.max(0) as usize).map(|()| text.repeat(times.max(0) as usize))
             }),
             Self::Reverse => rows.map(|text: &str| Ok(text.chars().rev().collect::<String>())),
             Self::SplitPart => rows.map3(split_part),
@@ -136,8 +133,8 @@ impl Strings {
                 Some(c) => Ok(c.to_string()),
             }),
             Self::Hex => rows.map(|number: i64| Ok(format!("{number:x}"))),
-            Self::Like => Ok(Arc::new(like(&Operand(&rows.0[0]), &Operand(&rows.0[1]))?)),
-            Self::Escape => rows.map2(escape),
+            Self::Like => like::like(rows),
+            Self::Escape => rows.map2(like::with_backslashes),
         }
     }
 }
@@ -148,21 +145,18 @@ fn split_part<'a>(text: &'a str, separator: &str, field: i32) -> Result<&'a str>
         0 => return Err(SqlState::INVALID_ARGUMENT.error("field position must not be zero")),
         _ if separator.is_empty() => (skipped == 0).then_some(text),
         1.. => text.split(separator).nth(skipped),
-        _ => text.split(separator).collect::<Vec<_>>().into_iter().nth_back(skipped),
+        _ => text.matches(separator).count().checked_sub(skipped).and_then(|at| text.split(separator).nth(at)),
     };
     Ok(part.unwrap_or_default())
 }
 
-fn escape(pattern: &str, escape: &str) -> Result<String> {
-    if length(escape) > 1 {
-        return Err(INVALID_ESCAPE.error("invalid escape string"));
-    }
-    let (mut out, mut chars) = (String::new(), pattern.chars());
-    while let Some(c) = chars.next() {
-        let escaped = escape.starts_with(c);
-        let c = if escaped { chars.next() } else { Some(c) };
-        let c = c.ok_or_else(|| INVALID_ESCAPE.error("LIKE pattern must not end with escape character"))?;
-        out.extend((c == '\\' || escaped && "%_".contains(c)).then_some('\\').into_iter().chain([c]));
-    }
-    Ok(out)
+/// Where a character is in a set of them, counted in characters.
+fn place_of(c: char, set: &str) -> Option<usize> {
+    checkpoint(set.len());
+    set.chars().position(|own| own == c)
+}
+
+pub(super) fn join(parts: &[&str], separator: &str) -> Result<String> {
+    let separators = separator.len() * parts.len().saturating_sub(1);
+    check_value(0, parts.iter().map(|part| part.len()).sum::<usize>() + separators).map(|()| parts.join(separator))
 }

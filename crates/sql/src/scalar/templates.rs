@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{DATETIME_OVERFLOW, INVALID_DATETIME, NULL_NOT_ALLOWED, unsupported};
 use crate::parse::quote;
-use crate::value::rows::{Rows, check_bytes, reader};
+use crate::value::rows::{Rows, check_value, reader};
 use crate::value::time::{self, Cursor, DAY, HOUR, MINUTE, SECOND, checked_timestamp, date_of, midnight};
 use crate::value::{Numeric, Rounding, Type};
 
@@ -75,6 +75,7 @@ fn parts(mut template: &str) -> Result<Vec<Part<'_>>> {
             _ => Some((Part::Literal(&template[..first.len_utf8()]), &template[first.len_utf8()..])),
         };
         let (part, rest) = next.ok_or_else(|| unsupported(format!("the template's pattern at \"{template}\"")))?;
+        check_value(parts.len() * size_of::<Part>(), size_of::<Part>())?;
         parts.push(part);
         template = rest;
     }
@@ -256,7 +257,7 @@ fn format(template: &str, values: &[Option<&str>]) -> Result<String> {
             }
             _ => return Err(unsupported("a width from an argument of format()")),
         };
-        check_bytes(out.len() + width + text.len())?;
+        check_value(out.len(), width.max(text.len()))?;
         let padding = " ".repeat(width.saturating_sub(text.chars().count()));
         (out, rest.0) = (out + &if is_left { text + &padding } else { padding + &text }, &rest.0[1..]);
     }

@@ -12,7 +12,7 @@ use seamline_core::{Changes, Result, terms};
 use serde::{Deserialize, Serialize};
 
 use crate::value::Type;
-use crate::value::rows::{Output, Rows, check_bytes, natives};
+use crate::value::rows::{Output, Rows, check_column, natives};
 
 /// The aggregates from which SQL's are made. All but the last are the engine's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -262,7 +262,7 @@ fn pick(values: &ArrayRef, rows: impl Iterator<Item = Option<usize>>) -> Result<
     if !values.data_type().is_primitive() {
         // One wide value may be picked for every row.
         let sizes = Changes { columns: vec![values.clone()], weights: vec![1; values.len()].into() }.row_bytes();
-        check_bytes(rows.iter().flatten().map(|row| sizes[row as usize]).sum())?;
+        check_column(rows.iter().flatten().map(|row| sizes[row as usize]).sum())?;
     }
     Ok(take(values, &rows, None)?)
 }

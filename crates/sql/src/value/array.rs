@@ -13,9 +13,10 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Field};
 use arrow::row::{RowConverter, SortField};
 use seamline_core::Result;
+use seamline_core::cancel::checkpoint;
 use serde::{Deserialize, Serialize};
 
-use super::rows::Output;
+use super::rows::{Output, check_column, check_value};
 use super::{Object, Type};
 use crate::error::{INVALID_TEXT, unsupported};
 
@@ -52,6 +53,8 @@ pub fn split(text: &str) -> Result<Vec<Item<'_>>> {
     let mut items = Vec::new();
     loop {
         let (item, after) = first_item(rest).ok_or_else(malformed)?;
+        checkpoint(size_of::<Item>());
+        check_column(items.len() * size_of::<Item>())?;
         items.push(item);
         match after.trim_start_matches(is_space) {
             "" => return Ok(items),
@@ -103,13 +106,14 @@ pub fn quote(item: Option<&str>, out: &mut String) {
 }
 
 /// The array of these elements.
-pub fn join<T: AsRef<str>>(items: impl IntoIterator<Item = Option<T>>) -> String {
+pub fn join<T: AsRef<str>>(items: impl IntoIterator<Item = Option<T>>) -> Result<String> {
     let mut out = String::from("{");
     for (index, item) in items.into_iter().enumerate() {
+        check_value(out.len(), 1 + item.as_ref().map_or(0, |item| item.as_ref().len()))?;
         out.extend((index > 0).then_some(','));
         quote(item.as_ref().map(T::as_ref), &mut out);
     }
-    out + "}"
+    Ok(out + "}")
 }
 
 /// A column of arrays, taken apart.
@@ -127,7 +131,7 @@ impl Lists {
         let mut read = |text| {
             let start = items.len();
             items.extend(ty.items(text)?);
-            Ok(start..items.len())
+            check_column(size_of_val(&items[..])).map(|()| start..items.len())
         };
         let rows = arrays.as_string::<i32>().iter().map(|text| text.map(&mut read).transpose());
         let rows = rows.collect::<Result<_>>()?;
@@ -138,7 +142,7 @@ impl Lists {
     /// The reverse of [`Self::new`].
     pub fn join(&self, ty: Type) -> Result<ArrayRef> {
         let rows = self.rows.iter().map(|row| row.clone().map(|row| self.values.slice(row.start, row.len())));
-        String::collect(ty, rows.map(|row| Ok(row.map(|values| ty.array_of(&values)))))
+        String::collect(ty, rows.map(|row| row.map(|values| ty.array_of(&values)).transpose()))
     }
 
     /// As Arrow's lists, where NULL has no elements.
@@ -186,17 +190,17 @@ impl Type {
     }
 
     /// The value of this array type that holds a whole column.
-    pub fn array_of(self, values: &dyn Array) -> String {
+    pub fn array_of(self, values: &dyn Array) -> Result<String> {
         let element = self.element().expect("an array");
         let items = (0..values.len()).map(|row| element.to_text(values, row));
         match self {
-            Self::Vector(_) => items.flatten().collect::<Vec<_>>().join(" "),
+            Self::Vector(_) => Ok(items.flatten().collect::<Vec<_>>().join(" ")),
             _ => join(items),
         }
     }
 
     pub(super) fn parse_array(self, text: &str) -> Result<String> {
         let values = self.element().expect("an array").parse(self.items(text)?.iter().map(Option::as_deref));
-        Ok(self.array_of(&values.map_err(|(_, error)| error)?))
+        self.array_of(&values.map_err(|(_, error)| error)?)
     }
 }

@@ -9,6 +9,7 @@ use dashu_int::IBig;
 use dashu_int::ops::BitTest;
 use num_traits::Signed;
 use seamline_core::Result;
+use seamline_core::cancel::checkpoint;
 
 use super::numeric::inexact_scale;
 use super::{Numeric, Rounding, Type, power_of_ten};
@@ -25,6 +26,7 @@ fn ln_ratio(a: &IBig, b: &IBig, one: &IBig) -> IBig {
     let mut power = one * (a - b) / (a + b);
     let (square, mut sum, mut divisor) = (&power * &power / one, IBig::ZERO, 1u32);
     while !power.is_zero() {
+        checkpoint(power.bit_len());
         sum += &power / divisor;
         (power, divisor) = (power * &square / one, divisor + 2);
     }
@@ -45,6 +47,7 @@ fn exp_scaled(value: IBig, digits: u32) -> IBig {
     let halvings = (value.bit_len() + 4).saturating_sub(one.bit_len());
     let (small, mut term, mut sum, mut count) = (value >> halvings, one.clone(), IBig::ZERO, 0u32);
     while !term.is_zero() {
+        checkpoint(term.bit_len());
         sum += &term;
         count += 1;
         term = term * &small / &one / count;

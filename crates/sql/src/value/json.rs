@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 
+use seamline_core::cancel::checkpoint;
 use seamline_core::{Error, Result};
 use serde::de::IgnoredAny;
 
@@ -105,6 +106,7 @@ impl<'a> Json<'a> {
             rest = rest.trim_start_matches([',', ':', ' ', '\t', '\n', '\r']);
             let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();
             values.next()?.ok()?;
+            checkpoint(size_of::<String>() + values.byte_offset());
             let part;
             (part, rest) = rest.split_at(values.byte_offset());
             Some(Self(part))

@@ -10,6 +10,7 @@ use dashu_int::ops::{BitTest, DivRem, SquareRoot, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 use num_traits::{Signed, ToPrimitive};
 use seamline_core::Result;
+use seamline_core::cancel::checkpoint;
 
 use super::Type;
 use crate::error::{INVALID_POWER, division_by_zero, unsupported};
@@ -54,6 +55,7 @@ pub enum Rounding {
 }
 
 pub fn power_of_ten(exponent: u32) -> IBig {
+    checkpoint(exponent as usize);
     POWERS.get(exponent as usize).map_or_else(|| IBig::from(10).pow(exponent as usize), |&power| power.into())
 }
 

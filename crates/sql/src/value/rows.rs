@@ -1,24 +1,28 @@
 //! Functions of values, lifted to functions of columns.
 //!
 //! An argument of one row stands for a constant, and a NULL argument gives NULL. The loops are compiled once for each
-//! function, so a row costs no dispatch.
+//! function, so a row costs no dispatch. Reading or writing a string is a checkpoint for cancellation, so a kernel needs
+//! checkpoints of its own only if it does more than linear work in them.
 
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, BooleanArray, Datum, GenericByteArray, GenericByteBuilder, NullBufferBuilder,
-    OffsetBufferBuilder, make_array,
+    OffsetBufferBuilder, OffsetSizeTrait, make_array,
 };
 use arrow::buffer::{NullBuffer, ScalarBuffer};
-use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, LargeBinaryType, Utf8Type};
+use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
 use seamline_core::Result;
+use seamline_core::cancel::checkpoint;
 
 use super::json::Json;
 use super::{Interval, Numeric, Type};
 use crate::error::LIMIT_EXCEEDED;
 
-/// The most bytes of strings in one column of one batch. It bounds what one `repeat` can take of a worker's memory.
-const MAX_BYTES: usize = 1 << 28;
+/// The most bytes of strings in one column of one batch. A view evaluates a batch that exceeds it in halves.
+const MAX_COLUMN_BYTES: usize = 256 << 20;
+/// The most bytes of one computed value. It is the same on every worker, so that a row of a view always meets one fate.
+const MAX_VALUE_BYTES: usize = 64 << 20;
 
 /// A Rust type that a column's values can be read as.
 pub trait Input<'a>: Sized {
@@ -72,6 +76,11 @@ native!(
     f64 => |x| if x.is_nan() { f64::NAN } else { x }
 );
 
+fn announced<T: ?Sized>(value: &T) -> &T {
+    checkpoint(size_of_val(value));
+    value
+}
+
 impl<'a> Input<'a> for bool {
     fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
         let array = array.as_boolean();
@@ -82,21 +91,21 @@ impl<'a> Input<'a> for bool {
 impl<'a> Input<'a> for &'a str {
     fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
         let array = array.as_string::<i32>();
-        move |row| array.value(row)
+        move |row| announced(array.value(row))
     }
 }
 
 impl<'a> Input<'a> for &'a [u8] {
     fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
         let large = array.as_binary_opt::<i64>();
-        move |row| large.map_or_else(|| array.as_binary::<i32>().value(row), |large| large.value(row))
+        move |row| announced(large.map_or_else(|| array.as_binary::<i32>().value(row), |large| large.value(row)))
     }
 }
 
 impl<'a> Input<'a> for Numeric {
     fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
         let array = array.as_binary::<i64>();
-        move |row| Self::decode(array.value(row))
+        move |row| Self::decode(announced(array.value(row)))
     }
 }
 
@@ -110,7 +119,7 @@ impl<'a> Input<'a> for Interval {
 impl<'a> Input<'a> for Json<'a> {
     fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
         let array = array.as_string::<i32>();
-        move |row| Self::stored(array.value(row))
+        move |row| Self::stored(announced(array.value(row)))
     }
 }
 
@@ -155,7 +164,7 @@ pub fn write_bytes<T: ByteArrayType<Native = [u8]>, V>(
         let (value, start) = (value?, bytes.len());
         nulls.append(value.is_some());
         value.map_or(Ok(()), |value| write(value, &mut bytes))?;
-        check_bytes(bytes.len())?;
+        check_value(0, bytes.len() - start).and(check_column(bytes.len()))?;
         ends.push_length(bytes.len() - start);
     }
     Ok(Arc::new(GenericByteArray::<T>::new(ends.finish(), bytes.into(), nulls.finish())))
@@ -168,15 +177,42 @@ fn collect_bytes<T: ByteArrayType, V: AsRef<T::Native>>(
     for value in values {
         let value = value?;
         let length = value.as_ref().map_or(0, |value| AsRef::<[u8]>::as_ref(value.as_ref()).len());
-        check_bytes(builder.values_slice().len() + length)?;
+        check_value(0, length).and(check_column(builder.values_slice().len() + length))?;
         builder.append_option(value);
     }
     Ok(Arc::new(builder.finish()))
 }
 
-/// Fails if strings of this many bytes are too long to make.
-pub fn check_bytes(bytes: usize) -> Result<()> {
-    if bytes <= MAX_BYTES { Ok(()) } else { Err(LIMIT_EXCEEDED.error("requested length too large")) }
+/// Fails if a batch's strings would have too many bytes.
+pub fn check_column(bytes: usize) -> Result<()> {
+    if bytes <= MAX_COLUMN_BYTES {
+        Ok(())
+    } else {
+        Err(LIMIT_EXCEEDED.error("values are too large: a batch may take 256 MiB"))
+    }
+}
+
+/// Announces that a value of `bytes` is to grow by `more`, and fails if it would be too large.
+#[inline]
+pub fn check_value(bytes: usize, more: usize) -> Result<()> {
+    if bytes.saturating_add(more) > MAX_VALUE_BYTES {
+        return Err(LIMIT_EXCEEDED.error("requested length too large: a value may take 64 MiB"));
+    }
+    checkpoint(more);
+    Ok(())
+}
+
+/// The bytes of a column's strings, which is 0 for other types.
+pub fn string_bytes(array: &dyn Array) -> usize {
+    fn span<O: OffsetSizeTrait>(offsets: &[O]) -> usize {
+        (offsets[offsets.len() - 1] - offsets[0]).as_usize()
+    }
+    match array.data_type() {
+        DataType::Utf8 => span(array.as_string::<i32>().value_offsets()),
+        DataType::Binary => span(array.as_binary::<i32>().value_offsets()),
+        DataType::LargeBinary => span(array.as_binary::<i64>().value_offsets()),
+        _ => 0,
+    }
 }
 
 /// The value of each row of a column or a constant.

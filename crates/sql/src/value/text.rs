@@ -10,6 +10,7 @@ use arrow::datatypes::{
 };
 use dashu_int::IBig;
 use num_traits::Float;
+use seamline_core::cancel::checkpoint;
 use seamline_core::{Error, Result, SqlState};
 
 use super::datetime::{Qualifier, parse_interval, parse_timestamp};
@@ -23,7 +24,10 @@ impl Type {
     /// Reads a column of this type. An error comes with the index of its value.
     pub fn parse<'a>(self, values: impl IntoIterator<Item = Option<&'a str>>) -> Result<ArrayRef, (usize, Error)> {
         let mut read = 0;
-        let values = values.into_iter().inspect(|_| read += 1);
+        let values = values.into_iter().inspect(|value| {
+            checkpoint(value.map_or(0, str::len));
+            read += 1;
+        });
         let column = match self {
             Self::Boolean => self.column(values, parse_boolean),
             Self::SmallInt => self.column(values, |text| self.parse_integer::<i16>(text)),

@@ -12,10 +12,11 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::EmptyQueryResponse;
+use seamline_core::memory::{Reservation, metered};
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::{Control, Description, Field, Parsed, Type};
 
-use super::Connection;
+use super::{Connection, parse};
 use crate::postgres::results;
 use crate::postgres::wire::{Failure, violation};
 use crate::session::{Parameter, Rows, counted};
@@ -27,6 +28,11 @@ const DUPLICATE_STATEMENT: SqlState = SqlState::new("42P05");
 /// The two ways for a client to leave a parameter's type to us.
 const UNSPECIFIED_OIDS: [u32; 2] = [0, 705];
 
+/// The most bytes of syntax that a prepared statement keeps. A larger one keeps its text, and is parsed at each use.
+const MAX_SYNTAX_BYTES: usize = 1 << 20;
+/// What a statement or a portal takes apart from its syntax and its parameters' values.
+const ENTRY_BYTES: usize = 1 << 10;
+
 /// A connection's statements and portals, by name. The empty name may be used again without being closed.
 #[derive(Default)]
 pub struct Prepared {
@@ -35,14 +41,21 @@ pub struct Prepared {
 }
 
 struct Statement {
-    /// None if the text was empty.
-    parsed: Option<Parsed>,
+    text: Text,
+    _memory: Reservation,
     /// Each parameter's type as the client knows it, and as we read it.
     parameters: Vec<(u32, Type)>,
     fields: Option<Vec<Field>>,
 }
 
+enum Text {
+    Empty,
+    Parsed(Parsed),
+    Large(Arc<str>),
+}
+
 struct Portal {
+    memory: Reservation,
     statement: Arc<Statement>,
     formats: Vec<Format>,
     progress: Progress,
@@ -52,6 +65,11 @@ enum Progress {
     Bound(Vec<Parameter>),
     Fetching(Rows),
     Done,
+}
+
+/// Memory for a statement or a portal. A session has only one of each without a name.
+fn reserve(name: &str, bytes: usize) -> Result<Reservation> {
+    if name.is_empty() { Reservation::new(bytes) } else { Reservation::kept(bytes + name.len() + ENTRY_BYTES) }
 }
 
 impl Prepared {
@@ -86,21 +104,29 @@ impl Connection<'_> {
             // This outlasts the request, so its answer must not be taken back.
             self.settle().await?;
         }
-        let mut statements = self.parse(message.query).await?;
+        self.wire.check_sql_encoding()?;
+        let sql = Arc::<str>::from(message.query);
+        let (mut statements, syntax_bytes) = parse(sql.clone()).await?;
         if statements.len() > 1 {
             return Err(SqlState::SYNTAX_ERROR
                 .error("cannot insert multiple commands into a prepared statement")
                 .into());
         }
         let parsed = statements.pop();
+        let is_large = syntax_bytes > MAX_SYNTAX_BYTES;
+        let _memory = reserve(&name, if is_large { sql.len() } else { syntax_bytes } + 32 * message.type_oids.len())?;
         let given = message.type_oids.iter().map(|&oid| Type::from_oid(oid)).collect();
         let Description { parameters, fields } = match &parsed {
-            Some(parsed) => self.interrupt().guard(self.session.describe(parsed, given)).await?,
+            Some(parsed) => {
+                let interrupt = self.interrupt();
+                self.wire.unless_closed(interrupt.guard(self.session.describe(parsed, given))).await??
+            }
             None => Description { parameters: Vec::new(), fields: None },
         };
         let oid = |i: usize| message.type_oids.get(i).copied().filter(|oid| !UNSPECIFIED_OIDS.contains(oid));
         let parameters = parameters.into_iter().enumerate().map(|(i, ty)| (oid(i).unwrap_or(ty.oid()), ty)).collect();
-        self.prepared.statements.insert(name, Arc::new(Statement { parsed, parameters, fields }));
+        let text = parsed.map_or(Text::Empty, |parsed| if is_large { Text::Large(sql) } else { Text::Parsed(parsed) });
+        self.prepared.statements.insert(name, Arc::new(Statement { text, _memory, parameters, fields }));
         self.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -122,14 +148,18 @@ impl Connection<'_> {
             if format == Format::Binary && Type::from_oid(oid).is_none() {
                 return Err(SqlState::NOT_SUPPORTED.error(format!("parameter ${} has the unknown type {oid}", i + 1)));
             }
-            let value = value::read(ty, format, &[message.parameters[i].as_deref()]).map_err(|(_, error)| error)?;
+            let value = metered(|| value::read(ty, format, &[message.parameters[i].as_deref()]))?
+                .map_err(|(_, error)| error)?;
             parameters.push((ty, value));
         }
         let formats = match &statement.fields {
             Some(fields) => formats(&message.result_column_format_codes, fields.len())?,
             None => Vec::new(),
         };
-        self.prepared.portals.insert(name, Portal { statement, formats, progress: Progress::Bound(parameters) });
+        let memory = reserve(&name, parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum())?;
+        self.prepared
+            .portals
+            .insert(name, Portal { memory, statement, formats, progress: Progress::Bound(parameters) });
         self.wire.send(BindComplete::new());
         Ok(())
     }
@@ -163,10 +193,16 @@ impl Connection<'_> {
 
     pub(super) async fn execute(&mut self, message: Execute) -> Result<(), Failure> {
         let name = message.name.unwrap_or_default();
-        let Portal { statement, formats, progress } =
+        let Portal { memory, statement, formats, progress } =
             self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         let interrupt = self.interrupt();
-        let rows = match (&statement.parsed, progress) {
+        let parsed = match &statement.text {
+            Text::Empty => None,
+            Text::Parsed(parsed) => Some(parsed.clone()),
+            Text::Large(sql) => parse(sql.clone()).await?.0.pop(),
+        };
+        let is_new = matches!(progress, Progress::Bound(_));
+        let rows = match (&parsed, progress) {
             (None, _) => {
                 self.wire.send(EmptyQueryResponse::new());
                 None
@@ -176,7 +212,7 @@ impl Connection<'_> {
             (_, Progress::Done) => return Err(SqlState::NOT_READY.error(format!("portal \"{name}\" has run")).into()),
         };
         let mut progress = Progress::Done;
-        if let Some((mut rows, parsed)) = rows.zip(statement.parsed.as_ref()) {
+        if let Some((mut rows, parsed)) = rows.zip(parsed) {
             let oids = |fields: &[Field]| fields.iter().map(|field| field.ty.oid()).collect::<Vec<_>>();
             if statement.fields.as_deref().map(oids) != Some(oids(&rows.fields)) {
                 return Err(SqlState::NOT_SUPPORTED.error("cached plan must not change result type").into());
@@ -186,9 +222,13 @@ impl Connection<'_> {
                 sent if sent == limit => self.wire.send(PortalSuspended::new()),
                 sent => self.complete(counted(parsed.tag(), sent as u64)),
             }
-            progress = Progress::Fetching(rows);
+            progress = Progress::Fetching(if is_new && !name.is_empty() && limit < usize::MAX {
+                rows.open_ended()?
+            } else {
+                rows
+            });
         }
-        self.prepared.portals.insert(name, Portal { statement, formats, progress });
+        self.prepared.portals.insert(name, Portal { memory, statement, formats, progress });
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod extended;
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -16,6 +17,7 @@ use pgwire::messages::PgWireFrontendMessage as Frontend;
 use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
+use seamline_core::memory::measured;
 use seamline_core::write::{Put, Write};
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_sql::{Claim, CopyIn, Parsed};
@@ -158,7 +160,8 @@ impl<'a> Connection<'a> {
 
     /// The simple protocol: any number of statements, with results in text.
     async fn query(&mut self, sql: String) -> Result<(), Failure> {
-        let statements = self.parse(sql).await?;
+        self.wire.check_sql_encoding()?;
+        let (statements, _) = parse(sql.into()).await?;
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
         }
@@ -171,13 +174,6 @@ impl<'a> Connection<'a> {
             self.complete(counted(statement.tag(), sent as u64));
         }
         Ok(())
-    }
-
-    async fn parse(&mut self, sql: String) -> Result<Vec<Parsed>> {
-        self.wire.check_sql_encoding()?;
-        let mut claim = Claim::default();
-        claim.grow_to(sql.len() * ROW_BYTES_LIKE_A_BYTE_OF_SQL).await?;
-        compute(move || seamline_sql::parse(&sql)).await
     }
 
     /// For a statement that starts now.
@@ -193,7 +189,8 @@ impl<'a> Connection<'a> {
         interrupt: &Interrupt,
     ) -> Result<Option<Rows>, Failure> {
         if statement.is_blind_insert() {
-            let (put, claim) = interrupt.guard(self.session.rows_of_insert(statement, parameters)).await?;
+            let rows = interrupt.guard(self.session.rows_of_insert(statement, parameters));
+            let (put, claim) = self.wire.unless_closed(rows).await??;
             self.gather(put).await?;
             if claim.holds_any() {
                 self.settle_under(claim).await?;
@@ -206,7 +203,7 @@ impl<'a> Connection<'a> {
             loop {
                 tokio::select! {
                     biased;
-                    response = &mut executing => break response?,
+                    response = self.wire.unless_closed(&mut executing) => break response??,
                     Some(notice) = self.notices.recv() => {
                         self.wire.send_notice(notice);
                         self.wire.flush().await?;
@@ -300,4 +297,12 @@ impl<'a> Connection<'a> {
         self.complete(counted("COPY", rows));
         Ok(())
     }
+}
+
+/// The statements in a text, and the bytes that their syntax takes.
+async fn parse(sql: Arc<str>) -> Result<(Vec<Parsed>, usize)> {
+    let mut claim = Claim::default();
+    claim.grow_to(sql.len() * ROW_BYTES_LIKE_A_BYTE_OF_SQL).await?;
+    let (statements, bytes) = compute(move || Ok(measured(|| seamline_sql::parse(&sql)))).await?;
+    Ok((statements?, bytes))
 }

@@ -89,7 +89,7 @@ impl Binder<'_> {
         let words = [text(" ")].into_iter().chain(arguments.into_iter().map(|argument| argument.cast(Type::Text)));
         let key = Scalar::call(Function::Strings(Strings::Join), words.collect(), Type::Text);
         let pairs =
-            array::join(entries(self.context.catalog).into_iter().flat_map(|(key, value)| [Some(key), Some(value)]));
+            array::join(entries(self.context.catalog).into_iter().flat_map(|(key, value)| [Some(key), Some(value)]))?;
         Ok(Scalar::call(Function::Arrays(Arrays::Lookup), vec![key, text(&pairs)], Type::Text))
     }
 

@@ -181,7 +181,7 @@ fn patterns(name: &str) -> Vec<Signature> {
         "regexp_replace" => flagged(3, Text, Patterns::Replace),
         "regexp_split_to_array" => flagged(2, Type::TEXTS, Patterns::Split),
         "regexp_count" => vec![new(2, Int, Patterns::Count).implying(Text, "")],
-        "regexp_substr" => vec![Signature::sql(&[Text, Text], "(regexp_match(a, '(' || b || ')'))[1]")],
+        "regexp_substr" => vec![new(2, Text, Patterns::First).implying(Text, "")],
         _ => Vec::new(),
     }
 }

@@ -59,7 +59,7 @@ fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
         "pg_index" => indexes(catalog).map(index).collect(),
         "pg_constraint" => {
             let constraint = |Index { oid, name, table, key, .. }| {
-                let key = array::join(key.iter().map(|index| Some((index + 1).to_string())));
+                let key = array::join(key.iter().map(|index| Some((index + 1).to_string()))).expect("a short array");
                 row![oid: oid + 1, conname: name, conrelid: table.0, conindid: oid, conkey: key]
             };
             indexes(catalog).filter(|index| index.is_primary).map(constraint).collect()

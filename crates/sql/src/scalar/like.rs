@@ -1,0 +1,90 @@
+//! `LIKE`, with a backslash as the escape character.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::kernels::comparison;
+use memchr::memmem;
+use seamline_core::Result;
+use seamline_core::cancel::checkpoint;
+
+use crate::error::INVALID_ESCAPE;
+use crate::value::rows::{Operand, Rows};
+
+pub fn like(rows: Rows) -> Result<ArrayRef> {
+    let patterns = rows.0[1].as_string::<i32>();
+    let constant = (patterns.len() == 1 && patterns.is_valid(0)).then(|| patterns.value(0));
+    let Some(pattern) = constant.filter(|pattern| !pattern.contains(['_', '\\'])) else { return rows.map2(matches) };
+    match Vec::from_iter(pattern.splitn(9, '%'))[..] {
+        // Arrow has a kernel for each of these shapes. For others it would compile a regular expression.
+        [_] | [_, ""] | ["", _] | ["", _, ""] => {
+            Ok(Arc::new(comparison::like(&Operand(&rows.0[0]), &Operand(&rows.0[1]))?))
+        }
+        [first, ref middle @ .., last] if !last.contains('%') => {
+            let middle = Vec::from_iter(middle.iter().map(memmem::Finder::new));
+            let holds = |text: &str| {
+                let inner = text.strip_prefix(first)?.strip_suffix(last)?.as_bytes();
+                middle.iter().try_fold(inner, |rest, part| Some(&rest[part.find(rest)? + part.needle().len()..]))?;
+                Some(())
+            };
+            rows.map(|text| Ok(holds(text).is_some()))
+        }
+        _ => rows.map2(matches),
+    }
+}
+
+/// Whether matching against this pattern may fail.
+pub fn ends_in_escape(pattern: &str) -> bool {
+    pattern.bytes().rev().take_while(|&byte| byte == b'\\').count() % 2 == 1
+}
+
+/// After a mismatch, only the last `%` is tried further on. An escape at the end is an error only once it is reached.
+fn matches(text: &str, pattern: &str) -> Result<bool> {
+    let dangling = || Err(INVALID_ESCAPE.error("LIKE pattern must not end with escape character"));
+    let after_character = |text: &[u8]| 1 + text[1..].iter().take_while(|&&byte| byte & 0xc0 == 0x80).count();
+    let (mut text, mut pattern, mut retry) = (text.as_bytes(), pattern.as_bytes(), None);
+    while let [next, ..] = text {
+        (text, pattern) = match pattern {
+            [b'%', ..] => {
+                let (wildcards, rest) = pattern.split_at(pattern.iter().take_while(|it| b"%_".contains(it)).count());
+                for _ in wildcards.iter().filter(|&&it| it == b'_') {
+                    if text.is_empty() {
+                        return Ok(false);
+                    }
+                    text = &text[after_character(text)..];
+                }
+                match rest {
+                    [] => return Ok(true),
+                    [b'\\'] => return dangling(),
+                    _ => *retry.insert((text, rest)),
+                }
+            }
+            [b'_', rest @ ..] => (&text[after_character(text)..], rest),
+            [b'\\'] => return dangling(),
+            [b'\\', wanted, rest @ ..] if wanted == next => (&text[1..], rest),
+            [wanted, rest @ ..] if wanted == next && *wanted != b'\\' => (&text[1..], rest),
+            _ => {
+                let Some((from, rest)) = retry else { return Ok(false) };
+                checkpoint(1 + from.len() - text.len());
+                *retry.insert((&from[after_character(from)..], rest))
+            }
+        };
+    }
+    Ok(pattern.iter().all(|&byte| byte == b'%'))
+}
+
+/// A pattern with this escape character, or with none, as one with a backslash.
+pub fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
+    if escape.chars().nth(1).is_some() {
+        return Err(INVALID_ESCAPE.error("invalid escape string"));
+    }
+    let (mut out, mut is_escaped) = (String::new(), false);
+    for c in pattern.chars() {
+        let is_escape = !is_escaped && escape.starts_with(c);
+        out.extend(
+            (is_escape || c == '\\' && !is_escaped).then_some('\\').into_iter().chain((!is_escape).then_some(c)),
+        );
+        is_escaped = is_escape;
+    }
+    Ok(out)
+}

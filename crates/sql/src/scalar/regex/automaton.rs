@@ -1,0 +1,112 @@
+//! A lazily built DFA, stepped a byte at a time so that a search can be cancelled.
+
+use std::ops::{ControlFlow, Range};
+
+use regex_automata::hybrid::LazyStateID;
+use regex_automata::hybrid::dfa::{Cache, DFA};
+use regex_automata::nfa::thompson::{self, WhichCaptures};
+use regex_automata::util::start;
+use regex_automata::{Anchored, MatchKind};
+use regex_syntax::hir::Hir;
+use seamline_core::Result;
+use seamline_core::cancel::checkpoint;
+
+use super::parse::too_complex;
+
+/// The most bytes of states that one automaton caches, unless its pattern needs more.
+const CACHE_BYTES: usize = 1 << 20;
+/// The bytes of text between two checkpoints.
+const STRIDE: usize = 64;
+const NEVER_FAILS: &str = "a lazy DFA without quit bytes or a limit on clearing its cache";
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scan {
+    /// Forward, for the ends of all matches that start at the start.
+    Anchored,
+    /// Forward, for the ends of some matches, of which the last starts as early as any.
+    Leftmost,
+    /// Backward, for the starts of all matches that end at the end.
+    Reverse,
+}
+
+pub struct Automaton {
+    dfa: DFA,
+    cache: Cache,
+    scan: Scan,
+}
+
+impl Automaton {
+    /// `room` is the bytes that the pattern's automata may still take.
+    pub fn new(hir: &Hir, scan: Scan, room: &mut usize) -> Result<Self> {
+        let config = thompson::Config::new().which_captures(WhichCaptures::None).nfa_size_limit(Some(*room));
+        let nfa = thompson::Compiler::new().configure(config.reverse(scan == Scan::Reverse)).build_from_hir(hir);
+        let nfa = nfa.map_err(|_| too_complex())?;
+        checkpoint(nfa.memory_usage());
+        *room = room.checked_sub(nfa.memory_usage() + CACHE_BYTES / 16).ok_or_else(too_complex)?;
+        let kind = if scan == Scan::Leftmost { MatchKind::LeftmostFirst } else { MatchKind::All };
+        let config = DFA::config().match_kind(kind).cache_capacity(CACHE_BYTES).skip_cache_capacity_check(true);
+        let dfa = DFA::builder().configure(config).build_from_nfa(nfa).map_err(|_| too_complex())?;
+        Ok(Self { cache: dfa.create_cache(), dfa, scan })
+    }
+
+    /// Calls `found` with each position that its [`Scan`] looks for in `range`. Anchors see all of `text`.
+    #[inline]
+    fn scan(&mut self, text: &[u8], range: Range<usize>, mut found: impl FnMut(usize) -> ControlFlow<()>) {
+        let is_reverse = self.scan == Scan::Reverse;
+        let (before, after) = (|at: usize| text.get(at.wrapping_sub(1)).copied(), |at: usize| text.get(at).copied());
+        let start = start::Config::new()
+            .anchored(if self.scan == Scan::Leftmost { Anchored::No } else { Anchored::Yes })
+            .look_behind(if is_reverse { after(range.end) } else { before(range.start) });
+        let mut state = self.dfa.start_state(&mut self.cache, &start).expect(NEVER_FAILS);
+        // A match shows one byte late, as an anchor may depend on that byte.
+        for step in 0..=range.len() {
+            if step % STRIDE == 0 {
+                checkpoint(STRIDE);
+            }
+            let at = if is_reverse { range.end - step } else { range.start + step };
+            state = self.next(state, if is_reverse { before(at) } else { after(at) });
+            if state.is_tagged() && (state.is_dead() || state.is_match() && found(at).is_break()) {
+                return;
+            }
+        }
+    }
+
+    #[inline]
+    fn next(&mut self, state: LazyStateID, byte: Option<u8>) -> LazyStateID {
+        let Some(byte) = byte else { return self.dfa.next_eoi_state(&mut self.cache, state).expect(NEVER_FAILS) };
+        if !state.is_tagged() {
+            let next = self.dfa.next_state_untagged(&self.cache, state, byte);
+            if !next.is_unknown() {
+                return next;
+            }
+        }
+        // Building a state may visit the whole NFA.
+        checkpoint(self.dfa.get_nfa().states().len());
+        self.dfa.next_state(&mut self.cache, state, byte).expect(NEVER_FAILS)
+    }
+
+    /// The first position that a scan finds, or else the last.
+    pub fn find(&mut self, text: &[u8], range: Range<usize>, first: bool) -> Option<usize> {
+        let mut last = None;
+        self.scan(text, range, |at| {
+            last = Some(at);
+            if first { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        last
+    }
+
+    /// All the positions that a scan finds, in its order.
+    pub fn all(&mut self, text: &[u8], range: Range<usize>) -> Vec<u32> {
+        let mut all = Vec::new();
+        self.scan(text, range, |at| {
+            all.push(at as u32);
+            ControlFlow::Continue(())
+        });
+        all
+    }
+
+    /// Whether just this range matches.
+    pub fn matches(&mut self, text: &[u8], range: Range<usize>) -> bool {
+        self.find(text, range.clone(), false) == Some(range.end)
+    }
+}
