@@ -29,6 +29,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | size | |
 | --- | --- |
 | [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
+| [cancellation](cancellation.md) | stopping an expression in mid-row, and the memory of statements |
 | [beyond-memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 
