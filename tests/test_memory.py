@@ -151,16 +151,16 @@ def test_many_streams_may_send_large_batches_at_once(cluster):
     assert cluster.value("SELECT count(*) FROM t") == 2 * rows * len(streams)
 
 
-def test_a_change_that_yields_more_than_memory_has_its_view_built_anew(cluster):
+def test_a_change_that_yields_more_than_memory_leaves_its_view_to_catch_up(cluster):
     load(cluster, 2_000_000)
     cluster.sql("CREATE TABLE keys (key int PRIMARY KEY, name text)", "INSERT INTO keys VALUES (7, 'old')")
     cluster.sql("CREATE MATERIALIZED VIEW named AS SELECT id, text, name FROM t JOIN keys USING (key)")
     cluster.sql("CREATE MATERIALIZED VIEW names AS SELECT name, count(*) FROM named GROUP BY name")
     cluster.sql("CREATE MATERIALIZED VIEW bystander AS SELECT name FROM keys")
-    patiently(cluster.sql, "UPDATE keys SET name = 'new'")
+    cluster.sql("UPDATE keys SET name = 'new'")
     assert cluster.value("SELECT name FROM bystander") == "new"
-    cluster.await_ready("named", "names")
     assert cluster.sql("SELECT * FROM names") == [("new", 2_000_000)]
+    assert not cluster.logged("can't go on")
 
 
 def test_a_partition_of_a_window_that_outgrows_memory_fails_only_its_view(cluster):

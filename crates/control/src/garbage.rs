@@ -70,11 +70,13 @@ pub struct Garbage(BTreeMap<ObjectName, Epoch>);
 
 impl Garbage {
     /// Condemns those of `objects` that are of no use from `commit` on. Those of its chapters must have been left out.
+    /// All that its earlier commits may name, for the views that trail, is still of use.
     pub fn condemn(&mut self, commit: &Commit, holdings: &Holdings, objects: Vec<ObjectName>) {
         let named =
             holdings.0.iter().map(|upload| &upload.manifest).chain(&commit.catalog).map(|extent| &extent.object);
         let wanted: BTreeSet<_> = holdings.0.iter().flat_map(|upload| &upload.held).chain(named).collect();
-        for object in objects {
+        let kept = Vec::from_iter(commit.trailing.earlier().map(Horizon::of));
+        for object in objects.into_iter().filter(|&object| !kept.iter().any(|earlier| earlier.includes(object))) {
             let accounted_for = match object.generation.cmp(&commit.generation) {
                 Ordering::Less => true,
                 Ordering::Greater => false,
@@ -146,6 +148,7 @@ mod tests {
             members: Vec::new(),
             barrier_at: SystemTime::UNIX_EPOCH,
             scanned: BTreeMap::new(),
+            trailing: Default::default(),
         };
         let (wanted, too_new) = (names("1-1-0 2-0-1 2-0-4 2-c-15 2-c-20"), names("2-0-5 2-c-31 3-0-0"));
         let useless = names("1-1-99 1-c-40 2-0-0 2-c-10");

@@ -16,7 +16,7 @@ mod scenarios;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership, RelationId, RowsScanned};
+use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership, RelationId, RowsScanned, Trailing};
 
 pub use builds::traffic::Traffic;
 pub use catalog::indexes;
@@ -128,13 +128,14 @@ pub struct Proposal {
     members: Vec<Member>,
     barrier_at: SystemTime,
     scanned: BTreeMap<RelationId, RowsScanned>,
+    trailing: Trailing,
     holdings: Holdings,
 }
 
 impl Proposal {
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
     pub fn complete(self, catalog: Vec<Extent>) -> (Commit, Holdings) {
-        let Self { generation, epoch, ownership, members, barrier_at, scanned, holdings, .. } = self;
-        (Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned }, holdings)
+        let Self { generation, epoch, ownership, members, barrier_at, scanned, trailing, holdings, .. } = self;
+        (Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned, trailing }, holdings)
     }
 }

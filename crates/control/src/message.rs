@@ -87,8 +87,8 @@ pub enum Progress {
     SourceTrouble(RelationId, Option<String>),
     /// It can't connect to the member with this name.
     Unreachable(String),
-    /// An epoch would fail in the same way if it were run again: a write has met damaged rows, or the upkeep of this view
-    /// has, or has yielded more than memory holds. `Failed` follows.
+    /// An epoch would fail in the same way if it were run again: a write has met damaged rows, or this view's
+    /// work has, or has panicked too late in the epoch for it to trail. `Failed` follows.
     Impasse(Option<RelationId>, Error),
     /// It can't go on, for this reason.
     Failed(String),

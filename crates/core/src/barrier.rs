@@ -24,6 +24,8 @@ pub struct Barrier {
     pub congested: bool,
     /// Changes to the catalog, which take effect as the epoch starts.
     pub definitions: Vec<Definition>,
+    /// The trailing views that have caught up, and are to be tried in this epoch.
+    pub rejoining: Vec<RelationId>,
     /// What the unfinished views may take, from this barrier to the next.
     pub allowance: Allowance,
 }
@@ -78,7 +80,7 @@ impl Default for Allowance {
 pub struct EpochReport {
     /// The changes that it made to tables.
     pub row_count: u64,
-    /// One entry for each view that is backfilling.
+    /// One entry for each view that is backfilling or trails.
     pub builds: Vec<BuildProgress>,
     /// How many threads it runs epochs on.
     pub threads: usize,
@@ -101,7 +103,32 @@ impl EpochReport {
     }
 }
 
-/// One worker's part in building one view.
+/// Why a view's part of an epoch was discarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Overrun {
+    /// It took too much processor time.
+    Time,
+    /// Its output would have taken too much memory.
+    Memory,
+    /// Its work failed, and is tried again in smaller parts.
+    Error,
+    /// It reads a view that trails.
+    Upstream,
+}
+
+impl Overrun {
+    /// What `throttled_by` shows.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Time => "its processor time",
+            Self::Memory => "the size of its changes",
+            Self::Error => "a failed update",
+            Self::Upstream => "upstream",
+        }
+    }
+}
+
+/// One worker's part in building one view, or in bringing a trailing one up to date.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BuildProgress {
     /// The view.
@@ -113,17 +140,19 @@ pub struct BuildProgress {
     /// Whether this worker's partitions of that stage are all covered, and lack only the latest changes.
     pub stage_done: bool,
     /// Whether it is further behind the live changes than it means to be.
-    pub is_trailing: bool,
+    pub is_behind: bool,
+    /// Why it was last left out of an epoch, if it is ready.
+    pub overrun: Option<Overrun>,
     /// The rows of upstream tables and views that the scans of these partitions have passed on.
     pub rows_scanned: u64,
     /// An estimate of what `rows_scanned` will come to.
     pub rows_total: u64,
-    /// The rows of the view's own arrangements that its later stages have scanned, and an estimate of all.
-    pub later_rows: (u64, u64),
+    /// The rows that the present stage has scanned, of any arrangement, and an estimate of all that it is to.
+    pub stage_rows: (u64, u64),
+    /// An estimate of the rows that later stages are to scan.
+    pub later_rows: u64,
     /// For each of its wants, the rows of its own copy, and those of the relation.
     pub wanted_rows: Vec<(u64, u64)>,
-    /// The processor time that live changes have cost it since the last report. Unlike the scans', that cost would stay.
-    pub upkeep: Duration,
     /// What it takes up in the store.
     pub stored_bytes: u64,
     /// Why its scan can't come to an end, if so.

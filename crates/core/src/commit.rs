@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Generation, Ownership, RelationId};
+use crate::{Catalog, Epoch, Generation, Overrun, Ownership, RelationId};
 
 /// The name of an immutable object in the bucket. No name is ever used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -124,4 +124,69 @@ pub struct Commit {
     pub barrier_at: SystemTime,
     /// For each view that is backfilling, what the scan positions in the manifests add up to. It is only for show.
     pub scanned: BTreeMap<RelationId, RowsScanned>,
+    /// The ready views that it has no whole result of.
+    pub trailing: Trailing,
+}
+
+/// The views that *trail* at one commit: they are ready, but are kept up to date in the background, because an epoch
+/// couldn't afford them.
+///
+/// The commit's rows of such a view are of no single epoch, so they are never read. Its *last whole result* is in the
+/// last commit that had it in step. Each later commit carries that one's record, which keeps its objects from being
+/// collected, until the view has rejoined the epochs or is gone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trailing {
+    /// Each with its cause, and the epoch of its last whole result, unless it has trailed ever since it became ready.
+    views: BTreeMap<RelationId, (Overrun, Option<Epoch>)>,
+    /// The commits of those epochs, each without any earlier ones of its own.
+    earlier: BTreeMap<Epoch, Commit>,
+}
+
+impl Trailing {
+    /// For the commit that follows `previous`, whose catalog was `catalog`, if these views trail at it.
+    pub fn after(previous: Option<&Commit>, catalog: &Catalog, causes: BTreeMap<RelationId, Overrun>) -> Self {
+        let mut trailing = Self::default();
+        for (view, cause) in causes {
+            let was_ready = catalog.get(view).is_some_and(|view| view.is_ready());
+            let whole = previous.filter(|_| was_ready).and_then(|previous| previous.last_whole(view));
+            trailing.views.insert(view, (cause, whole.map(|commit| commit.epoch)));
+            if let Some(whole) = whole {
+                trailing.earlier.entry(whole.epoch).or_insert_with(|| {
+                    let trailing = Self { views: whole.trailing.views.clone(), earlier: BTreeMap::new() };
+                    Commit { trailing, ..whole.clone() }
+                });
+            }
+        }
+        trailing
+    }
+
+    /// Why the view trails, if it does.
+    pub fn cause(&self, view: RelationId) -> Option<Overrun> {
+        self.views.get(&view).map(|(cause, _)| *cause)
+    }
+
+    /// All that trail.
+    pub fn views(&self) -> impl Iterator<Item = RelationId> {
+        self.views.keys().copied()
+    }
+
+    /// Whether the view trails, and no commit has had it whole yet.
+    pub fn was_never_whole(&self, view: RelationId) -> bool {
+        matches!(self.views.get(&view), Some((_, None)))
+    }
+
+    /// The commits that hold their last whole results.
+    pub fn earlier(&self) -> impl Iterator<Item = &Commit> {
+        self.earlier.values()
+    }
+}
+
+impl Commit {
+    /// The latest commit that has a ready view's whole result: this one, unless the view trails.
+    pub fn last_whole(&self, view: RelationId) -> Option<&Self> {
+        match self.trailing.views.get(&view) {
+            None => Some(self),
+            Some((_, epoch)) => self.trailing.earlier.get(&(*epoch)?),
+        }
+    }
 }

@@ -30,10 +30,10 @@ mod error;
 mod id;
 mod partition;
 
-pub use barrier::{Allowance, Barrier, BuildProgress, Clearance, EpochReport, Scanner};
+pub use barrier::{Allowance, Barrier, BuildProgress, Clearance, EpochReport, Overrun, Scanner};
 pub use catalog::Catalog;
 pub use changes::Changes;
-pub use commit::{Addresses, Commit, Extent, Member, ObjectName, RowsScanned, Upload};
+pub use commit::{Addresses, Commit, Extent, Member, ObjectName, RowsScanned, Trailing, Upload};
 pub use epoch::{Epoch, Generation};
 pub use error::{Error, Result, SqlState};
 pub use id::RelationId;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use seamline_core::write::Edit;
-use seamline_core::{Changes, Ownership, RelationId, Result, SqlState, WorkerIndex};
+use seamline_core::{Changes, Overrun, Ownership, RelationId, Result, SqlState, WorkerIndex};
 use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,17 @@ pub struct Frame {
     pub(crate) vote: Option<Result<u64>>,
     /// Whether the sender knows of work for a later round.
     goes_on: bool,
+    /// The views that the sender has stopped since its last frame.
+    overruns: Vec<(RelationId, Overrun)>,
+}
+
+/// What a worker tells all others in a round of flows, or the sum of what all have told.
+#[derive(Default)]
+pub(crate) struct RoundStatus {
+    /// Whether there is work for a later round.
+    pub goes_on: bool,
+    /// The views that have been stopped. Every worker gets the same list, in the same order.
+    pub overruns: Vec<(RelationId, Overrun)>,
 }
 
 /// The workers of one generation.
@@ -136,12 +147,16 @@ impl Exchange {
         (0..self.workers).map(|_| Frame::default()).collect()
     }
 
-    /// Sends rows to their owners. Returns those that belong here, and whether any worker says that the epoch `goes_on`.
-    pub async fn route(&self, pieces: Vec<Piece>, goes_on: bool) -> Result<(Vec<Piece>, bool)> {
-        let frames = self.deal(pieces).into_iter().map(|frame| Frame { goes_on, ..frame }).collect();
-        let frames = self.peers.exchange(frames).await?;
-        let goes_on = frames.iter().any(|frame| frame.goes_on);
-        Ok((frames.into_iter().flat_map(|frame| frame.pieces).collect(), goes_on))
+    /// Sends rows to their owners. Returns those that belong here, and all workers' statuses added up.
+    pub async fn route(&self, pieces: Vec<Piece>, own: RoundStatus) -> Result<(Vec<Piece>, RoundStatus)> {
+        let tell = |frame| Frame { goes_on: own.goes_on, overruns: own.overruns.clone(), ..frame };
+        let (mut arrived, mut all) = (Vec::new(), RoundStatus::default());
+        for frame in self.peers.exchange(self.deal(pieces).into_iter().map(tell).collect()).await? {
+            arrived.extend(frame.pieces);
+            all.overruns.extend(frame.overruns);
+            all.goes_on |= frame.goes_on;
+        }
+        Ok((arrived, all))
     }
 
     /// Routes rows along with a vote. Every worker gets the same verdict: the first error, or else the sum.

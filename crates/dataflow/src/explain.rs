@@ -31,7 +31,8 @@ type Names = Vec<String>;
 
 /// Where a read finds its rows.
 pub fn read(catalog: &Catalog, read: &Read, partition_count: usize) -> String {
-    let Access { relation, selector, .. } = Access::best(catalog, &mut Graphs::default(), read, partition_count);
+    let Access { relation, selector, .. } =
+        Access::best(catalog, &Default::default(), &mut Graphs::default(), read, partition_count);
     let source = title(catalog, catalog.get(relation).expect("a relation that was planned on"));
     match (&selector.keys, &selector.span) {
         (Some(keys), _) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use object_store::memory::InMemory;
@@ -32,7 +32,7 @@ struct Shape {
     tuning: Tuning,
     memory_bytes: u64,
     one_slot_queues: bool,
-    is_governed: bool,
+    processor_time: fn() -> Duration,
 }
 
 impl Shape {
@@ -54,7 +54,18 @@ impl Shape {
         };
         let (step_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));
         let (sort_rows, search_rows, batch_bytes) = (batch_rows, batch_rows as u64, batch_rows * 32);
-        let tuning = Tuning { sizes, step_rows, batch_rows, batch_bytes, sort_rows, search_rows, ..Tuning::default() };
+        let tuning = Tuning {
+            sizes,
+            step_rows,
+            batch_rows,
+            batch_bytes,
+            sort_rows,
+            search_rows,
+            patience: Duration::ZERO,
+            // With so few pairs for a step, the changes to joins are swept.
+            max_pairs: dice::pick(&[16, 1 << 30, 1 << 30]),
+            ..Tuning::default()
+        };
         // The least memory lets one write at a time into an epoch.
         let memory_bytes = dice::pick(&[2 << 10, 1 << 20, 1 << 30]);
         Self {
@@ -63,7 +74,11 @@ impl Shape {
             tuning,
             memory_bytes,
             one_slot_queues: dice::chance(0.3),
-            is_governed,
+            processor_time: match is_governed {
+                true => || erratic_processor_time(0.3),
+                false if dice::chance(0.4) => || erratic_processor_time(0.0),
+                false => || Duration::ZERO,
+            },
         }
     }
 }
@@ -210,7 +225,7 @@ impl Cluster {
                 threads: 1,
                 memory_bytes: shape.memory_bytes,
                 pages: Default::default(),
-                processor_time: if shape.is_governed { erratic_processor_time } else { || Duration::ZERO },
+                processor_time: shape.processor_time,
                 tuning: shape.tuning,
             };
             let _inside = process.foreground().enter();
@@ -232,10 +247,30 @@ impl Cluster {
     }
 }
 
-/// Work is free, but for a rare piece that takes two seconds.
-fn erratic_processor_time() -> Duration {
+static IS_WORK_FREE: AtomicBool = AtomicBool::new(false);
+
+/// From now on, no view has a reason to trail.
+pub fn end_costly_work() {
+    IS_WORK_FREE.store(true, Ordering::Relaxed);
+}
+
+/// Work is free, but for pieces that are too much for an epoch or a step, mostly in spells. A share of `stalls` are
+/// too much even for a single row.
+fn erratic_processor_time(stalls: f64) -> Duration {
     static SECONDS: AtomicU64 = AtomicU64::new(0);
-    let is_costly = dice::chance(0.02);
-    Mark::WorkWasCostly.hit_if(is_costly);
-    Duration::from_secs(SECONDS.fetch_add(if is_costly { 2 } else { 0 }, Ordering::Relaxed))
+    // One at a time, or a single row's work could meet enough of them to add up to a stall.
+    static LAST_MILLIS: AtomicU64 = AtomicU64::new(0);
+    let millis = clock::now().as_millis() as u64;
+    let is_costly_spell = clock::now().as_secs() % 12 >= 8;
+    if !IS_WORK_FREE.load(Ordering::Relaxed)
+        && dice::chance(if is_costly_spell { 0.15 } else { 0.005 })
+        && millis >= LAST_MILLIS.load(Ordering::Relaxed) + 200
+    {
+        LAST_MILLIS.store(millis, Ordering::Relaxed);
+        let is_stall = dice::chance(stalls);
+        Mark::WorkWasCostly.hit();
+        Mark::WorkStalled.hit_if(is_stall);
+        SECONDS.fetch_add(if is_stall { 40 } else { 6 }, Ordering::Relaxed);
+    }
+    Duration::from_secs(SECONDS.load(Ordering::Relaxed))
 }

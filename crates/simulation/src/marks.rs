@@ -36,7 +36,10 @@ marks! {
 
     DiallingCut CommonNodeBlamed MisfitCame LogRestored LogRebuilt
 
-    ScannerScanned WorkWasCostly ViewFailed
+    WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionSwept RowSwept ViewRejoined
+    RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead
+
+    ScannerScanned WorkStalled ViewFailed
 }
 
 /// Branches that only the nodes' own log gives away.

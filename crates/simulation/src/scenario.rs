@@ -9,7 +9,7 @@ use crate::audit::ledger::{PRODUCERS, Table};
 use crate::audit::{Audit, at_once};
 use crate::causes::Causes;
 use crate::clients::Task;
-use crate::cluster::Cluster;
+use crate::cluster::{self, Cluster};
 use crate::marks::Mark;
 use crate::names::Name;
 use crate::nemesis::{self, Loss, Nemesis};
@@ -106,6 +106,7 @@ impl Scenario {
         tracing::info!("faults stop");
         self.cluster.world.heal();
         self.cluster.dismiss_misfits();
+        cluster::end_costly_work();
         self.cluster.restart_all_now();
         let epoch = |audit: &Audit| audit.latest().map(|latest| latest.commit.epoch);
         let last = epoch(&self.cluster.world.audit());
@@ -214,8 +215,10 @@ impl Scenario {
     }
 
     fn finish_backfills(&mut self) {
-        self.release_until("all backfills finish", PATIENCE, |this| {
-            this.cluster.world.audit().latest().is_some_and(|latest| latest.unfinished().next().is_none())
+        self.release_until("all backfills finish, and no view trails", PATIENCE, |this| {
+            this.cluster.world.audit().latest().is_some_and(|latest| {
+                latest.unfinished().next().is_none() && latest.commit.trailing.views().next().is_none()
+            })
         });
     }
 

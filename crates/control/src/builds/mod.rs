@@ -1,34 +1,31 @@
-//! A view's way from `Queued` through its stages to `Ready`, or to `Failed`.
+//! A view's way from `Queued` through its stages to `Ready`, or to `Failed`; and back into the epochs if it trails.
 //!
 //! Each step follows from the catalog and from one epoch's reports, and workers repeat their reports every epoch. So
 //! a recovery has nothing to rebuild: forgetting what is remembered here could only delay a refusal.
 
-pub mod admission;
 pub mod governor;
 pub mod traffic;
 
-mod fan_out;
+mod admission;
+mod eta;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::catalog::{Definition, View, ViewState};
 use seamline_core::cluster::ViewStatus;
-use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, SqlState};
+use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, SqlState, Trailing};
 
-use self::admission::{Admission, EpochTiming, Load};
-use crate::builds::fan_out::may_fan_out;
+use self::admission::{Admission, Obstacle};
+use self::eta::Eta;
 use crate::catalog::indexes;
-
-/// How far back a backfill's speed is measured.
-const RECENT: Duration = Duration::from_secs(5);
 
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(300));
 
 /// Starts the first queued view that has all it waits for. One at a time, as the next may share what it
 /// builds. A queued view whose upstream has failed fails too, and is queued again when that does.
-pub(crate) fn dequeue(catalog: &Catalog) -> Vec<Definition> {
+pub(crate) fn dequeue(catalog: &Catalog, trailing: &BTreeSet<RelationId>) -> Vec<Definition> {
     let next = |(id, view): (RelationId, &View)| {
         let failed =
             || view.plan.upstream().into_iter().filter_map(|id| catalog.get(id)).find(|it| it.failure().is_some());
@@ -37,7 +34,7 @@ pub(crate) fn dequeue(catalog: &Catalog) -> Vec<Definition> {
                 Some(failed) => ViewState::Failed(
                     SqlState::NOT_READY.error(format!("it reads \"{}\", which has failed", failed.name)),
                 ),
-                None => return (!must_wait(catalog, view)).then(|| indexes::start(catalog, id, view)),
+                None => return (!must_wait(catalog, trailing, view)).then(|| indexes::start(catalog, id, view)),
             },
             ViewState::Failed(error) if error.state == SqlState::NOT_READY && failed().is_none() => ViewState::Queued,
             _ => return None,
@@ -48,24 +45,26 @@ pub(crate) fn dequeue(catalog: &Catalog) -> Vec<Definition> {
 }
 
 /// Whether a queued view waits for a relation or an index that it is to read.
-fn must_wait(catalog: &Catalog, view: &View) -> bool {
-    let mut upstream = view.plan.upstream().into_iter().filter_map(|id| catalog.get(id));
-    upstream.any(|upstream| !upstream.is_ready()) || indexes::awaits(catalog, view)
+fn must_wait(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) -> bool {
+    let is_missing = |id| trailing.contains(&id) || catalog.get(id).is_some_and(|upstream| !upstream.is_ready());
+    view.plan.upstream().into_iter().any(is_missing) || indexes::awaits(catalog, trailing, view)
 }
 
-/// Sends ready views whose upkeep came to an impasse back to the queue, with all that are built on them. A backfill needs
-/// none of a view's old state, and yields its rows a bounded part at a time; if it too comes to an impasse, the view fails.
-/// Damage may lie in an index, so those that a damaged view shares go back too, with their other readers.
+/// Deals with views whose work has met an error that would recur. Each fails, but a ready one that met damage is first
+/// built anew, as a backfill needs none of its old state. Damage may lie in an index, so those that it shares are too.
+/// All that read any of them go back to the queue, where they wait or fail in turn.
 pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Vec<Definition> {
     let mut states = BTreeMap::new();
-    let harmed = catalog.views().filter(|(id, _)| stuck.get(id).is_some_and(Error::is_damage));
+    let is_harmed =
+        |id, view: &View| matches!(view.state, ViewState::Ready { .. }) && stuck.get(&id).is_some_and(Error::is_damage);
+    let harmed = catalog.views().filter(|(id, view)| is_harmed(*id, view));
     let suspects: BTreeSet<_> = harmed.flat_map(|(_, view)| view.shared()).chain(stuck.keys().copied()).collect();
     for (id, view) in catalog.views().filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
         let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
             || view.shared().chain([id]).any(|index| suspects.contains(&index));
-        match (stuck.get(&id), &view.state) {
-            (Some(error), ViewState::Backfilling { .. }) => states.insert(id, ViewState::Failed(error.clone())),
-            (None, _) if !is_reached => None,
+        match stuck.get(&id) {
+            Some(error) if !is_harmed(id, view) => states.insert(id, ViewState::Failed(error.clone())),
+            None if !is_reached || view.state == ViewState::Queued => None,
             _ => states.insert(id, ViewState::Queued),
         };
     }
@@ -78,12 +77,30 @@ pub(crate) fn backfilling(catalog: &Catalog, id: RelationId) -> Option<(&View, u
     if let ViewState::Backfilling { stage } = view.state { Some((view, stage)) } else { None }
 }
 
-/// What is known of the views that are backfilling.
+/// The cluster's condition when all workers have run an epoch.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    pub(crate) now: Duration,
+    /// The time since the epoch before.
+    pub(crate) elapsed: Duration,
+    /// Whether the epochs are short enough to let in another view.
+    pub(crate) has_slack: bool,
+    /// Whether that time counts against a view that waits. It doesn't while a commit is stuck, or without protection.
+    pub(crate) counts: bool,
+}
+
+/// What is to happen to views at the next barrier.
+#[derive(Default)]
+pub(crate) struct Steps {
+    pub(crate) definitions: Vec<Definition>,
+    /// See [`seamline_core::Barrier::rejoining`].
+    pub(crate) rejoining: Vec<RelationId>,
+}
+
+/// What is known of the views that are backfilling or trail.
 #[derive(Default)]
 pub(crate) struct Builds {
     builds: BTreeMap<RelationId, Build>,
-    admissions: BTreeMap<RelationId, Admission>,
-    load: Load,
     /// The views that damage has failed since they were last ready.
     retries: BTreeMap<RelationId, Retry>,
 }
@@ -95,69 +112,96 @@ struct Retry {
     pause: Duration,
 }
 
+#[derive(Default)]
 struct Build {
     stage: u32,
     rows_scanned: u64,
     rows_total: u64,
-    /// See [`BuildProgress::later_rows`].
-    later_rows: (u64, u64),
-    /// The rows of all stages that were scanned lately, and in how many seconds. A new rate limit starts them afresh.
-    recent: (f64, f64),
-    rate_limit: Option<u64>,
+    /// The rows that its present stage has scanned.
+    stage_rows: u64,
+    /// Whether it was seen backfilling, and no commit has had it whole since.
+    is_new: bool,
+    eta: Eta,
+    admission: Admission,
 }
 
 impl Build {
-    /// A rate limit doesn't hold later stages back, so beside a limited scan they take next to no time.
-    fn eta_seconds(&self, rate_limit: Option<u64>) -> Option<f64> {
-        let speed = Some(self.recent.0 / self.recent.1).filter(|&speed| speed > 0.0)?;
-        let upstream = (self.rows_total - self.rows_scanned) as f64;
-        Some(match rate_limit {
-            Some(limit) if upstream > 0.0 => upstream / speed.min(limit as f64),
-            _ => (upstream + self.later_rows.1.saturating_sub(self.later_rows.0) as f64) / speed,
-        })
+    /// Takes all workers' reports of a view that is backfilling.
+    fn advance(&mut self, elapsed: Duration, view: &View, stage: u32, parts: &[&BuildProgress]) {
+        let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
+        let stage_rows = sum(|part| part.stage_rows.0);
+        if !self.is_new || (stage, stage_rows) != (self.stage, self.stage_rows) || self.admission.obstacle.is_none() {
+            self.admission.made_progress();
+        }
+        self.rows_scanned = sum(|part| part.rows_scanned);
+        self.rows_total = sum(|part| part.rows_total).max(self.rows_scanned);
+        (self.stage, self.stage_rows, self.is_new) = (stage, stage_rows, true);
+        self.eta.observe(elapsed, view.rate_limit, parts);
     }
 }
 
 impl Builds {
-    /// Takes every worker's report of one epoch. Moves on the views whose stage they have all finished, and fails those
-    /// that are refused.
+    /// Takes every worker's report of one epoch, at whose end these views are `trailing`. Moves on the views whose stage
+    /// they have all finished, lets in those that have caught up, and fails those that never will.
     pub(crate) fn observe(
         &mut self,
-        timing: EpochTiming,
+        conditions: Conditions,
         catalog: &Catalog,
+        trailing: &BTreeSet<RelationId>,
         reports: &[EpochReport],
-        may_refuse: bool,
-    ) -> Vec<Definition> {
+    ) -> Steps {
         let mut by_view: BTreeMap<_, Vec<&BuildProgress>> = BTreeMap::new();
         for part in reports.iter().flat_map(|report| &report.builds) {
             by_view.entry(part.view).or_default().push(part);
         }
         let store_free_bytes = reports.iter().filter_map(|report| report.store_free_bytes).min();
-        self.load.observe(timing, reports);
-        let mut steps = self.retry(timing.now, catalog);
-        // The catalog is ahead of the reports: a view may be gone, or at its next stage.
+        let (mut steps, mut stuck) = (Steps::default(), BTreeMap::new());
         for (id, parts) in by_view {
-            let Some((view, stage)) = backfilling(catalog, id) else { continue };
-            self.show(timing, id, view, stage, &parts);
-            let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
-            let admission =
-                self.admissions.entry(id).or_insert_with(|| Admission::new(may_fan_out(&view.plan, catalog)));
-            let is_last = stage + 1 == parts[0].stages;
-            let refusal = admission::hopeless(&parts, store_free_bytes).or_else(|| {
-                let reason = may_refuse.then(|| admission.observe(timing, self.load, &parts, is_done && is_last))??;
-                Some(SqlState::REFUSED.error(reason))
-            });
-            let state = match refusal {
-                Some(error) => ViewState::Failed(error.state.error(error.message + indexes::advice(view))),
-                None if !is_done => continue,
-                None if !is_last => ViewState::Backfilling { stage: stage + 1 },
-                None if admission.admits(timing.now, &mut self.load) => {
-                    steps.extend(indexes::measure(id, view, &parts));
-                    ViewState::Ready { rows_scanned: self.builds[&id].rows_scanned }
-                }
-                None => continue,
+            // The catalog is ahead of the reports: a view may be gone, at its next stage, or about to join.
+            let Some(view) = catalog.get(id).and_then(|relation| relation.view()) else { continue };
+            let (stage, is_ready) = match view.state {
+                ViewState::Backfilling { stage } => (stage, false),
+                ViewState::Ready { .. } if trailing.contains(&id) => (parts[0].stage, true),
+                _ => continue,
             };
-            steps.push(Definition::SetState(id, state));
+            let is_done = parts.len() == reports.len() && parts.iter().all(|it| it.stage == stage && it.stage_done);
+            let is_last = stage + 1 == parts[0].stages;
+            let stays_out = |upstream| trailing.contains(&upstream) && !steps.rejoining.contains(&upstream);
+            let build = self.builds.entry(id).or_default();
+            build.admission.obstacle = match () {
+                () if is_last && view.plan.upstream().into_iter().chain(view.shared()).any(stays_out) => {
+                    Some(Obstacle::Upstream)
+                }
+                () if parts.iter().any(|part| part.is_behind) => Some(Obstacle::Behind),
+                () if is_last && is_done && !is_ready && !conditions.has_slack => Some(Obstacle::NoSlack),
+                () => None,
+            };
+            if !is_ready {
+                build.advance(conditions.elapsed, view, stage, &parts);
+            }
+            // A ready view fails with its upstream, if at all, and then comes back with it.
+            let counts = conditions.counts && !(is_ready && build.admission.obstacle == Some(Obstacle::Upstream));
+            let refusal = admission::hopeless(&parts, store_free_bytes.filter(|_| !is_ready))
+                .or_else(|| counts.then(|| build.admission.wait(conditions.elapsed, build.is_new))?);
+            if let Some(error) = refusal {
+                build.admission = Admission::default();
+                stuck.insert(id, error.state.error(error.message + indexes::advice(view)));
+            } else if !is_done || build.admission.obstacle.is_some() {
+                continue;
+            } else if is_ready {
+                steps.rejoining.extend(build.admission.attempts(conditions.now).then_some(id));
+            } else if is_last {
+                steps.definitions.extend(indexes::measure(id, view, &parts));
+                steps.definitions.push(Definition::SetState(id, ViewState::Ready { rows_scanned: build.rows_scanned }));
+            } else {
+                steps.definitions.push(Definition::SetState(id, ViewState::Backfilling { stage: stage + 1 }));
+            }
+        }
+        steps.definitions.extend(self.retry(conditions.now, catalog));
+        if !stuck.is_empty() {
+            let mut after = catalog.clone();
+            steps.definitions.iter().for_each(|definition| after.apply(definition));
+            steps.definitions.extend(mend(&after, &stuck));
         }
         steps
     }
@@ -177,25 +221,20 @@ impl Builds {
         due
     }
 
-    fn show(&mut self, timing: EpochTiming, id: RelationId, view: &View, stage: u32, parts: &[&BuildProgress]) {
-        let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
-        let (rows_scanned, rate_limit) = (sum(|part| part.rows_scanned), view.rate_limit);
-        let rows_total = sum(|part| part.rows_total).max(rows_scanned);
-        let later_rows = (sum(|part| part.later_rows.0), sum(|part| part.later_rows.1));
-        let earlier = self.builds.get(&id).filter(|old| old.rate_limit == rate_limit);
-        let recent = earlier.map_or((0.0, 0.0), |old| {
-            let rows = (rows_scanned + later_rows.0).saturating_sub(old.rows_scanned + old.later_rows.0);
-            let kept = (-timing.elapsed.div_duration_f64(RECENT)).exp();
-            (old.recent.0 * kept + rows as f64, old.recent.1 * kept + timing.elapsed.as_secs_f64())
-        });
-        self.builds.insert(id, Build { stage, rows_scanned, rows_total, later_rows, recent, rate_limit });
-    }
-
     /// Forgets the views that `catalog` doesn't have.
     pub(crate) fn retain(&mut self, catalog: &Catalog) {
         self.builds.retain(|id, _| catalog.get(*id).is_some());
         self.retries.retain(|id, _| catalog.get(*id).is_some_and(|view| !view.is_ready()));
-        self.admissions.retain(|id, _| backfilling(catalog, *id).is_some());
+    }
+
+    /// Ends the wait of each view that a commit, with this `catalog`, has whole. Only that lets a reader through.
+    pub(crate) fn committed(&mut self, catalog: &Catalog, trailing: &Trailing) {
+        for (&id, build) in &mut self.builds {
+            if catalog.get(id).is_some_and(|view| view.is_ready()) && trailing.cause(id).is_none() {
+                build.is_new = false;
+                build.admission.made_progress();
+            }
+        }
     }
 
     /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
@@ -218,10 +257,10 @@ impl Builds {
                 (ViewState::Ready { .. } | ViewState::Failed(_), _) => (None, None),
                 (ViewState::Backfilling { .. }, Some(0)) => (Some("paused"), None),
                 (ViewState::Backfilling { .. }, limit) => {
-                    let crowded = self.admissions.get(&id).filter(|it| it.is_crowded()).map(|_| "live load");
+                    let obstacle = build.and_then(|build| build.admission.obstacle).map(Obstacle::name);
                     (
-                        limit.map(|_| "rate limit").or(crowded).or(governed_by),
-                        build.and_then(|build| build.eta_seconds(limit)),
+                        limit.map(|_| "rate limit").or(obstacle).or(governed_by),
+                        build.and_then(|build| build.eta.seconds()),
                     )
                 }
             };

@@ -46,13 +46,16 @@ pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
 }
 
 /// Whether a queued view is to wait for an index that another is building at full speed, and so not build it too.
-pub(crate) fn awaits(catalog: &Catalog, view: &View) -> bool {
+pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) -> bool {
     let is_coming = |want: &Want| {
         let is_moving = |other: &View| match other.state {
             ViewState::Backfilling { .. } => other.rate_limit.is_none(),
             ref state => matches!(state, ViewState::Ready { .. }),
         };
-        let mut theirs = catalog.views().filter(|(_, other)| is_moving(other)).flat_map(|(_, other)| &other.wants);
+        let mut theirs = catalog
+            .views()
+            .filter(|(id, other)| is_moving(other) && !trailing.contains(id))
+            .flat_map(|(_, other)| &other.wants);
         theirs.any(|other| matches!(&other.supply, Supply::Own(index) if index.covers(&want.index)))
             && matches!(choose(catalog, view, want), Supply::Own(_))
     };
@@ -76,11 +79,14 @@ pub(crate) fn measure(id: RelationId, view: &View, parts: &[&BuildProgress]) -> 
     (0..view.wants.len()).filter(|&want| view.wants[want].supply == Supply::Private).filter_map(measure).collect()
 }
 
-/// The next steps toward one index for all ready views that want alike. A view's last step of backfill runs in the epoch
-/// that makes it ready, so these must come with a later barrier than that.
-pub fn settle(catalog: &Catalog) -> Vec<Definition> {
-    let (indexes, mut moves, mut offer) = (ready(catalog), Vec::new(), None);
-    for (id, view) in catalog.views().filter(|(_, view)| matches!(view.state, ViewState::Ready { .. })) {
+/// The next steps toward one index for all ready views that want alike. Only a view that is in the epochs can move, and
+/// only to an index that is. So `in_background` must have all others, as of the epoch just before these take effect.
+pub fn settle(catalog: &Catalog, in_background: &BTreeSet<RelationId>) -> Vec<Definition> {
+    let (mut indexes, mut moves, mut offer) = (ready(catalog), Vec::new(), None);
+    indexes.retain(|(id, _)| !in_background.contains(id));
+    let may_move =
+        |(id, view): &(RelationId, &View)| matches!(view.state, ViewState::Ready { .. }) && !in_background.contains(id);
+    for (id, view) in catalog.views().filter(may_move) {
         for (place, want) in view.wants.iter().enumerate().filter(|(_, want)| want.supply != Supply::Private) {
             match best(&indexes, &want.index).map(Supply::Shared) {
                 Some(supply) if supply != want.supply => moves.push(Definition::Supply(id, place, supply)),

@@ -21,6 +21,10 @@ const INTAKE_SPACING: u32 = 4;
 /// A barrier that someone merely asks for waits this many times as long as the last such epoch took. Among many workers
 /// some backfill always wants one, and epochs that came back to back would leave the backfills no time.
 const REST: u32 = 2;
+/// The part of the promised staleness that intakes must leave, for a new view to be let in.
+const UPLOAD_RESERVE: Duration = Duration::from_secs(1);
+/// Producers that are pushed back for this long are taken to send as fast as they are let.
+const BULK_LOAD: Duration = Duration::from_secs(30);
 
 /// A barrier that is due.
 pub(crate) struct DueBarrier {
@@ -113,8 +117,8 @@ impl Cadence {
         self.must_commit = true;
     }
 
-    /// Notes that all workers have run the last barrier's epoch. Returns how long that took, and whether streams needed it.
-    pub(crate) fn finished(&mut self, now: Duration, has_backpressure: bool) -> (Duration, bool) {
+    /// Notes that all workers have run the last barrier's epoch. Returns how long that took.
+    pub(crate) fn finished(&mut self, now: Duration, has_backpressure: bool) -> Duration {
         let (took, was_intake) = (now - self.last.at, self.last_intake == self.last.epoch);
         *if was_intake { &mut self.intake_took } else { &mut self.bare_took } = took;
         self.backpressure_since =
@@ -123,7 +127,7 @@ impl Cadence {
         if self.last_commit.epoch == self.last.epoch {
             self.committing_since = Some(now);
         }
-        (took, was_intake || took >= self.interval())
+        took
     }
 
     /// Notes that the commit in flight is durable.
@@ -137,6 +141,13 @@ impl Cadence {
     /// Changes that wait in their producers can't be seen, so they are taken to be as old as the backpressure.
     pub(crate) fn staleness(&self, now: Duration) -> Duration {
         self.last_peak.max(now - self.published_intake_at.min(self.backpressure_since.unwrap_or(now)))
+    }
+
+    /// Whether one more view may enter the epochs. A change waits for one intake and then runs in the next, so two of them
+    /// and an upload must fit in the promise. A bulk load would never leave that slack, and isn't waited for.
+    pub(crate) fn has_slack(&self, now: Duration) -> bool {
+        2 * self.intake_took + UPLOAD_RESERVE < PROMISED_STALENESS
+            || self.backpressure_since.is_some_and(|since| now >= since + BULK_LOAD)
     }
 
     /// When the next barrier is due, unless that has to wait for the workers.

@@ -10,14 +10,13 @@ use std::time::Duration;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
 use seamline_core::{
-    Allowance, Barrier, Catalog, Clearance, Epoch, EpochReport, Error, Member, RelationId, Result, RowsScanned,
-    SqlState, Upload, WorkerIndex,
+    Allowance, Barrier, Catalog, Clearance, Commit, Epoch, EpochReport, Error, Member, Overrun, RelationId, Result,
+    RowsScanned, SqlState, Trailing, Upload, WorkerIndex,
 };
 
-use crate::builds::admission::EpochTiming;
 use crate::builds::governor::Governor;
 use crate::builds::traffic::Traffic;
-use crate::builds::{self, Builds};
+use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::roster::Roster;
@@ -59,6 +58,7 @@ struct Committing {
     catalog: Catalog,
     contents: Uncommitted,
     scanned: BTreeMap<RelationId, RowsScanned>,
+    trailing: BTreeMap<RelationId, Overrun>,
     uploads: BTreeMap<WorkerIndex, Upload>,
     /// When it was handed to the log. From then on it can't be called off.
     proposed_at: Option<Duration>,
@@ -80,6 +80,11 @@ pub(crate) struct LiveGeneration {
     /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
     pub(crate) catalog: Catalog,
     definitions: Vec<Definition>,
+    /// The views that trail as of the last epoch that all have run, and those of them that are to try the next.
+    trailing: BTreeSet<RelationId>,
+    rejoining: Vec<RelationId>,
+    /// Whether the running epoch may let views move between indexes.
+    may_settle: bool,
     cadence: Cadence,
     pub(crate) governor: Governor,
     traffic: Traffic,
@@ -111,6 +116,9 @@ impl LiveGeneration {
             protection: settings.protection,
             cadence: Cadence::new(settings, terms.epoch(), now),
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
+            trailing: terms.commit.iter().flat_map(|commit| commit.trailing.views()).collect(),
+            rejoining: Vec::new(),
+            may_settle: false,
             terms,
             links,
             catalog,
@@ -166,6 +174,11 @@ impl LiveGeneration {
             self.uncommitted.answers.extend(called_off.contents.answers);
             self.uncommitted.drops.splice(..0, called_off.contents.drops);
         }
+    }
+
+    /// Whether the commit in flight has taken so long that work in the background is held back.
+    fn is_stuck(&self, now: Duration) -> bool {
+        self.committing.as_ref().is_some_and(|it| now >= it.barrier_at.elapsed + STUCK_AFTER)
     }
 
     /// Whether a drop waits for a commit that is stuck.
@@ -228,7 +241,7 @@ impl LiveGeneration {
         self.ask(Need::Commit, self.cadence.next_epoch());
     }
 
-    /// Has these views built anew, or failed, as their upkeep has come to an impasse.
+    /// Has these views built anew, or failed, as their work has met an error that would recur.
     pub(crate) fn mend(&mut self, stuck: &BTreeMap<RelationId, Error>) {
         self.define(builds::mend(&self.catalog, stuck));
     }
@@ -241,7 +254,7 @@ impl LiveGeneration {
             self.ask(Need::Barrier, self.cadence.next_epoch());
             definitions = [commands::swaps(&self.catalog), indexes::sweep(&self.catalog)].concat();
             if definitions.is_empty() {
-                definitions = builds::dequeue(&self.catalog);
+                definitions = builds::dequeue(&self.catalog, &self.trailing);
             }
         }
     }
@@ -259,7 +272,8 @@ impl LiveGeneration {
         builds: &mut Builds,
     ) {
         if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
-            for part in &report.builds {
+            committing.trailing.extend(report.builds.iter().filter_map(|part| Some((part.view, part.overrun?))));
+            for part in report.builds.iter().filter(|part| part.overrun.is_none()) {
                 let scanned = committing.scanned.entry(part.view).or_default();
                 scanned.so_far += part.rows_scanned;
                 scanned.total += part.rows_total;
@@ -274,37 +288,47 @@ impl LiveGeneration {
         self.congested = reports.iter().any(EpochReport::is_congested);
         self.is_building = reports.iter().any(|report| !report.builds.is_empty());
         let has_backpressure = self.congested || reports.iter().any(|report| report.pushed_back);
-        let (took, was_needed) = self.cadence.finished(now, has_backpressure);
-        let elapsed = now - replace(&mut self.last_ran_at, now);
-        let was_calm = self.governor.throttled_by().is_none() && !has_backpressure;
-        let timing = EpochTiming {
-            now,
-            elapsed,
-            took,
-            was_needed,
-            was_calm,
-            changes: reports.iter().map(|report| report.row_count).sum(),
-        };
+        let took = self.cadence.finished(now, has_backpressure);
         let covering = self.committing.as_mut().filter(|committing| epoch <= committing.epoch);
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
-        contents.row_count += timing.changes;
+        contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
         contents.slowest_epoch = contents.slowest_epoch.max(took);
 
         if self.traffic.observe(epoch, &reports) {
             self.ask(Need::Barrier, epoch.next());
         }
 
-        let steps = builds.observe(timing, &self.catalog, &reports, self.protection);
-        let is_final =
-            |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
-        if steps.iter().any(is_final) {
-            self.ask(Need::Commit, self.cadence.next_epoch());
-        }
-        let steps = if steps.is_empty() { builds::dequeue(&self.catalog) } else { steps };
-        self.define(steps);
+        self.advance_views(now, &reports, builds);
     }
 
-    pub(crate) fn uploaded(&mut self, now: Duration, worker: WorkerIndex, upload: Upload) -> Option<Action> {
+    /// Decides what follows for the views from all `reports` of an epoch. No other is running, so they are current.
+    fn advance_views(&mut self, now: Duration, reports: &[EpochReport], builds: &mut Builds) {
+        let in_background = || reports[0].builds.iter();
+        self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
+        let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
+        let has_slack = !self.protection || self.cadence.has_slack(now);
+        let conditions = Conditions { now, elapsed, has_slack, counts: self.protection && !self.is_stuck(now) };
+        let Steps { definitions, rejoining } = builds.observe(conditions, &self.catalog, &self.trailing, reports);
+        let is_final =
+            |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));
+        if definitions.iter().any(is_final) || !rejoining.is_empty() {
+            self.ask(Need::Commit, self.cadence.next_epoch());
+        }
+        self.rejoining = rejoining;
+        self.define(if definitions.is_empty() { builds::dequeue(&self.catalog, &self.trailing) } else { definitions });
+        if self.may_settle {
+            self.define(indexes::settle(&self.catalog, &in_background().map(|part| part.view).collect()));
+        }
+    }
+
+    /// Takes one upload for the commit in flight, which is to follow the `last`. Proposes it if that was the final one.
+    pub(crate) fn uploaded(
+        &mut self,
+        now: Duration,
+        worker: WorkerIndex,
+        upload: Upload,
+        (last, its_catalog): (Option<&Commit>, &Catalog),
+    ) -> Option<Action> {
         let committing = self.committing.as_mut()?;
         committing.uploads.insert(worker, upload);
         if committing.uploads.len() < self.links.len() {
@@ -329,6 +353,7 @@ impl LiveGeneration {
             members: self.terms.workers.iter().cloned().zip(&uploads).map(member).collect(),
             barrier_at: committing.barrier_at.wall,
             scanned: take(&mut committing.scanned),
+            trailing: Trailing::after(last, its_catalog, take(&mut committing.trailing)),
             holdings: Holdings(uploads),
         }))
     }
@@ -371,6 +396,7 @@ impl LiveGeneration {
                 catalog: self.catalog.clone(),
                 contents: take(&mut self.uncommitted),
                 scanned: BTreeMap::new(),
+                trailing: BTreeMap::new(),
                 uploads: BTreeMap::new(),
                 proposed_at: None,
             });
@@ -378,20 +404,19 @@ impl LiveGeneration {
                 self.course = Course::Closed;
             }
         }
-        let is_stuck = self.committing.as_ref().is_some_and(|it| now.elapsed >= it.barrier_at.elapsed + STUCK_AFTER);
         let staleness = self.cadence.staleness(now.elapsed);
         let share = self.governor.update(now.elapsed, staleness, self.protection && self.is_building);
         let allowance = Allowance {
-            share: if is_stuck { 0.0 } else { share },
+            share: if self.is_stuck(now.elapsed) { 0.0 } else { share },
             is_enforced: self.protection,
             scanners: roster.scanners(),
             clearance: if self.protection { self.traffic.clear(epoch) } else { Clearance::UNLIMITED },
         };
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
-        let barrier = Barrier { epoch, at: now.wall, commit, intake, staleness, congested, definitions, allowance };
-        if !barrier.definitions.is_empty() || epoch == self.terms.epoch().next() {
-            self.define(indexes::settle(&self.catalog));
-        }
+        let rejoining = take(&mut self.rejoining);
+        self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
+        let barrier =
+            Barrier { epoch, at: now.wall, commit, intake, staleness, congested, definitions, rejoining, allowance };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }
 }

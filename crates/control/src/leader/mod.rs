@@ -305,7 +305,9 @@ impl Leader {
                 let Some(worker) = worker.filter(|_| generation == live.terms.generation) else { return };
                 match progress {
                     Progress::Ran(epoch, report) => live.ran(now, worker, epoch, report, &mut self.builds),
-                    Progress::Uploaded(upload) => out.extend(live.uploaded(now, worker, upload)),
+                    Progress::Uploaded(upload) => {
+                        out.extend(live.uploaded(now, worker, upload, (self.commit.as_ref(), &self.catalog)))
+                    }
                     Progress::Needs(need, epoch) => live.ask(need, epoch),
                     Progress::SourceTrouble(table, Some(why)) => drop(live.sources_down.insert((table, worker), why)),
                     Progress::SourceTrouble(table, None) => drop(live.sources_down.remove(&(table, worker))),
@@ -352,6 +354,7 @@ impl Leader {
         }
         let (catalog, status) = live.published(now, !self.commands.is_empty(), out);
         self.builds.retain(&live.catalog);
+        self.builds.committed(&catalog, &commit.trailing);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
         if self.recent_commits.len() == RECENT_COMMITS {
             self.recent_commits.pop_front();

@@ -1,14 +1,7 @@
-use seamline_core::plan::{JoinKind, JoinStrategy};
-
 use super::views::backfilling;
 use super::*;
 
 const V: RelationId = RelationId(3);
-
-fn upkeep(report: &mut EpochReport, changes: u64, milliseconds: u64) {
-    report.row_count = changes;
-    report.builds.iter_mut().for_each(|build| build.upkeep = Duration::from_millis(milliseconds));
-}
 
 fn committed_state(story: &Story) -> String {
     describe(&story.committed.get(V).unwrap().view().unwrap().state)
@@ -31,119 +24,46 @@ fn a_view_becomes_ready_even_if_the_workers_are_never_idle() {
     assert_eq!(committed_state(&story), "ready");
 }
 
+fn fall_behind(report: &mut EpochReport) {
+    report.builds.iter_mut().for_each(|build| (build.is_behind, build.stage_done) = (true, false));
+}
+
 #[test]
-fn a_costly_view_is_refused_even_though_it_is_built() {
+fn a_view_that_does_not_catch_up_is_refused_within_a_minute_of_its_last_scanned_row() {
     let mut story = backfilling(true);
-    story.symptoms(|_, report| upkeep(report, 100, 240)).finish_stages("a", 2).finish_stages("b", 2).wait(11_000);
-    assert_eq!(committed_state(&story), "failed");
+    story.symptoms(|barrier, report| {
+        fall_behind(report);
+        report.builds[0].stage_rows = (barrier.epoch.0, 10_000);
+    });
+    story.wait(200_000).expect_views("v stage0 10/16 live load");
+    assert_eq!(committed_state(story.symptoms(|_, report| fall_behind(report)).wait(45_000)), "stage0");
+    assert_eq!(committed_state(story.wait(10_000)), "failed");
 }
 
 #[test]
-fn only_a_join_of_many_with_many_has_to_show_what_live_changes_cost_it() {
-    let state_after = |is_grouped: bool, milliseconds| {
-        let rows = || Box::new(Plan::Scan { relation: RelationId(2), columns: vec![0] });
-        let groups = Box::new(Plan::Aggregate { input: rows(), keys: vec![0], aggregates: Vec::new() });
-        let (right, kind) = (if is_grouped { groups } else { rows() }, JoinKind::Inner);
-        let mut story = Story::running(true);
-        story.create("t", None).finish_stages("a", 2).finish_stages("b", 2).symptoms(|_, report| {
-            report.row_count = 10_000;
-            report.builds.iter_mut().for_each(|build| build.rows_total = 1_000_000);
-        });
-        let join = Plan::Join {
-            left: rows(),
-            right,
-            kind,
-            on: vec![(0, 0)],
-            condition: None,
-            strategy: JoinStrategy::ManyToMany,
-        };
-        committed_state(story.wait(1000).create_as("v", Some(join)).wait(milliseconds))
-    };
-    assert_eq!(
-        [state_after(true, 0), state_after(false, 2500), state_after(false, 3500)],
-        ["ready", "stage1", "ready"]
-    );
-}
-
-/// A view is built, while each epoch takes 400 ms.
-fn crowded(epochs: usize, symptoms: fn(&Barrier, &mut EpochReport)) -> Story {
+fn one_that_catches_up_in_time_is_ready() {
     let mut story = backfilling(true);
-    story.symptoms(symptoms).slow_epochs(10, 400).finish_stages("a", 2).finish_stages("b", 2).slow_epochs(epochs, 400);
-    story
-}
-
-/// Its upkeep takes a third of a thread, and producers are pushed back now and then.
-fn near_capacity(barrier: &Barrier, report: &mut EpochReport) {
-    upkeep(report, 200_000, 130);
-    report.pushed_back = barrier.epoch.0.is_multiple_of(3);
+    story.finish_stages("a", 2).finish_stages("b", 2).symptoms(|_, report| fall_behind(report)).wait(45_000);
+    assert_eq!(committed_state(story.symptoms(|_, _| {}).wait(500)), "ready");
 }
 
 #[test]
-fn epochs_that_are_back_to_back_have_room_for_a_view_once_all_has_been_calm_for_a_while() {
-    let after = |epochs| committed_state(&crowded(epochs, |_, report| upkeep(report, 200_000, 130)));
-    assert_eq!([after(10), after(30)], ["stage1", "ready"]);
-}
-
-#[test]
-fn but_not_if_streams_need_every_one_of_them() {
-    let mut story = backfilling(true);
-    story.symptoms(|_, report| upkeep(report, 200_000, 130)).slow_epochs(10, 1000);
-    story.finish_stages("a", 2).finish_stages("b", 2).slow_epochs(30, 1000).expect_views("v stage1 10/16 live load");
-}
-
-#[test]
-fn an_ordinary_view_waits_for_a_high_load_to_pass() {
-    let mut story = crowded(100, near_capacity);
-    story.expect_views("v stage1 10/16 live load");
-    story.symptoms(|_, report| upkeep(report, 20_000, 20)).resume().wait(3000);
-    assert_eq!(committed_state(&story), "ready");
-}
-
-#[test]
-fn and_is_refused_if_it_does_not() {
-    assert_eq!(committed_state(crowded(160, near_capacity).resume()), "failed");
-}
-
-#[test]
-fn unless_the_load_takes_whatever_there_is() {
-    let bulk_load = |_: &Barrier, report: &mut EpochReport| {
-        upkeep(report, 200_000, 200);
-        report.pushed_back = true;
-    };
-    assert_eq!(committed_state(crowded(100, bulk_load).resume()), "ready");
-}
-
-#[test]
-fn a_view_that_trails_is_refused_only_if_there_is_no_room() {
-    let outcome = |is_busy: bool| {
+fn a_view_waits_while_epochs_are_too_long_for_the_promise_unless_that_is_a_bulk_load() {
+    let after = |epochs, symptoms| {
         let mut story = backfilling(true);
-        story.symptoms(|_, report| report.builds.iter_mut().for_each(|build| build.is_trailing = true));
-        committed_state(if is_busy { story.slow_epochs(170, 400).resume() } else { story.wait(200_000) })
+        story.symptoms(symptoms).slow_epochs(3, 2200).finish_stages("a", 2).finish_stages("b", 2);
+        committed_state(story.slow_epochs(epochs, 2200))
     };
-    assert_eq!((outcome(true), outcome(false)), ("failed".into(), "stage0".into()));
+    assert_eq!([after(15, |_, _| {}), after(30, |_, _| {})], ["stage1", "failed"]);
+    assert_eq!(after(30, |_, report| report.pushed_back = true), "ready");
 }
 
 #[test]
-fn or_if_it_never_stops_trailing() {
+fn neither_a_pause_nor_a_stuck_commit_gets_a_view_refused() {
     let mut story = backfilling(true);
-    story.symptoms(|_, report| report.builds.iter_mut().for_each(|build| build.is_trailing = true));
-    assert_eq!(committed_state(story.wait(310_000)), "failed");
-}
-
-#[test]
-fn neither_a_slow_machine_nor_one_heavy_epoch_gets_a_view_refused() {
-    let mut story = backfilling(true);
-    story.symptoms(|_, report| upkeep(report, 100, 20)).slow_epochs(20, 2000);
-    story.symptoms(|barrier, report| upkeep(report, 100, if barrier.epoch.0 % 8 == 0 { 1400 } else { 20 }));
-    story.slow_epochs(20, 1500).finish_stages("a", 2).finish_stages("b", 2).resume().wait(3000);
-    assert_eq!(committed_state(&story), "ready");
-}
-
-#[test]
-fn but_one_heavy_epoch_after_another_does() {
-    let mut story = backfilling(true);
-    story.symptoms(|barrier, report| upkeep(report, 100, if barrier.epoch.0 % 8 == 0 { 2000 } else { 0 })).wait(60_000);
-    assert_eq!(committed_state(&story), "failed");
+    story.command(Command::SetRateLimit("v".into(), Some(0))).wait(200_000);
+    story.symptoms(|_, report| fall_behind(report)).stall(UPLOADS).wait(200_000).resume().wait(1000);
+    assert_eq!(committed_state(&story), "stage0");
 }
 
 #[test]

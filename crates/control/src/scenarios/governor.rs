@@ -93,17 +93,3 @@ fn slow_commits_bring_the_next_ones_forward_only_if_allowed() {
     assert_eq!(after_a_slow_commit(true), "committed 5; 9!; committed 9; 10; 11; 12; 13!; committed 13");
     assert_eq!(after_a_slow_commit(false), "committed 5; 9!; committed 9; 10; 11; 12");
 }
-
-#[test]
-fn the_eta_counts_later_stages() {
-    let mut story = backfilling(true);
-    // 80 rows a second over both workers, and 800 in the next stage.
-    story.symptoms(|barrier, report| {
-        let build = &mut report.builds[0];
-        (build.rows_scanned, build.rows_total, build.later_rows) = (barrier.epoch.0 * 10, 2000, (0, 400));
-    });
-    story.wait(30_000).say("a", ToLeader::Status(0));
-    let view = &story.status.unwrap().views[0];
-    let expected = (view.rows_total - view.rows_scanned + 800) as f64 / 80.0;
-    assert!((view.eta_seconds.unwrap() - expected).abs() < 1.0, "{view:?}");
-}

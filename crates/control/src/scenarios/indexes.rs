@@ -96,7 +96,7 @@ fn a_view_that_is_refused_on_a_shared_index_is_told_how_to_do_without() {
 }
 
 #[test]
-fn an_index_that_is_built_anew_takes_its_readers_with_it_whatever_it_met() {
+fn the_readers_of_an_index_are_built_anew_whether_that_is_rebuilt_or_fails() {
     let (reader, index) = (RelationId(3), RelationId(4));
     let mut story = with_table();
     story.want("u", 1, false);
@@ -104,6 +104,6 @@ fn an_index_that_is_built_anew_takes_its_readers_with_it_whatever_it_met() {
         let mended = crate::builds::mend(&story.committed, &[(index, state.error("stuck"))].into());
         let is_queued =
             |view| mended.iter().any(|it| matches!(it, &Definition::SetState(id, ViewState::Queued) if id == view));
-        assert!(is_queued(index) && is_queued(reader), "{state:?}: {mended:?}");
+        assert!(is_queued(index) == (state == SqlState::CORRUPT) && is_queued(reader), "{state:?}: {mended:?}");
     }
 }

@@ -7,16 +7,17 @@ mod failures;
 mod governor;
 mod indexes;
 mod membership;
+mod trailing;
 mod views;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use seamline_core::catalog::{Definition, Kind, Noun, Relation, View, ViewState};
 use seamline_core::cluster::{Command, Status};
 use seamline_core::index::Supply;
 use seamline_core::plan::Plan;
 use seamline_core::{
-    Addresses, Barrier, BuildProgress, Clearance, EpochReport, ObjectName, RelationId, SqlState, Upload,
+    Addresses, Barrier, BuildProgress, Clearance, EpochReport, ObjectName, Overrun, RelationId, SqlState, Upload,
 };
 
 use super::message::{Dials, Need, Progress, Role};
@@ -39,9 +40,14 @@ struct Story {
     /// The workers' catalog, and how many stages each has finished of every view, which has two.
     catalog: Catalog,
     stages_done: BTreeMap<&'static str, u32>,
+    /// The ready views that trail, whether they have caught up, and whether they then get through an epoch.
+    trailing: BTreeSet<RelationId>,
+    has_caught_up: bool,
+    can_rejoin: bool,
     /// What else the workers report of each epoch.
     symptoms: fn(&Barrier, &mut EpochReport),
-    /// The catalog of the last commit proposed.
+    /// The last commit proposed, and its catalog.
+    commit: Option<Commit>,
     committed: Catalog,
     stalls: fn(&Event) -> bool,
     stalled: Vec<Event>,
@@ -72,6 +78,10 @@ impl Story {
             generation: Generation(0),
             catalog: Catalog::default(),
             stages_done: BTreeMap::new(),
+            trailing: BTreeSet::new(),
+            has_caught_up: false,
+            can_rejoin: true,
+            commit: None,
             committed: Catalog::default(),
             symptoms: |_, _| {},
             stalls: |_| false,
@@ -240,7 +250,8 @@ impl Story {
                 Action::Raise(_) => events.push(Event::Raised),
                 Action::Publish(proposal) => {
                     self.committed = proposal.new_catalog.as_ref().unwrap_or(&self.committed).clone();
-                    events.push(Event::Published(proposal.complete(vec![NOWHERE]).0));
+                    self.commit = Some(proposal.complete(vec![NOWHERE]).0);
+                    events.extend(self.commit.clone().map(Event::Published));
                 }
             }
         }
@@ -303,6 +314,10 @@ impl Story {
             };
             self.catalog.apply(definition);
         }
+        for view in &barrier.rejoining {
+            line += &format!(" {}:rejoin", self.catalog.get(*view).unwrap().name);
+            self.trailing.retain(|other| other != view || !self.can_rejoin);
+        }
         self.trace.push(line);
         self.intakes.extend(barrier.intake.then_some(barrier.epoch.0));
         self.share = barrier.allowance.share;
@@ -312,12 +327,19 @@ impl Story {
         for &link in workers {
             let done = self.stages_done.get(self.names[link.0 as usize]).copied().unwrap_or(0);
             let builds = self.catalog.iter().filter_map(|(view, relation)| {
-                let ViewState::Backfilling { stage } = relation.view()?.state else { return None };
+                let (stage, done, overrun) = match relation.view()?.state {
+                    ViewState::Backfilling { stage } => (stage, done, None),
+                    ViewState::Ready { .. } if self.trailing.contains(&view) => {
+                        (1, 2 * u32::from(self.has_caught_up), Some(Overrun::Time))
+                    }
+                    _ => return None,
+                };
                 Some(BuildProgress {
                     wanted_rows: vec![(2, 10)],
                     view,
                     stage,
                     stages: 2,
+                    overrun,
                     stage_done: stage < done,
                     rows_scanned: 5,
                     rows_total: 8,

@@ -233,6 +233,17 @@ impl Catalog {
         source
     }
 
+    /// The same catalog with these materialized views as plain ones, so that a read computes them from their upstream.
+    pub fn with_plain_views(&self, views: impl Iterator<Item = RelationId>) -> Self {
+        let mut catalog = self.clone();
+        for id in views {
+            if let Some(view) = self.get(id).and_then(|it| it.view()).filter(|view| view.index.is_none()) {
+                catalog.relation_mut(id).kind = Kind::PlainView(view.sql.clone());
+            }
+        }
+        catalog
+    }
+
     /// What has changed since `earlier`.
     pub fn since(&self, earlier: &Self) -> Revision {
         let mut changed = self.clone();

@@ -22,7 +22,7 @@ use crate::catalog::Relation;
 use crate::expr::Selection;
 use crate::subscription::News;
 use crate::write::{Put, Write};
-use crate::{Catalog, Epoch, RelationId, Result};
+use crate::{Catalog, Epoch, RelationId, Result, Trailing};
 
 /// The whole cluster, through one worker.
 #[async_trait]
@@ -66,9 +66,19 @@ pub trait Snapshot: Send + Sync {
     /// The catalog as of then.
     fn catalog(&self) -> &Arc<Catalog>;
 
+    /// The ready views that trail then, and so can't be read.
+    fn trailing(&self) -> Option<&Trailing> {
+        None
+    }
+
+    /// The earlier commit that has a trailing view's last whole result, if there is one.
+    async fn last_whole(&self, _view: RelationId) -> Result<Option<Arc<dyn Snapshot>>> {
+        Ok(None)
+    }
+
     /// The selected rows, in streams that can be polled in parallel. Their columns have no names.
     ///
-    /// Fails with `NOT_READY` for an unfinished view, and with its query's error for a view that has one.
+    /// Fails with `NOT_READY` for an unfinished or trailing view, and with its query's error for a view that has one.
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>>;
 
     /// The same of a table's stored rows, even while its source makes it unreadable. This is for its connector.

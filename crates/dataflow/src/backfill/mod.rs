@@ -31,12 +31,16 @@
 //! A finished step's output goes out with the next epoch, and is committed in the same manifest as its positions and the
 //! backlog. A running step is not stored at all: losing one costs only its work.
 //!
+//! If one partition's changes are too much for a step, a [`sweep`] takes it from V to a later epoch a range at a time.
+//!
 //! This file decides, and does no I/O. [`step`] does the reading, on this worker or on any other. Nothing else bears on
 //! the invariant: [`lag`] and [`limiter`] only say when a step is due, and how much it may scan.
 
 mod lag;
 mod limiter;
+mod limits;
 pub(crate) mod step;
+pub(crate) mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -48,6 +52,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::lag::Lags;
 pub(crate) use self::limiter::RateLimiter;
 use self::step::Stepped;
+use self::sweep::Cursor;
 use crate::exchange::Piece;
 
 /// How far a flow has come in one partition. It belongs to the partition, and moves with it.
@@ -57,6 +62,8 @@ pub(crate) struct Progress {
     pub uncovered: Range<Key>,
     /// V.
     pub epoch: Epoch,
+    /// If a sweep is under way: the later epoch that the rows before its cursor are as of.
+    pub sweep: Option<(Epoch, Cursor)>,
     pub rows_scanned: u64,
 }
 
@@ -66,14 +73,16 @@ impl Progress {
         Self {
             uncovered: Key::start_of(partition)..Key::start_of(partition + 1),
             epoch: Epoch::default(),
+            sweep: None,
             rows_scanned: 0,
         }
     }
 }
 
-/// Partitions that are at one epoch, with no other of this worker's between them.
+/// Partitions that are at one epoch, with no other of this worker's between them; or one that is being swept.
 pub(crate) struct Stretch {
     pub epoch: Epoch,
+    pub sweep: Option<(Epoch, Cursor)>,
     pub uncovered: Vec<(Partition, Range<Key>)>,
 }
 
@@ -124,15 +133,28 @@ impl Backfill {
         let progress = partitions.iter().map(|&partition| {
             let start = Key::start_of(partition);
             let end = highest.as_ref().map_or(start.clone(), |key| key.in_partition(partition).successor());
-            (partition, Progress { uncovered: start..end, epoch, rows_scanned: 0 })
+            (partition, Progress { uncovered: start..end, epoch, sweep: None, rows_scanned: 0 })
         });
         Self::resume(input, progress.collect())
     }
 
+    /// That of a flow that has seen all of its input, as of `epoch`.
+    pub fn covering(epoch: Epoch, partitions: &[Partition]) -> Self {
+        let progress = partitions.iter().map(|&partition| {
+            let nothing = Key::start_of(partition)..Key::start_of(partition);
+            (partition, Progress { uncovered: nothing, epoch, sweep: None, rows_scanned: 0 })
+        });
+        Self::new(0, progress.collect())
+    }
+
     /// Goes on from committed positions.
     pub fn resume(input: &Trace, progress: BTreeMap<Partition, Progress>) -> Self {
+        Self::new(input.net_rows(), progress)
+    }
+
+    fn new(input_rows: u64, progress: BTreeMap<Partition, Progress>) -> Self {
         let (running, output, undo, scanners, pairs) = Default::default();
-        Self { progress, running, output, undo, input_rows: input.net_rows(), pairs, page_rows: usize::MAX, scanners }
+        Self { progress, running, output, undo, input_rows, pairs, page_rows: usize::MAX, scanners }
     }
 
     /// The partitions that no step is at.
@@ -162,6 +184,15 @@ impl Backfill {
             progress.uncovered.start = scanned.end;
             progress.epoch = sealed;
             progress.rows_scanned += rows;
+        }
+        for (partition, cursor) in stepped.swept {
+            let progress = self.progress.get_mut(&partition).expect("a partition of this worker");
+            before.entry(partition).or_insert_with(|| progress.clone());
+            let goal = progress.sweep.take().map_or(sealed, |(goal, _)| goal);
+            match cursor {
+                Some(cursor) => progress.sweep = Some((goal, cursor)),
+                None => progress.epoch = goal,
+            }
         }
         (self.pairs, self.page_rows) = (self.pairs + stepped.pairs, stepped.page_rows);
         self.output.extend(stepped.pieces);
@@ -198,9 +229,12 @@ impl Backfill {
     /// The chosen partitions, those that trail most first.
     pub fn stretches(&self, is_chosen: impl Fn(Partition) -> bool) -> Vec<Stretch> {
         let all: Vec<_> = self.progress.iter().map(|(&it, progress)| (is_chosen(it), it, progress)).collect();
-        let alike = all.chunk_by(|a, b| (a.0, a.2.epoch) == (b.0, b.2.epoch)).filter(|alike| alike[0].0);
+        let alike =
+            all.chunk_by(|a, b| (a.0, a.2.epoch) == (b.0, b.2.epoch) && a.2.sweep.is_none() && b.2.sweep.is_none());
+        let alike = alike.filter(|alike| alike[0].0);
         let mut stretches = Vec::from_iter(alike.map(|alike| Stretch {
             epoch: alike[0].2.epoch,
+            sweep: alike[0].2.sweep.clone(),
             uncovered: alike.iter().map(|(_, partition, progress)| (*partition, progress.uncovered.clone())).collect(),
         }));
         stretches.sort_by_key(|stretch| stretch.epoch);
@@ -210,6 +244,11 @@ impl Backfill {
     /// The lowest V. The backlogs must have all that is later.
     pub fn epoch(&self) -> Option<Epoch> {
         self.progress.values().map(|progress| progress.epoch).min()
+    }
+
+    /// Whether any partition is being swept.
+    pub fn is_sweeping(&self) -> bool {
+        self.progress.values().any(|progress| progress.sweep.is_some())
     }
 
     /// Whether everything is covered.

@@ -6,22 +6,26 @@
 //! a retry.
 //!
 //! Its cost is bounded whatever the flow does with a row. It stops early, between pages, once it has done enough; and
-//! if one page alone is too much, it starts again with smaller pages.
+//! if one page alone is too much, it starts again with smaller pages. A page of changes is at least a partition, and
+//! one that is still too much is left to a [`Sweep`].
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Ownership, Partition, Result, SqlState, batches};
-use seamline_store::{Cut, Key, Sorted, State, Store, Trace};
+use parking_lot::Mutex;
+use seamline_core::{Ownership, Partition, Result, SqlState};
+use seamline_store::{Key, Sorted, State, Store, Trace, persevere};
 use serde::{Deserialize, Serialize};
 
+use super::limits::{self, SHRINK};
+use super::sweep::{Cursor, Sweep, Swept, rows_within};
 use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::Host;
 use crate::exchange::Piece;
 use crate::graph::Flow;
+use crate::host::budget::{Budget, Budgeted};
 use crate::host::meter::{Cost, Meter};
-use crate::host::surplus::{FAN_OUT, Surplus};
 use crate::operator::{Region, Update};
 use crate::output::{Output, negate};
 
@@ -29,11 +33,6 @@ use crate::output::{Output, negate};
 const PAGE_BYTES: usize = 16 << 20;
 /// About this much of a backlog is fetched ahead, and a block of each of its epochs at least.
 const PREFETCH_ROWS: usize = 1 << 20;
-/// A step gives up its turn after this long.
-const ENOUGH_TIME: Duration = Duration::from_millis(500);
-/// By how much a page that was too much is cut.
-const SHRINK: usize = 8;
-const ADVICE: &str = "Filter or aggregate before the join, or join on a more selective key";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Step {
@@ -51,9 +50,6 @@ pub(crate) struct Step {
     /// The pairs that the flow's whole scan may still form.
     pub pairs_left: u64,
     pub ownership: Arc<Ownership>,
-    /// Is told the cost of catching up as it arises, if that is on the owner.
-    #[serde(skip)]
-    pub upkeep: Arc<Meter>,
 }
 
 /// A step's part in one [`Stretch`].
@@ -62,12 +58,16 @@ pub(crate) struct Leg {
     pub uncovered: Vec<(Partition, Range<Key>)>,
     /// For each input, its changes in (V, S].
     pub backlogs: Vec<Trace>,
+    /// If its one partition is being swept: the cursor, and for each input its changes in (V, T].
+    pub sweep: Option<(Cursor, Vec<Trace>)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Stepped {
     /// Each partition that is now at S, with the range that was scanned and the rows that it had.
     pub reached: Vec<(Partition, Range<Key>, u64)>,
+    /// Each partition whose sweep has begun or moved on, with its cursor; or with none, if the sweep is over.
+    pub swept: Vec<(Partition, Option<Cursor>)>,
     pub pieces: Vec<Piece>,
     /// Those formed by scanning.
     pub pairs: u64,
@@ -87,9 +87,12 @@ impl Step {
         state: &State,
         ownership: Arc<Ownership>,
     ) -> Self {
-        let leg = |Stretch { epoch, uncovered }| Leg {
+        let leg = |Stretch { epoch, sweep, uncovered }| Leg {
             uncovered,
             backlogs: flow.inputs.iter().map(|&input| state.changes_since(input, epoch)).collect(),
+            sweep: sweep.map(|(goal, cursor)| {
+                (cursor, flow.inputs.iter().map(|&input| state.changes_between(input, epoch, goal)).collect())
+            }),
         };
         Self {
             inputs: flow.inputs.iter().map(|&input| state.trace(input)).collect(),
@@ -100,7 +103,6 @@ impl Step {
             page_rows: usize::MAX,
             pairs_left: u64::MAX,
             ownership,
-            upkeep: Arc::default(),
         }
     }
 
@@ -110,78 +112,104 @@ impl Step {
             self.inputs[0].prefetch(&host.store, &self.span(), self.max_rows).await?;
         }
         // Each epoch of a backlog is a run, and fetching those one by one can take longer than the epochs did.
-        for Leg { uncovered, backlogs } in &self.legs {
+        for Leg { uncovered, backlogs, .. } in &self.legs {
             for backlog in backlogs {
                 backlog.prefetch(&host.store, &whole(uncovered), PREFETCH_ROWS).await?;
             }
         }
-        let is_enough = |Cost { time, bytes, pairs }| {
-            time >= ENOUGH_TIME || bytes >= host.tuning.output_bytes / 64 || pairs >= host.tuning.max_pairs / 64
-        };
+        let (tuning, pairs_left) = (host.tuning, self.pairs_left);
         let mut page_rows =
-            self.page_rows.min(self.inputs[0].rows_in(PAGE_BYTES.min(host.tuning.output_bytes as usize / 64)));
-        // A bulk load is not the view's fault.
+            self.page_rows.min(self.inputs[0].rows_in(PAGE_BYTES.min(tuning.output_bytes as usize / 64)));
+        if let Some(leg) = self.legs.iter().find(|leg| leg.sweep.is_some()) {
+            return self.sweep(host, leg, page_rows).await;
+        }
         let given_bytes = self.backlog_bytes() / self.partitions as u64;
         loop {
-            let is_too_much = |cost: Cost| match page_rows {
-                _ if cost.pairs > self.pairs_left => true,
-                // The last resort may take more, as few rows are that heavy.
-                1 => cost.bytes > host.tuning.output_bytes / 4 + FAN_OUT * given_bytes,
-                _ => cost.bytes > host.tuning.output_bytes / 16 || cost.pairs > host.tuning.max_pairs / 16,
+            let (meter, catching_up) = (Meter::default(), Arc::<Mutex<Vec<_>>>::default());
+            let watched = catching_up.clone();
+            let is_scanning = move || watched.lock().is_empty();
+            let objection = move |cost: Cost| match page_rows {
+                _ if is_scanning() && cost.pairs > pairs_left => {
+                    Some(Some(limits::refuse("its joins would pair billions of rows")))
+                }
+                1 if is_scanning() => limits::refusal(&tuning, cost, given_bytes).map(Some),
+                _ => limits::is_too_much(&tuning, cost).then_some(None),
             };
-            let meter = Meter::default();
-            let attempt = self.attempt(host, &meter, page_rows, is_enough);
-            let Cost { bytes, pairs, .. } = match meter.run(host, attempt, |it| is_too_much(it).then_some(it)).await {
+            let attempt = self.attempt(host, &meter, page_rows, |cost| limits::is_enough(&tuning, cost), &catching_up);
+            match meter.run(host, attempt, objection).await {
                 // Rows that had to be in one batch were too many.
-                Ok((Err(error), _)) if error.state == SqlState::REFUSED && page_rows > 1 => meter.read(),
+                Ok((Err(error), _))
+                    if error.state == SqlState::REFUSED && (page_rows > 1 || !catching_up.lock().is_empty()) => {}
                 Ok((stepped, time)) => return stepped.map(|stepped| Stepped { time, ..stepped }),
-                Err(cost) => cost,
-            };
-            let refusal = |reason: &str| SqlState::REFUSED.error(format!("{reason}. {ADVICE}"));
-            if pairs > self.pairs_left {
-                return Err(refusal("its joins would pair billions of rows"));
-            } else if page_rows == 1 {
-                let what = "a single row or group, or one partition's live changes,";
-                return Err(refusal(&format!("{what} would yield over {} MiB", bytes >> 20)));
+                Err(Some(refusal)) => return Err(refusal),
+                Err(None) => {}
+            }
+            let partitions = std::mem::take(&mut *catching_up.lock());
+            if partitions.len() == 1 || page_rows == 1 {
+                let swept = partitions.into_iter().map(|it| (it, Some(Cursor::start_of(it)))).collect();
+                return Ok(Stepped { swept, page_rows, time: meter.read().time, ..Stepped::default() });
             }
             page_rows = page_rows.div_ceil(SHRINK);
+            tokio::task::yield_now().await;
         }
     }
 
-    /// Goes all the way, as part of an epoch.
-    pub async fn run_whole(&self, host: &Host, surplus: &Surplus) -> Result<Stepped> {
-        let meter = Meter::default();
+    async fn sweep(&self, host: &Host, leg: &Leg, page_rows: usize) -> Result<Stepped> {
+        let Leg { uncovered, backlogs, sweep: Some((cursor, changes)) } = leg else {
+            unreachable!("a leg with a sweep")
+        };
+        let (flow, ownership, inputs) = (&*self.flow, &*self.ownership, &self.inputs[..]);
+        let (partition, covered) = (whole(uncovered), covered(uncovered));
+        let sweep = Sweep { flow, ownership, partition, covered, inputs, backlogs, changes };
+        let Swept { cursor, pieces, cost, page_rows } = sweep.run(host, cursor.clone(), page_rows).await?;
+        Ok(Stepped { swept: vec![(uncovered[0].0, cursor)], pieces, time: cost.time, page_rows, ..Stepped::default() })
+    }
+
+    /// Goes all the way, as part of an epoch. No partition may be in a sweep.
+    pub async fn run_whole(&self, host: &Host, budget: &Arc<Budget>) -> Budgeted<Stepped> {
+        let (view, meter, catching_up) = (self.flow.view(), Meter::default(), Mutex::default());
         let page_rows = host.tuning.batch_rows.min(self.inputs[0].rows_in(host.tuning.batch_bytes));
-        let attempt = self.attempt(host, &meter, page_rows, |_| false);
-        surplus.bound(host, &meter, self.backlog_bytes(), attempt).await
+        let rows = self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::stored_rows).sum()).max();
+        budget.allow_for(view, rows.unwrap_or(0));
+        let attempt = persevere(|| {
+            meter.release_all();
+            self.attempt(host, &meter, page_rows, |_| false, &catching_up)
+        });
+        budget.run(host, view, &meter, self.backlog_bytes(), attempt).await
     }
 
     fn backlog_bytes(&self) -> u64 {
         self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::unpacked_bytes).sum()).max().unwrap_or(0)
     }
 
+    /// While it catches partitions up, and until it scans, `catching_up` has those.
     async fn attempt(
         &self,
         host: &Host,
         meter: &Meter,
         page_rows: usize,
         is_enough: impl Fn(Cost) -> bool,
+        catching_up: &Mutex<Vec<Partition>>,
     ) -> Result<Stepped> {
         let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, &self.ownership);
         let (mut reached, mut rows_left, mut upkeep_pairs) = (Vec::new(), self.max_rows, 0);
         // A page of changes is whole partitions, as a partition has only one epoch.
         let pages = self.legs.iter().flat_map(|leg| {
             let rows: u64 = leg.backlogs.iter().map(Trace::stored_rows).sum();
-            let partitions = page_rows.saturating_mul(self.partitions) / rows.max(1) as usize;
+            let partitions = page_rows.saturating_mul(self.partitions) / (rows as usize).max(host.tuning.batch_rows);
             leg.uncovered.chunks(partitions.max(1)).map(move |uncovered| (leg, uncovered))
         });
         for (leg, uncovered) in pages.collect::<Vec<_>>() {
             let pairs = meter.read().pairs;
-            self.upkeep.count(host, self.catch_up(&leg.backlogs, uncovered, page_rows, &mut output)).await?;
+            if !leg.backlogs.iter().all(Trace::is_blank) {
+                *catching_up.lock() = uncovered.iter().map(|(partition, _)| *partition).collect();
+                self.catch_up(&leg.backlogs, uncovered, page_rows, &mut output).await?;
+            }
             upkeep_pairs += meter.read().pairs - pairs;
             for (partition, range) in uncovered {
                 let (mut rest, mut net_rows) = (range.clone(), 0);
                 while !rest.is_empty() && rows_left > 0 {
+                    catching_up.lock().clear();
                     let rows = rows_left.min(page_rows);
                     let advance = self.flow.operator.scan(&self.inputs, &rest, rows, &mut output).await?;
                     rest.start = advance.end;
@@ -198,11 +226,10 @@ impl Step {
                 break;
             }
         }
-        let finish = async { output.finish() };
-        let pieces = if self.max_rows == 0 { self.upkeep.count(host, finish).await } else { finish.await };
+        let pieces = output.finish();
         let cost @ Cost { pairs, time, .. } = meter.read();
         let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
-        Ok(Stepped { reached, pieces, pairs: pairs - upkeep_pairs, time, scanner: None, page_rows })
+        Ok(Stepped { reached, pieces, pairs: pairs - upkeep_pairs, time, page_rows, ..Stepped::default() })
     }
 
     /// Emits what the backlogs do to the output over the covered rows of some partitions.
@@ -213,9 +240,6 @@ impl Step {
         page_rows: usize,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        if backlogs.iter().all(Trace::is_blank) {
-            return Ok(());
-        }
         let (operator, covered) = (&self.flow.operator, covered(uncovered));
         if operator.is_linear() {
             for mut rest in covered {
@@ -242,9 +266,7 @@ impl Step {
     ) -> Result<(Vec<Trace>, Vec<Sorted>)> {
         let (mut before, mut changes) = (Vec::new(), Vec::new());
         for (input, backlog) in self.inputs.iter().zip(backlogs) {
-            let since = backlog.page(store, &whole(uncovered), usize::MAX, Cut::Anywhere).await?;
-            batches::check_size(since.bytes(), "one partition's live changes")?;
-            let since = since.sorted(None);
+            let since = rows_within(store, backlog, &whole(uncovered)).await?;
             before.push(input.with(&negate(input.layout(), &since)));
             changes.push(since);
         }
@@ -255,8 +277,9 @@ impl Step {
     pub fn with_replicas(&self) -> Self {
         // Whole partitions, as a join probes its right input by keys that may begin before a position.
         let replicas = |traces: &[Trace], range| traces.iter().map(|trace| trace.replica(&range)).collect();
-        let leg = |Leg { uncovered, backlogs }: &Leg| Leg {
+        let leg = |Leg { uncovered, backlogs, sweep }: &Leg| Leg {
             uncovered: uncovered.clone(),
+            sweep: sweep.as_ref().map(|(cursor, changes)| (cursor.clone(), replicas(changes, whole(uncovered)))),
             backlogs: replicas(backlogs, whole(uncovered)),
         };
         let span = self.span();
@@ -265,7 +288,6 @@ impl Step {
             inputs: replicas(&self.inputs, Key::start_of(span.start.partition())..span.end),
             legs: self.legs.iter().map(leg).collect(),
             ownership: self.ownership.clone(),
-            upkeep: Arc::default(),
             ..*self
         }
     }

@@ -90,6 +90,11 @@ impl Graph {
 }
 
 impl Flow {
+    /// The view that it belongs to.
+    pub fn view(&self) -> RelationId {
+        self.errors.id.relation
+    }
+
     /// The user's table or view that it scans, if it does. Such scans are the ones that are counted and rate-limited.
     pub fn upstream(&self) -> Option<RelationId> {
         self.upstream

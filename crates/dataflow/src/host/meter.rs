@@ -6,11 +6,13 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use seamline_core::{Result, batches};
+use seamline_core::cancel::Cancel;
+use seamline_core::{Result, SqlState, batches};
 
 use crate::Host;
 
@@ -22,6 +24,14 @@ pub(crate) struct Cost {
     pub bytes: u64,
     /// The pairs of rows that its joins have formed, or are about to.
     pub pairs: u64,
+}
+
+impl std::ops::Add for Cost {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { time: self.time + other.time, bytes: self.bytes + other.bytes, pairs: self.pairs + other.pairs }
+    }
 }
 
 /// Adds up the cost of any number of tasks.
@@ -49,6 +59,11 @@ impl Meter {
         batches::check_size(bytes, what)
     }
 
+    /// Notes that all output has been dropped, as the work starts again.
+    pub fn release_all(&self) {
+        self.0.lock().bytes = 0;
+    }
+
     /// Counts pairs before they are formed, and gives [`Self::run`] the chance to prevent that.
     pub async fn expect(&self, pairs: u64) {
         self.0.lock().pairs += pairs;
@@ -61,31 +76,46 @@ impl Meter {
         outcome
     }
 
-    /// The time so far, which is then counted afresh.
-    pub fn take_time(&self) -> Duration {
-        std::mem::take(&mut self.0.lock().time)
-    }
-
-    /// Runs `work`, and returns it with the time that it took. Each time that it yields, and once more at its end,
-    /// `overrun` may object; the work is then dropped.
-    pub async fn run<T, E>(
+    /// Runs `work`, and returns it with the time that it took. `overrun` may object each time that it yields, at its end,
+    /// and now and then inside a long expression; the work is then dropped.
+    pub async fn run<T, E: Send + 'static>(
         &self,
         host: &Host,
         work: impl Future<Output = T>,
-        overrun: impl Fn(Cost) -> Option<E>,
+        overrun: impl Fn(Cost) -> Option<E> + Send + Sync + 'static,
     ) -> Result<(T, Duration), E> {
+        let watch = Arc::new(Watch { overrun, poll_began: Mutex::default(), objection: Mutex::new(None) });
+        let (watched, processor_time) = (watch.clone(), host.processor_time);
+        let cancel = Cancel::when(move |_| {
+            let (began, cost) = *watched.poll_began.lock();
+            let objection =
+                (watched.overrun)(Cost { time: cost.time + processor_time().saturating_sub(began), ..cost });
+            let verdict = objection.as_ref().map_or(Ok(()), |_| Err(SqlState::CANCELLED.error("it costs too much")));
+            *watched.objection.lock() = objection;
+            verdict
+        });
         let (mut work, mut time) = (pin!(work), Duration::ZERO);
         poll_fn(move |context| {
-            let began = (host.processor_time)();
-            let outcome = work.as_mut().poll(context);
-            let spent = (host.processor_time)().saturating_sub(began);
+            let began = processor_time();
+            *watch.poll_began.lock() = (began, self.read());
+            let outcome = cancel.call(|| work.as_mut().poll(context));
+            let spent = processor_time().saturating_sub(began);
             time += spent;
             self.0.lock().time += spent;
-            match overrun(self.read()) {
+            let interrupted = watch.objection.lock().take();
+            match interrupted.or_else(|| (watch.overrun)(self.read())) {
                 Some(objection) => Poll::Ready(Err(objection)),
-                None => outcome.map(|outcome| Ok((outcome, time))),
+                None => outcome.expect("only an objection cancels it").map(|outcome| Ok((outcome, time))),
             }
         })
         .await
     }
+}
+
+/// What [`Meter::run`] shares with the checkpoints inside the work that it is polling.
+struct Watch<F, E> {
+    overrun: F,
+    /// The thread's processor time and the work's cost, as the present poll began.
+    poll_began: Mutex<(Duration, Cost)>,
+    objection: Mutex<Option<E>>,
 }

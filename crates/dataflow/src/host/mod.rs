@@ -1,10 +1,10 @@
 //! What a worker process lends to the dataflow.
 
+pub mod budget;
 pub mod meter;
 pub mod pages;
 pub mod panics;
 pub mod spending;
-pub mod surplus;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,6 +68,8 @@ pub struct Tuning {
     pub max_pairs: u64,
     /// The bounds on the output of one step are fractions of this.
     pub output_bytes: u64,
+    /// How long an epoch's flows may run before a view that has had more than its share is left to trail.
+    pub patience: Duration,
     /// The most that one epoch's edits may change on one worker, as old rows and new.
     pub edit_bytes: usize,
     /// An edit that doesn't name its keys searches a larger table than this in the background.
@@ -84,6 +86,7 @@ impl Default for Tuning {
             sort_rows: 1 << 16,
             max_pairs: 1 << 30,
             output_bytes: 2 << 30,
+            patience: Duration::from_secs(1),
             edit_bytes: 256 << 20,
             search_rows: 1 << 17,
         }

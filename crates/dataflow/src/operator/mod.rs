@@ -17,6 +17,7 @@ mod window;
 use std::ops::Range;
 
 use futures::future::try_join_all;
+use seamline_core::plan::JoinKind;
 use seamline_core::{Result, batches};
 use seamline_store::{Cut, Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,16 @@ impl Operator {
         matches!(self, Self::Pass(_))
     }
 
+    /// Whether its output is also a sum over the rows of its second input.
+    pub fn is_bilinear(&self) -> bool {
+        matches!(self, Self::Join(join) if join.kind == JoinKind::Inner)
+    }
+
+    /// Where the order of its first input may be cut.
+    pub fn cut(&self) -> Cut {
+        if matches!(self, Self::Pass(_) | Self::Join(_) | Self::Compare(_)) { Cut::Anywhere } else { Cut::BetweenKeys }
+    }
+
     /// Emits its output from the start of `range` on, for about `max_rows` rows of its first input.
     pub async fn scan(
         &self,
@@ -74,9 +85,7 @@ impl Operator {
         output: &mut Output<'_>,
     ) -> Result<Advance> {
         let (store, layout) = (&output.host.store, inputs[0].layout());
-        let is_by_rows = matches!(self, Self::Pass(_) | Self::Join(_) | Self::Compare(_));
-        let page =
-            inputs[0].page(store, range, max_rows, if is_by_rows { Cut::Anywhere } else { Cut::BetweenKeys }).await?;
+        let page = inputs[0].page(store, range, max_rows, self.cut()).await?;
         match self {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.

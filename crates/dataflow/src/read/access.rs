@@ -1,10 +1,10 @@
 //! Where a read finds its rows: in the relation itself, or in an index on it that has the columns and narrows it more.
 //!
-//! A ready index is as much of the committed epoch as its relation is, so the choice can't be told from the answer.
+//! A ready index that doesn't trail is as much of the committed epoch as its relation is, so the choice can't be told from the answer.
 
 use seamline_core::cluster::Read;
 use seamline_core::expr::Expr;
-use seamline_core::{Catalog, RelationId};
+use seamline_core::{Catalog, RelationId, Trailing};
 
 use crate::graph::Graphs;
 use crate::selection::Selector;
@@ -17,7 +17,13 @@ pub(crate) struct Access {
 }
 
 impl Access {
-    pub fn best(catalog: &Catalog, graphs: &mut Graphs, read: &Read, partition_count: usize) -> Self {
+    pub fn best(
+        catalog: &Catalog,
+        trailing: &Trailing,
+        graphs: &mut Graphs,
+        read: &Read,
+        partition_count: usize,
+    ) -> Self {
         let mut through = |relation, place: &dyn Fn(usize) -> usize| {
             let graph = graphs.get(catalog, relation);
             let selector = Selector::new(&read.selection.moved(place), graph.layout(), partition_count);
@@ -30,7 +36,10 @@ impl Access {
         };
         for (id, relation) in catalog.iter() {
             let Some(index) = relation.index().filter(|index| index.on == read.relation) else { continue };
-            if relation.is_ready() && tested.iter().chain(&read.columns).all(|&column| index.place(column).is_some()) {
+            if relation.is_ready()
+                && trailing.cause(id).is_none()
+                && tested.iter().chain(&read.columns).all(|&column| index.place(column).is_some())
+            {
                 let other = through(id, &|column| index.place(column).expect("a column of the index"));
                 if other.selector.narrowness() > best.selector.narrowness() {
                     best = other;

@@ -51,7 +51,8 @@ pub fn read_unchecked(
 ) -> Vec<BoxStream<'static, Result<RecordBatch>>> {
     let reader = Reader::new(host, caller);
     let (mut graphs, partition_count) = (Graphs::default(), commit.ownership.partition_count());
-    let Access { relation, selector, columns } = Access::best(catalog, &mut graphs, &read, partition_count);
+    let Access { relation, selector, columns } =
+        Access::best(catalog, &commit.trailing, &mut graphs, &read, partition_count);
     let stream_of = |owner: usize| {
         let member = &commit.members[owner];
         let pages = reader.pages(member, PageRead::first(member, rows_of(relation), selector.clone(), columns.clone()));
@@ -157,6 +158,10 @@ impl Reader {
     pub async fn check(&self, commit: &Commit, catalog: &Catalog, relation: RelationId) -> Result<()> {
         if relation != RelationId::OFFSETS {
             check_ready(catalog, relation)?;
+        }
+        if let Some(view) = catalog.get(relation).filter(|_| commit.trailing.cause(relation).is_some()) {
+            let (name, epoch) = (&view.name, commit.epoch);
+            return Err(SqlState::NOT_READY.error(format!("materialized view \"{name}\" trails at epoch {epoch}")));
         }
         for view in with_all_upstream(catalog, relation) {
             catalog.get(view).map_or(Ok(()), |relation| check_source(relation))?;

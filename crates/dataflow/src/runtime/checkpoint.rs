@@ -61,6 +61,9 @@ impl Dataflow {
         }
 
         for (id, view) in &mut self.views {
+            if let Some(overrun) = commit.trailing.cause(*id) {
+                view.trail(overrun, commit.epoch, &[]);
+            }
             let Some(build) = &mut view.build else { continue };
             for (index, flow) in view.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
                 let progress = positions.remove(&(*id, index)).unwrap_or_default();

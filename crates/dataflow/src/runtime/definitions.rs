@@ -34,6 +34,13 @@ impl Dataflow {
         }
     }
 
+    /// Has a view try the coming epoch, if it still trails.
+    pub(super) fn rejoin(&mut self, id: RelationId) {
+        if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
+            build.is_joining |= build.overrun.is_some();
+        }
+    }
+
     fn set_rate_limit(&mut self, id: RelationId, limit: Option<u64>) {
         let limiter = self.limiter(limit);
         if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {

@@ -21,7 +21,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, UNIX_EPOCH};
 
 use arrow::array::TimestampMicrosecondArray;
-use futures::TryFutureExt;
+use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
 use seamline_core::catalog::Kind;
 use seamline_core::source::rejects_of;
@@ -34,6 +34,7 @@ use seamline_store::{Block, Milestone, Sorted, State};
 
 use crate::exchange::Exchange;
 use crate::graph::{Graphs, errors_of, rows_of};
+use crate::host::budget::Budget;
 use crate::read::with_all_upstream;
 use crate::runtime::round::{Carried, Delta, Rounds};
 use crate::runtime::scheduler::Scheduler;
@@ -129,6 +130,7 @@ impl Dataflow {
         let was_flushed = self.state.unflushed_bytes() == 0;
         self.heed_brake();
         barrier.definitions.iter().for_each(|definition| self.define(definition));
+        barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
 
         let (changes, outcomes) = self.apply_writes(barrier, writes).await?;
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
@@ -138,7 +140,7 @@ impl Dataflow {
             outcome?;
         }
         self.scheduler.release(barrier, &mut self.views)?;
-        self.run_flows(barrier.epoch, changes).await?;
+        self.run_flows(barrier, changes, row_count).await?;
         if barrier.commit {
             self.keep_histories(barrier);
         }
@@ -223,22 +225,39 @@ impl Dataflow {
         Ok((changes, outcomes))
     }
 
-    /// Takes the changes through the ready views, and the finished steps' output along with them. Then appends it all.
-    async fn run_flows(&mut self, epoch: Epoch, changes: ByTable) -> Result<()> {
+    /// Takes the changes through the views that are in this epoch, and the finished steps' output along with them. Then
+    /// appends it all, but for the part of any view that was stopped, which trails from here.
+    async fn run_flows(&mut self, barrier: &Barrier, changes: ByTable, row_count: u64) -> Result<()> {
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
-        let (mut carried, surplus) = (Carried::new(), &Arc::default());
+        let budget = &Arc::new(Budget::new(host, row_count, barrier.allowance.is_enforced));
         let outputs = self.views.iter_mut().filter(|(_, view)| view.build.is_some()).map(|(&id, view)| {
-            view.take_output(host, state, &exchange.ownership, surplus).map_err(move |error| (id, error))
+            let output = view.take_output(host, state, &exchange.ownership, budget);
+            output.map(move |output| output.map(|it| (id, it)).map_err(|error| (id, error)))
         });
         let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
-        for (round, pieces) in outputs.map_err(|(_, error)| error)?.into_iter().flatten() {
-            carried.entry(round).or_default().extend(pieces);
+        let (mut carried, mut overruns) = (Carried::new(), Vec::new());
+        for (id, output) in outputs.map_err(|(_, error)| error)? {
+            match output {
+                Ok(parts) => parts.into_iter().for_each(|(round, it)| carried.entry(round).or_default().extend(it)),
+                Err(overrun) => overruns.push((id, overrun)),
+            }
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let rounds = Rounds { host, exchange, state, views: &self.views, spending: &self.scheduler.spending, surplus };
-        for (id, block) in rounds.run(delta, carried, &mut self.failed).await? {
-            self.state.append(id, epoch, block);
+        let (views, spending, failed) = (&self.views, &self.scheduler.spending, &mut self.failed);
+        let rounds = Rounds { host, exchange, state, views, spending, budget, overruns, failed };
+        let (appends, stopped) = rounds.run(delta, carried).await?;
+
+        let previous = Epoch(barrier.epoch.0 - 1);
+        for (id, view) in self.views.iter_mut().filter(|(_, view)| view.is_in_epoch()) {
+            match stopped.get(id) {
+                Some(&overrun) => view.trail(overrun, previous, &self.partitions),
+                None => view.build = None,
+            }
         }
+        if !stopped.is_empty() {
+            self.keep_backlogs(previous);
+        }
+        appends.into_iter().for_each(|(id, block)| self.state.append(id, barrier.epoch, block));
         Ok(())
     }
 
@@ -275,7 +294,8 @@ impl Dataflow {
         for (&id, retention) in self.catalog.retentions() {
             let is_wanted = barrier.at < retention.until || self.state.has_history(rows_of(id));
             if is_wanted && self.catalog.get(id).is_some_and(|relation| relation.is_ready()) {
-                let is_doubtful = with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
+                let is_doubtful = self.views.get(&id).is_some_and(|view| view.overrun().is_some())
+                    || with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
                 kept.insert(rows_of(id), (Milestone { at: barrier.at, is_doubtful }, *retention));
             }
         }

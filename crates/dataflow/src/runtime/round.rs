@@ -4,22 +4,24 @@
 //! is exchanged. No arrangement is touched until all rounds are over, so every operator sees its inputs as they were,
 //! beside their changes. If nothing that a flow reads has changed on any worker, the first round is the last.
 //!
-//! An unfinished view does no work here. What its steps have produced in the background is only carried along.
+//! An unfinished or trailing view does no work here. What its steps have produced in the background is only carried along.
+//!
+//! A worker that stops a view for overrunning its [`Budget`] says so in that round's frames. All workers then discard
+//! all that the view, and the views that read it, have emitted in this epoch, which leaves them as of the one before.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use futures::TryFutureExt;
-use futures::future::try_join_all;
-use seamline_core::{Ownership, RelationId, Result, batches};
+use futures::future::{join_all, try_join_all};
+use seamline_core::{Overrun, RelationId, Result, SqlState, batches};
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
-use crate::exchange::{Arrived, Exchange, Piece};
+use crate::exchange::{Arrived, Exchange, Piece, RoundStatus};
 use crate::graph::Flow;
+use crate::host::budget::{Budget, Budgeted};
 use crate::host::meter::Meter;
 use crate::host::panics::contain;
 use crate::host::run_on;
-use crate::host::surplus::Surplus;
 use crate::operator::{Region, Update};
 use crate::output::Output;
 use crate::runtime::view::View;
@@ -31,111 +33,166 @@ pub(crate) type Delta = BTreeMap<ArrangementId, Vec<Sorted>>;
 /// The output of backfills' steps, by the round that is to carry it. All workers have the same rounds.
 pub(crate) type Carried = BTreeMap<u32, Vec<Piece>>;
 
+/// The views whose part of an epoch is discarded. All workers have the same.
+pub(crate) type Stopped = BTreeMap<RelationId, Overrun>;
+
 pub(crate) struct Rounds<'a> {
     pub host: &'a Host,
     pub exchange: &'a Exchange,
     pub state: &'a State,
     pub views: &'a BTreeMap<RelationId, View>,
     pub spending: &'a Spending,
-    pub surplus: &'a Arc<Surplus>,
+    pub budget: &'a Arc<Budget>,
+    /// The views that this worker has stopped, and has yet to tell the others of.
+    pub overruns: Vec<(RelationId, Overrun)>,
+    /// Is given the view whose work has failed in a way that ends the generation.
+    pub failed: &'a mut Option<RelationId>,
 }
 
 impl Rounds<'_> {
-    /// Given the changes to tables, returns what to append to each arrangement. If a view's work fails, `failed` names it.
+    /// Given the changes to tables, returns what to append to each arrangement, and the views that have been stopped.
     pub async fn run(
-        self,
+        mut self,
         mut delta: Delta,
         mut carried: Carried,
-        failed: &mut Option<RelationId>,
-    ) -> Result<Vec<(ArrangementId, Block)>> {
-        let rounds: BTreeSet<_> = self.flows().map(|flow| flow.round).chain(carried.keys().copied()).collect();
-        let read = LazyLock::new(|| BTreeSet::from_iter(self.flows().flat_map(|flow| &flow.inputs).copied()));
+    ) -> Result<(Vec<(ArrangementId, Block)>, Stopped)> {
+        let flows = Vec::from_iter(self.views.values().filter(|it| it.is_in_epoch()).flat_map(|it| &it.graph.flows));
+        let rounds: BTreeSet<_> = flows.iter().map(|flow| flow.round).chain(carried.keys().copied()).collect();
+        let read = LazyLock::new(|| BTreeSet::from_iter(flows.iter().flat_map(|flow| &flow.inputs).copied()));
         let mut packing = Vec::new();
         for (id, changes) in delta.iter().flat_map(|(id, parts)| parts.iter().map(|part| (*id, part.clone()))) {
             packing.push(run_on(&self.host.foreground, async move { Ok((id, Block::pack(&changes))) }));
         }
-        let mut appends = Vec::new();
+        let (mut appends, mut stopped) = (Vec::new(), Stopped::new());
+        if self.views.values().any(|view| view.overrun().is_some()) {
+            self.stop_readers(&flows, &mut stopped);
+        }
         for round in rounds {
             let mut emitted = carried.remove(&round).unwrap_or_default();
-            let due = self.flows().filter(|flow| flow.round == round);
-            for (flow, update) in Vec::from_iter(due.filter_map(|flow| Some((flow, self.update(flow, &delta)?)))) {
-                emitted.extend(update.await.inspect_err(|_| *failed = Some(flow.errors.id.relation))?);
+            let due = flows.iter().filter(|flow| flow.round == round && !stopped.contains_key(&flow.view()));
+            for (view, update) in Vec::from_iter(due.filter_map(|flow| Some((flow.view(), self.update(flow, &delta)?))))
+            {
+                match update.await.inspect_err(|_| *self.failed = Some(view))? {
+                    Ok(pieces) => emitted.extend(pieces),
+                    Err(overrun) => self.overruns.push((view, overrun)),
+                }
             }
             let mut changed = delta.keys().chain(emitted.iter().map(|piece| &piece.id));
             let goes_on = !carried.is_empty() || changed.any(|id| read.contains(id));
-            let (pieces, goes_on) = self.exchange.route(emitted, goes_on).await?;
+            let own = RoundStatus { goes_on, overruns: std::mem::take(&mut self.overruns) };
+            let (pieces, all) = self.exchange.route(emitted, own).await?;
+            if !all.overruns.is_empty() {
+                stopped.extend(all.overruns);
+                self.stop_readers(&flows, &mut stopped);
+            }
             let mut arrived = BTreeMap::<_, Arrived>::new();
-            for piece in pieces {
+            for piece in pieces.into_iter().filter(|piece| !stopped.contains_key(&piece.id.relation)) {
                 arrived.entry(piece.id).or_default().add(piece);
             }
-            // What no flow is waiting to read needn't be unpacked. The merge of a backfill's bulk is left to the flush.
-            let Tuning { batch_rows, batch_bytes, .. } = self.host.tuning;
-            for (&id, pieces) in &mut arrived {
-                let rows: usize = pieces.blocks.iter().map(Block::rows).sum();
-                let is_bulk = rows > batch_rows || pieces.unpacked_bytes() > batch_bytes;
-                if !read.contains(&id) && (pieces.blocks.len() == 1 || is_bulk) {
-                    appends.extend(pieces.blocks.drain(..).map(|block| (id, block)));
-                }
-                batches::check_size(pieces.unpacked_bytes(), "one epoch's changes to its rows")
-                    .inspect_err(|_| *failed = Some(id.relation))?;
-            }
-            let merging = arrived.into_iter().filter(|(_, pieces)| !pieces.is_empty());
-            let merging = merging.map(|(id, pieces)| self.merge(id, pieces).map_err(move |error| (id, error)));
-            let merged = try_join_all(merging).await.inspect_err(|(id, _)| *failed = Some(id.relation));
-            for (id, changes, block) in merged.map_err(|(_, error)| error)? {
-                delta.entry(id).or_default().push(changes);
-                appends.push((id, block));
-            }
-            if !goes_on {
+            appends.extend(self.receive(arrived, |id| read.contains(&id), &mut delta).await?);
+            if !all.goes_on {
                 break;
             }
         }
+        assert!(self.overruns.is_empty(), "a view was stopped on one worker only");
+        appends.retain(|(id, _)| !stopped.contains_key(&id.relation));
         appends.extend(try_join_all(packing).await?);
+        Ok((appends, stopped))
+    }
+
+    /// Stops every view that reads, however indirectly, one that is stopped or is not in this epoch.
+    fn stop_readers(&self, flows: &[&Arc<Flow>], stopped: &mut Stopped) {
+        let is_out = |id, stopped: &Stopped| {
+            stopped.contains_key(&id) || self.views.get(&id).is_some_and(|view| !view.is_in_epoch())
+        };
+        loop {
+            let before = stopped.len();
+            for flow in flows {
+                if flow.inputs.iter().any(|input| is_out(input.relation, stopped)) {
+                    stopped.entry(flow.view()).or_insert(Overrun::Upstream);
+                }
+            }
+            if stopped.len() == before {
+                return;
+            }
+        }
+    }
+
+    /// Adds what has arrived in a round to `delta`, as far as any flow may read it. Returns it as blocks to append.
+    async fn receive(
+        &mut self,
+        mut arrived: BTreeMap<ArrangementId, Arrived>,
+        is_read: impl Fn(ArrangementId) -> bool,
+        delta: &mut Delta,
+    ) -> Result<Vec<(ArrangementId, Block)>> {
+        // What no flow is waiting to read needn't be unpacked. The merge of a backfill's bulk is left to the flush.
+        let (Tuning { batch_rows, batch_bytes, .. }, mut appends) = (self.host.tuning, Vec::new());
+        for (&id, pieces) in &mut arrived {
+            let rows: usize = pieces.blocks.iter().map(Block::rows).sum();
+            let is_bulk = rows > batch_rows || pieces.unpacked_bytes() > batch_bytes;
+            if !is_read(id) && (pieces.blocks.len() == 1 || is_bulk) {
+                appends.extend(pieces.blocks.drain(..).map(|block| (id, block)));
+            }
+        }
+        arrived.retain(|_, pieces| !pieces.is_empty());
+        let ids = Vec::from_iter(arrived.keys().copied());
+        let merged = join_all(arrived.into_iter().map(|(id, pieces)| self.merge(id, pieces))).await;
+        for (id, merged) in ids.into_iter().zip(merged) {
+            match merged {
+                Ok((changes, block)) => {
+                    delta.entry(id).or_default().push(changes);
+                    appends.push((id, block));
+                }
+                // Its reader has a later round, whose frames can tell the others.
+                Err(error)
+                    if error.state == SqlState::REFUSED && is_read(id) && self.views[&id.relation].is_in_epoch() =>
+                {
+                    self.overruns.push((id.relation, Overrun::Error));
+                }
+                Err(error) => {
+                    *self.failed = Some(id.relation);
+                    return Err(error);
+                }
+            }
+        }
         Ok(appends)
     }
 
-    fn flows(&self) -> impl Iterator<Item = &Arc<Flow>> {
-        self.views.values().filter(|view| view.build.is_none()).flat_map(|view| &view.graph.flows)
-    }
-
-    /// Starts to update a flow, if any of its inputs has changed.
-    fn update(&self, flow: &Arc<Flow>, delta: &Delta) -> Option<impl Future<Output = Result<Vec<Piece>>> + use<>> {
-        if flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty) {
+    /// Starts to update a flow, if any of its inputs has changed, unless this worker has already stopped some of them.
+    fn update(&self, flow: &Arc<Flow>, delta: &Delta) -> Option<impl Future<Output = Budgeted<Vec<Piece>>> + use<>> {
+        let is_stopped = |(view, _): &(RelationId, _)| flow.inputs.iter().any(|input| input.relation == *view);
+        if flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty)
+            || self.overruns.iter().any(is_stopped)
+        {
             return None;
         }
         let changes = flow.inputs.iter().map(|input| delta.get(input).cloned().unwrap_or_default()).collect();
         let before = flow.inputs.iter().map(|&input| self.state.trace(input)).collect();
         let update = Update { before, changes, region: Region::outside(Vec::new()) };
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
-        let (view, spending, surplus) = (flow.errors.id.relation, self.spending.clone(), self.surplus.clone());
+        let (spending, budget) = (self.spending.clone(), self.budget.clone());
         Some(run_on(&self.host.foreground, async move {
-            spending.charge(&host, view, contain(persevere(|| emit(&host, &flow, &update, &ownership, &surplus)))).await
+            let given_bytes = update.changes.iter().flatten().map(|changes| changes.bytes() as u64).sum();
+            let meter = Meter::default();
+            let work = persevere(|| async {
+                meter.release_all();
+                let mut output = Output::new(&host, &meter, &flow.sinks, &flow.errors, &ownership);
+                flow.operator.update(&update, &mut output).await?;
+                Ok(output.finish())
+            });
+            let outcome = budget.run(&host, flow.view(), &meter, given_bytes, work).await;
+            spending.add(flow.view(), meter.read().time);
+            outcome
         }))
     }
 
     /// The sum of an arrangement's pieces, both for flows to read and to be kept.
-    async fn merge(&self, id: ArrangementId, pieces: Arrived) -> Result<(ArrangementId, Sorted, Block)> {
+    fn merge(&self, id: ArrangementId, pieces: Arrived) -> impl Future<Output = Result<(Sorted, Block)>> + use<> {
         let layout = self.views[&id.relation].graph.layouts[id.index as usize].clone();
         let (host, spending) = (self.host.clone(), self.spending.clone());
-        let merge = async move {
-            let (changes, block) =
-                spending.charge(&host, id.relation, contain(async { Ok(pieces.merge(&layout)) })).await?;
-            Ok((id, changes, block))
-        };
-        run_on(&self.host.foreground, merge).await
+        run_on(&self.host.foreground, async move {
+            batches::check_size(pieces.unpacked_bytes(), "one epoch's changes to its rows")?;
+            spending.charge(&host, id.relation, contain(async { Ok(pieces.merge(&layout)) })).await
+        })
     }
-}
-
-async fn emit(
-    host: &Host,
-    flow: &Flow,
-    update: &Update,
-    ownership: &Ownership,
-    surplus: &Surplus,
-) -> Result<Vec<Piece>> {
-    let meter = Meter::default();
-    let mut output = Output::new(host, &meter, &flow.sinks, &flow.errors, ownership);
-    let given_bytes = update.changes.iter().flatten().map(|changes| changes.bytes() as u64).sum();
-    surplus.bound(host, &meter, given_bytes, flow.operator.update(update, &mut output)).await?;
-    Ok(output.finish())
 }

@@ -53,7 +53,7 @@ impl Dataflow {
     pub fn scans(&self) -> Scans {
         let name = |id| self.catalog.get(id).expect("a relation that is in use").name.clone();
         let mut scans = Vec::new();
-        for (id, view) in &self.views {
+        for (id, view) in self.views.iter().filter(|(_, view)| view.overrun().is_none()) {
             let worker = match view.build.as_ref().map(|build| build.placement) {
                 Some(Placement::Other) => next_worker(self.exchange.me, self.exchange.workers),
                 _ => self.exchange.me,

@@ -11,6 +11,7 @@
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -228,13 +229,24 @@ impl Scheduler {
             let behind = backfill.free().filter(|(_, progress)| progress.epoch < needed);
             let mut behind: Vec<_> = behind.map(|(partition, progress)| (progress.epoch, partition)).collect();
             behind.sort();
-            Some((behind.first()?.0, index, behind))
+            let (epoch, flow) = (behind.first()?.0, &view.graph.flows[index]);
+            let rows: u64 = flow.inputs.iter().map(|&input| state.changes_since(input, epoch).stored_rows()).sum();
+            // A later stage with a step's worth waiting goes first, so that one stage's flood doesn't pile up for the next.
+            let urgency = Reverse(if rows >= self.host.tuning.step_rows as u64 { flow.stage } else { 0 });
+            Some((urgency, epoch, index, rows, behind))
         });
-        let (epoch, flow, behind) = behind.min()?;
-        let inputs = view.graph.flows[flow].inputs.iter();
-        let rows = inputs.map(|&input| state.changes_since(input, epoch).stored_rows()).sum();
-        let partitions = partitions_with(self.host.tuning.step_rows, rows, &build.backfills[&flow]);
-        Some(Choice { flow, partitions: behind.into_iter().map(|(_, it)| it).take(partitions).collect(), max_rows: 0 })
+        let (_, _, flow, rows, behind) = behind.min()?;
+        let (backfill, mut behind) = (&build.backfills[&flow], behind.into_iter().map(|(_, it)| it).peekable());
+        // A partition that is being swept has a step to itself.
+        let is_swept = |partition: &Partition| backfill.progress()[partition].sweep.is_some();
+        let partitions = match behind.next_if(is_swept) {
+            Some(swept) => [swept].into(),
+            None => behind
+                .filter(|it| !is_swept(it))
+                .take(partitions_with(self.host.tuning.step_rows, rows, backfill))
+                .collect(),
+        };
+        Some(Choice { flow, partitions, max_rows: 0 })
     }
 
     /// The next partitions to scan, if the view's rate limit allows any rows.
@@ -244,7 +256,7 @@ impl Scheduler {
             let flow = &view.graph.flows[index];
             let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
             let all_rows = state.trace(flow.inputs[0]).stored_rows();
-            let unscanned = || backfill.free().filter(|(_, progress)| !progress.uncovered.is_empty());
+            let unscanned = || backfill.free().filter(|(_, it)| !it.uncovered.is_empty() && it.sweep.is_none());
             // Large steps add up more rows before they send them. They shrink toward the end, to keep all threads busy.
             let rows_left = all_rows as usize * unscanned().count() / backfill.progress().len().max(1);
             let Tuning { step_rows, batch_rows, .. } = self.host.tuning;
@@ -272,7 +284,6 @@ impl Scheduler {
             max_rows,
             page_rows: backfill.page_rows.min(tuning.batch_rows),
             pairs_left: max_pairs.saturating_sub(if is_scan { backfill.pairs } else { 0 }),
-            upkeep: build.upkeep.clone(),
             ..step
         };
         let other = self.other.clone().filter(|_| is_scan && build.placement == Placement::Other);

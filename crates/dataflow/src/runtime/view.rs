@@ -5,50 +5,52 @@
 //! those arrangements by the same rule.
 //!
 //! All that happens in the background. Once the last stage is done and has caught up, the view *joins* the epochs.
+//!
+//! A view that is stopped in an epoch *trails*: it is given a build again, at its last stage, with every row covered as of
+//! the epoch before. It then catches up and joins exactly as a new view does. Joining is only ever an attempt, and leaves
+//! the build as it was if the view is stopped in that epoch too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Placement;
-use seamline_core::{BuildProgress, Epoch, Error, Ownership, Partition, RelationId, Result};
-use seamline_store::{ArrangementId, State, persevere};
+use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId};
+use seamline_store::{ArrangementId, State};
 
 use crate::Host;
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter};
 use crate::exchange::Piece;
 use crate::graph::{Flow, Graph, rows_of};
-use crate::host::meter::Meter;
-use crate::host::panics::contain;
+use crate::host::budget::{Budget, Budgeted};
 use crate::host::run_on;
-use crate::host::surplus::Surplus;
 
 pub(crate) struct View {
     pub graph: Arc<Graph>,
-    /// Until the view has joined the others in the epochs' rounds.
+    /// While the view is unfinished or trails, and so is not in the epochs' rounds.
     pub build: Option<Build>,
 }
 
+#[derive(Default)]
 pub(crate) struct Build {
     pub stage: u32,
     /// Those of the attached flows, by the flows' indices.
     pub backfills: BTreeMap<usize, Backfill>,
     pub limiter: RateLimiter,
     pub placement: Placement,
-    /// What catching up has cost since the last report.
-    pub upkeep: Arc<Meter>,
-    /// Whether that report said that the stage is done.
+    /// Why it was last stopped, if it trails.
+    pub overrun: Option<Overrun>,
+    /// Whether the last report said that the stage is done.
     pub was_done: bool,
-    /// Whether the catalog calls it ready.
+    /// Whether it is to try the coming epoch.
     pub is_joining: bool,
     pub hopeless: Option<Error>,
 }
 
 impl Build {
     pub fn new(limiter: RateLimiter, placement: Placement) -> Self {
-        let (backfills, upkeep) = Default::default();
-        Self { stage: 0, backfills, limiter, placement, upkeep, was_done: false, is_joining: false, hopeless: None }
+        Self { limiter, placement, ..Self::default() }
     }
 
     pub fn is_scanned(&self) -> bool {
@@ -67,6 +69,24 @@ impl View {
     /// The flows that are backfilling, with their backfills.
     pub fn backfills(&self) -> impl Iterator<Item = (&Arc<Flow>, &Backfill)> {
         self.build.iter().flat_map(|build| &build.backfills).map(|(flow, it)| (&self.graph.flows[*flow], it))
+    }
+
+    /// Whether its flows run in the coming epoch.
+    pub fn is_in_epoch(&self) -> bool {
+        self.build.as_ref().is_none_or(|build| build.is_joining)
+    }
+
+    /// Why it trails, if it does.
+    pub fn overrun(&self) -> Option<Overrun> {
+        self.build.as_ref()?.overrun
+    }
+
+    /// Takes it out of the epochs. If it had joined them, it is whole as of `epoch`.
+    pub fn trail(&mut self, overrun: Overrun, epoch: Epoch, partitions: &[Partition]) {
+        let (stage, flows) = (self.stages() - 1, 0..self.graph.flows.len());
+        let backfills = || flows.map(|flow| (flow, Backfill::covering(epoch, partitions))).collect();
+        let build = self.build.get_or_insert_with(|| Build { stage, backfills: backfills(), ..Build::default() });
+        (build.overrun, build.is_joining) = (Some(overrun), false);
     }
 
     /// Attaches the flows of the present stage, at the end of `epoch`.
@@ -89,7 +109,9 @@ impl View {
 
     /// Whether its attached flows have seen all changes through `epoch`.
     pub fn has_seen(&self, state: &State, epoch: Epoch) -> bool {
-        self.backfills().all(|(flow, backfill)| backfill.epoch().is_none_or(|it| it >= flow.needed_epoch(state, epoch)))
+        self.backfills().all(|(flow, backfill)| {
+            !backfill.is_sweeping() && backfill.epoch().is_none_or(|it| it >= flow.needed_epoch(state, epoch))
+        })
     }
 
     /// What its steps have produced since the last epoch, by the round that is to carry it.
@@ -101,23 +123,25 @@ impl View {
         host: &Host,
         state: &State,
         ownership: &Arc<Ownership>,
-        surplus: &Arc<Surplus>,
-    ) -> Result<Vec<(u32, Vec<Piece>)>> {
-        let Some(build) = &mut self.build else { return Ok(Vec::new()) };
+        budget: &Arc<Budget>,
+    ) -> Budgeted<Vec<(u32, Vec<Piece>)>> {
+        let Some(build) = &mut self.build else { return Ok(Ok(Vec::new())) };
         if !build.is_joining {
-            return Ok(vec![(0, build.backfills.values_mut().flat_map(Backfill::take_output).collect())]);
+            return Ok(Ok(vec![(0, build.backfills.values_mut().flat_map(Backfill::take_output).collect())]));
         }
-        let last_steps = std::mem::take(&mut build.backfills).into_iter().map(|(index, mut backfill)| {
-            let step = Step::new(self.graph.flows[index].clone(), &backfill, |_| true, state, ownership.clone());
-            let (host, surplus, mut pieces) = (host.clone(), surplus.clone(), backfill.take_output());
+        // With no output pending, there is nothing to undo if the view is stopped.
+        build.backfills.values_mut().for_each(Backfill::abandon_steps);
+        if build.backfills.values().any(Backfill::is_sweeping) {
+            return Ok(Err(build.overrun.unwrap_or(Overrun::Time)));
+        }
+        let last_steps = build.backfills.iter().map(|(&index, backfill)| {
+            let step = Step::new(self.graph.flows[index].clone(), backfill, |_| true, state, ownership.clone());
+            let (host, budget) = (host.clone(), budget.clone());
             run_on(&host.foreground.clone(), async move {
-                pieces.extend(contain(persevere(|| step.run_whole(&host, &surplus))).await?.pieces);
-                Ok((step.flow.round, pieces))
+                Ok(step.run_whole(&host, &budget).await?.map(|stepped| (step.flow.round, stepped.pieces)))
             })
         });
-        let last_steps = try_join_all(last_steps);
-        self.build = None;
-        last_steps.await
+        Ok(try_join_all(last_steps).await?.into_iter().collect())
     }
 
     /// The backfills that scan users' tables and views.
@@ -128,55 +152,50 @@ impl View {
     /// The report of the epoch that has just run.
     pub fn report(&mut self, view: RelationId, state: &State, lags: &Lags) -> Option<BuildProgress> {
         let is_scanned = self.build.as_ref()?.is_scanned();
-        let is_trailing = !self.has_seen(state, if self.is_built() { lags.settled() } else { lags.stale() });
-        self.build.as_mut()?.was_done = is_scanned && !is_trailing;
+        let is_behind = !self.has_seen(state, if self.is_built() { lags.settled() } else { lags.stale() });
+        self.build.as_mut()?.was_done = is_scanned && !is_behind;
         let build = self.build.as_ref()?;
+        let (stages, overrun, hopeless) = (self.stages(), build.overrun, build.hopeless.clone());
+        let (stage, stage_done) = (build.stage, build.was_done);
+        let progress =
+            BuildProgress { view, stage, stages, stage_done, is_behind, overrun, hopeless, ..Default::default() };
+        if overrun.is_some() {
+            return Some(progress);
+        }
         let arrangements = (0..self.graph.layouts.len() as u32).map(|index| ArrangementId { relation: view, index });
         let ahead = self.graph.flows.iter().filter(|flow| flow.stage > build.stage && flow.upstream().is_some());
         let rows = |id| state.trace(id).net_rows();
+        let (stage_rows, later_rows) = self.rows_by_stage(build, state);
         Some(BuildProgress {
-            view,
-            stage: build.stage,
-            stages: self.stages(),
-            stage_done: build.was_done,
-            is_trailing,
             rows_scanned: self.upstream_backfills().map(Backfill::rows_scanned).sum(),
             rows_total: self
                 .upstream_backfills()
                 .map(Backfill::rows_total)
                 .chain(ahead.map(|flow| rows(flow.inputs[0])))
                 .sum(),
-            later_rows: self.later_rows(build, state),
+            stage_rows,
+            later_rows,
             wanted_rows: self
                 .graph
                 .wants
                 .iter()
                 .map(|(want, copy)| (rows(*copy), rows(rows_of(want.index.on))))
                 .collect(),
-            upkeep: build.upkeep.take_time(),
             stored_bytes: arrangements.map(|id| state.trace(id).bytes_in_bucket()).sum(),
-            hopeless: build.hopeless.clone(),
+            ..progress
         })
     }
 
-    /// What the next stage is to scan is judged by what the present one has produced so far.
-    fn later_rows(&self, build: &Build, state: &State) -> (u64, u64) {
+    /// See [`BuildProgress::stage_rows`] and [`BuildProgress::later_rows`]. What a later stage is to scan of the view's own
+    /// arrangements is judged by what the present one has produced so far.
+    fn rows_by_stage(&self, build: &Build, state: &State) -> ((u64, u64), u64) {
         let present = build.backfills.iter().filter(|(flow, _)| self.graph.flows[**flow].stage == build.stage);
         let (scanned, total) =
-            present.fold((1, 1), |sum, (_, it)| (sum.0 + it.rows_scanned(), sum.1 + it.rows_total()));
-        let (mut done, mut all) = (0.0, 0.0);
-        for (index, flow) in
-            self.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage > 0 && flow.upstream().is_none())
-        {
-            let rows = state.trace(flow.inputs[0]).stored_rows() as f64;
-            match build.backfills.get(&index) {
-                Some(backfill) => {
-                    done += rows * (1 + backfill.rows_scanned()) as f64 / (1 + backfill.rows_total()) as f64;
-                    all += rows;
-                }
-                None => all += rows * total as f64 / scanned as f64,
-            }
-        }
-        (done as u64, all as u64)
+            present.fold((0, 0), |sum, (_, it)| (sum.0 + it.rows_scanned(), sum.1 + it.rows_total()));
+        let later = self.graph.flows.iter().filter(|flow| flow.stage > build.stage).map(|flow| {
+            let growth = if flow.upstream().is_some() { 1.0 } else { (1 + total) as f64 / (1 + scanned) as f64 };
+            (state.trace(flow.inputs[0]).stored_rows() as f64 * growth) as u64
+        });
+        ((scanned, total), later.sum())
     }
 }

@@ -9,52 +9,79 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_core::{Ownership, Partition, Result};
+use seamline_core::{Epoch, Ownership, Partition, Result};
 use seamline_store::{ArrangementId, Block, Cut, Key, State, Trace};
 
 use crate::Host;
+use crate::backfill::Progress;
+use crate::backfill::sweep::Cursor;
 use crate::exchange::Exchange;
 use crate::graph::Flow;
 use crate::host::meter::Meter;
 use crate::output::{Output, negate};
 use crate::runtime::view::View;
 
-/// One worker's part of the unfinished views, at the end of an epoch.
+/// One worker's part of the unfinished and trailing views, at the end of an epoch.
 pub struct Witness {
     /// How many workers have a part.
     pub workers: usize,
+    /// How many partitions are being swept, and how many of those are in the middle of a row.
+    pub sweeps: (usize, usize),
     /// What their arrangements hold.
     pub held: BTreeMap<ArrangementId, Trace>,
     flows: Vec<(Arc<Flow>, Vec<Standing>)>,
     ownership: Arc<Ownership>,
 }
 
-/// Where an attached flow stands in one partition.
+/// Some of a flow's output that is as of one epoch.
 struct Standing {
-    partition: Partition,
+    /// A range of the first input, of which this much is not covered.
+    range: Range<Key>,
     uncovered: Range<Key>,
-    /// Each input as it is now, with its changes since V.
+    /// A range of the second input.
+    partners: Range<Key>,
+    /// Each input as it is now, with its changes since that epoch.
     inputs: Vec<(Trace, Trace)>,
+}
+
+/// The ranges of the first and the second input that a partition's output falls into, each with its epoch.
+fn parts(partition: Partition, progress: &Progress) -> Vec<(Range<Key>, Range<Key>, Epoch)> {
+    let (start, end, own) = (Key::start_of(partition), Key::start_of(partition + 1), progress.epoch);
+    let whole = || start.clone()..end.clone();
+    let Some((goal, Cursor { position, within })) = progress.sweep.clone() else {
+        return vec![(whole(), whole(), own)];
+    };
+    let (row_end, partner) = within.unwrap_or((position.clone(), start.clone()));
+    vec![
+        (start.clone()..position.clone(), whole(), goal),
+        (position.clone()..row_end.clone(), start.clone()..partner.clone(), goal),
+        (position..row_end.clone(), partner..end.clone(), own),
+        (row_end..end.clone(), whole(), own),
+    ]
 }
 
 impl Witness {
     pub(crate) fn of<'a>(views: impl Iterator<Item = &'a View>, state: &State, exchange: &Exchange) -> Self {
-        let (mut held, mut flows) = (BTreeMap::new(), Vec::new());
+        let (mut held, mut flows, mut sweeps) = (BTreeMap::new(), Vec::new(), (0, 0));
         for view in views.filter(|view| view.build.is_some()) {
             for flow in &view.graph.flows {
                 let targets = flow.sinks.iter().map(|sink| sink.target.id).chain([flow.errors.id]);
                 held.extend(targets.map(|id| (id, state.trace(id))));
             }
             for (flow, backfill) in view.backfills() {
-                let standings = backfill.progress().iter().map(|(&partition, progress)| {
-                    let inputs =
-                        flow.inputs.iter().map(|&id| (state.trace(id), state.changes_since(id, progress.epoch)));
-                    Standing { partition, uncovered: progress.uncovered.clone(), inputs: inputs.collect() }
+                for (_, cursor) in backfill.progress().values().flat_map(|progress| &progress.sweep) {
+                    sweeps = (sweeps.0 + 1, sweeps.1 + usize::from(cursor.within.is_some()));
+                }
+                let standings = backfill.progress().iter().flat_map(|(&partition, progress)| {
+                    parts(partition, progress).into_iter().map(|(range, partners, epoch)| {
+                        let inputs = flow.inputs.iter().map(|&id| (state.trace(id), state.changes_since(id, epoch)));
+                        Standing { range, uncovered: progress.uncovered.clone(), partners, inputs: inputs.collect() }
+                    })
                 });
                 flows.push((flow.clone(), standings.collect()));
             }
         }
-        Self { workers: exchange.workers, held, flows, ownership: exchange.ownership.clone() }
+        Self { workers: exchange.workers, sweeps, held, flows, ownership: exchange.ownership.clone() }
     }
 
     /// The attached flows' output over this worker's covered rows, each as of its partition's epoch, computed afresh.
@@ -62,13 +89,19 @@ impl Witness {
         let (meter, mut due) = (Meter::default(), Vec::new());
         for (flow, standings) in &self.flows {
             let mut output = Output::new(host, &meter, &flow.sinks, &flow.errors, &self.ownership);
-            for Standing { partition, uncovered, inputs } in standings {
-                let (whole, mut then) = (Key::start_of(*partition)..Key::start_of(partition + 1), Vec::new());
+            for Standing { range, uncovered, partners, inputs } in standings.iter().filter(|it| !it.range.is_empty()) {
+                let (partition, mut then) = (range.start.partition(), Vec::new());
+                let whole = Key::start_of(partition)..Key::start_of(partition + 1);
                 for (now, since) in inputs {
                     let since = since.page(&host.store, &whole, usize::MAX, Cut::Anywhere).await?.sorted(None);
                     then.push(now.with(&negate(now.layout(), &since)));
                 }
-                for mut rest in [whole.start..uncovered.start.clone(), uncovered.end.clone()..whole.end] {
+                if *partners != whole {
+                    let rows = then[1].page(&host.store, partners, usize::MAX, Cut::Anywhere).await?.sorted(None);
+                    then[1] = then[1].blank().with(&rows);
+                }
+                let below = range.start.clone()..range.end.clone().min(uncovered.start.clone());
+                for mut rest in [below, range.start.clone().max(uncovered.end.clone())..range.end.clone()] {
                     while !rest.is_empty() {
                         rest.start = flow.operator.scan(&then, &rest, usize::MAX, &mut output).await?.end;
                     }

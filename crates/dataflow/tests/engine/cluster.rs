@@ -55,9 +55,14 @@ pub struct Cluster {
     ownership: Ownership,
     pub workers: Vec<Dataflow>,
     definitions: Vec<Definition>,
+    /// The views that trail as of the last epoch, and those that are to try the next.
+    pub trailing: BTreeMap<RelationId, Overrun>,
+    rejoining: Vec<RelationId>,
     writes: Vec<(usize, Write)>,
-    uploading: Option<(Epoch, Catalog, Tables, Uploads)>,
+    uploading: Option<(Epoch, Catalog, Tables, Uploads, Trailing)>,
     committed: Option<(Commit, Catalog, Tables)>,
+    /// The catalog and the tables of every commit.
+    history: BTreeMap<Epoch, (Catalog, Tables)>,
 }
 
 impl Cluster {
@@ -97,6 +102,9 @@ impl Cluster {
             ownership: Ownership::default(),
             workers: Vec::new(),
             definitions: Vec::new(),
+            trailing: BTreeMap::new(),
+            rejoining: Vec::new(),
+            history: BTreeMap::new(),
             writes: Vec::new(),
             uploading: None,
             committed: None,
@@ -107,7 +115,7 @@ impl Cluster {
 
     /// Loses all that is uncommitted and all caches, and deals the partitions anew.
     pub async fn restart(&mut self, workers: usize) {
-        (self.workers, self.definitions, self.writes, self.uploading) = Default::default();
+        (self.workers, self.definitions, self.rejoining, self.writes, self.uploading) = Default::default();
         (self.epoch, self.catalog, self.tables) =
             self.committed.clone().map(|(commit, catalog, tables)| (commit.epoch, catalog, tables)).unwrap_or_default();
         self.generation.0 += 1;
@@ -195,7 +203,7 @@ impl Cluster {
 
     /// Completes a commit, and checks that every relation that it makes readable equals its recomputation.
     pub async fn finish_commit(&mut self) {
-        let Some((epoch, catalog, tables, uploads)) = self.uploading.take() else { return };
+        let Some((epoch, catalog, tables, uploads, trailing)) = self.uploading.take() else { return };
         let member = |(worker, upload): (usize, Upload)| Member {
             name: worker.to_string(),
             address: worker.to_string(),
@@ -211,21 +219,37 @@ impl Cluster {
             members: uploads.await.unwrap().into_iter().enumerate().map(member).collect(),
             barrier_at: SystemTime::UNIX_EPOCH,
             scanned: BTreeMap::new(),
+            trailing,
         };
-        self.committed = Some((commit, catalog.clone(), tables.clone()));
+        self.history.insert(epoch, (catalog.clone(), tables.clone()));
+        self.committed = Some((commit.clone(), catalog.clone(), tables.clone()));
         for (id, relation) in catalog.iter() {
-            let expected =
-                if relation.is_ready() { recompute(&catalog, &tables, id) } else { Err(SqlState::NOT_READY.error("")) };
+            let trails = commit.trailing.cause(id).is_some();
+            if let Some(whole) = commit.last_whole(id).filter(|_| trails) {
+                let (catalog, tables) = &self.history[&whole.epoch];
+                let all = Read {
+                    relation: id,
+                    selection: Selection::default(),
+                    columns: (0..relation.columns.len()).collect(),
+                };
+                let [actual, expected] = [self.rows_at(whole, catalog, all).await, recompute(catalog, tables, id)];
+                assert_eq!(actual.map_err(|it| it.state), expected.map_err(|it| it.state), "its last whole result");
+            }
+            let expected = if relation.is_ready() && !trails {
+                recompute(&catalog, &tables, id)
+            } else {
+                Err(SqlState::NOT_READY.error(""))
+            };
             let expected = expected.map_err(|error| error.state);
             let actual = self.read(id, Selection::default()).await.map_err(|error| error.state);
             assert_eq!(actual, expected, "at epoch {epoch}: {:?}", relation.kind);
         }
     }
 
-    /// Runs epochs until all views are ready, and commits.
+    /// Runs epochs until all views are ready and none trails, and commits.
     pub async fn finish_backfills(&mut self) {
         for _ in 0..2_000 {
-            if self.catalog.iter().all(|(_, relation)| relation.is_ready()) {
+            if self.catalog.iter().all(|(_, relation)| relation.is_ready()) && self.trailing.is_empty() {
                 self.commit().await;
                 return;
             }
@@ -242,6 +266,10 @@ impl Cluster {
 
     pub async fn rows(&self, read: Read) -> Result<Vec<Row>> {
         let (commit, catalog, _) = self.committed.as_ref().unwrap();
+        self.rows_at(commit, catalog, read).await
+    }
+
+    async fn rows_at(&self, commit: &Commit, catalog: &Catalog, read: Read) -> Result<Vec<Row>> {
         let caller: Arc<dyn Caller> = self.network.clone();
         let streams = seamline_dataflow::read(&self.network.hosts[0], &caller, commit, catalog, read).await?;
         let batches: Vec<_> = futures::stream::iter(streams).flatten().try_collect().await?;
@@ -295,6 +323,7 @@ impl Cluster {
         }
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
+        let rejoining = std::mem::take(&mut self.rejoining);
         let barrier = Barrier {
             epoch: self.epoch,
             at,
@@ -303,6 +332,7 @@ impl Cluster {
             staleness: Duration::ZERO,
             congested: false,
             definitions,
+            rejoining,
             allowance,
         };
         let mut writes = vec![Vec::new(); self.workers.len()];
@@ -312,11 +342,16 @@ impl Cluster {
         self.look_at_scans();
         let reports = Vec::from_iter(sealed.iter().map(|sealed| sealed.report.clone()));
         self.traffic.as_mut().map(|traffic| traffic.observe(self.epoch, &reports));
+        self.trailing = reports[0].builds.iter().filter_map(|it| Some((it.view, it.overrun?))).collect();
         if commit {
+            let last = self.committed.as_ref();
+            let catalog = last.map(|(_, catalog, _)| catalog.clone()).unwrap_or_default();
+            let trailing = Trailing::after(last.map(|(commit, ..)| commit), &catalog, self.trailing.clone());
             let uploads = try_join_all(sealed.iter_mut().map(|sealed| sealed.upload.take().unwrap()));
-            self.uploading = Some((self.epoch, self.catalog.clone(), self.tables.clone(), Box::pin(uploads)));
+            self.uploading = Some((self.epoch, self.catalog.clone(), self.tables.clone(), Box::pin(uploads), trailing));
         }
-        indexes::settle(&self.catalog).into_iter().for_each(|definition| self.define(definition));
+        let in_background = reports[0].builds.iter().map(|build| build.view).collect();
+        indexes::settle(&self.catalog, &in_background).into_iter().for_each(|definition| self.define(definition));
         self.advance_views(sealed.iter().flat_map(|sealed| &sealed.report.builds).collect());
 
         // Sometimes the next barrier comes at once, while steps are still running.
@@ -344,6 +379,8 @@ impl Cluster {
             self.rows_scanned.insert(view, rows_scanned);
             if let Some(reason) = reports.iter().find_map(|report| report.hopeless.clone()) {
                 self.define(Definition::SetState(view, ViewState::Failed(reason)));
+            } else if reports[0].overrun.is_some() {
+                self.rejoining.extend(reports.iter().all(|report| report.stage_done).then_some(view));
             } else if reports.iter().all(|report| report.stage_done) {
                 let next = ViewState::Backfilling { stage: stage + 1 };
                 self.define(Definition::SetState(

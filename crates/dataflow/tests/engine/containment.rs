@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use seamline_control::Traffic;
-use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Placement, ViewState};
 use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan};
+use seamline_core::{Overrun, RelationId};
 use seamline_dataflow::Tuning;
 use seamline_model::{Op, PROCESSOR_TIME};
 
@@ -103,27 +104,124 @@ fn a_join_that_would_never_end_fails_its_view() {
 }
 
 #[test]
-fn live_changes_that_pair_too_many_rows_fail_the_view() {
-    for_seeds(10, |seed| async move {
+fn live_changes_that_pair_too_many_rows_for_a_step_are_swept_in_the_middle_of_a_scan() {
+    for_seeds(5, |seed| async move {
         let (mut cluster, table) = bounded(seed, 100, 16_000, 1 << 30).await;
+        slow_the_steps(&mut cluster).await;
         let view = pause_at_the_join(&mut cluster, table).await;
-        write(&mut cluster, table, 1000..1010);
-        for _ in 0..20 {
-            cluster.commit().await;
-        }
-        assert_eq!(state(&cluster, view), ViewState::Backfilling { stage: 1 });
-        write(&mut cluster, table, 1010..1400);
-        expect_failure(&mut cluster, table, view, "its joins would pair").await;
+        write(&mut cluster, table, 1000..1200);
+        assert!(commit_until_swept(&mut cluster).await.0 > 0);
+        cluster.define(Definition::SetRateLimit(view, None));
+        cluster.finish_backfills().await;
     });
 }
 
 #[test]
-fn live_changes_with_too_much_output_fail_the_view() {
+fn so_are_live_changes_with_too_much_output() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 100, 1 << 30, 256 << 10).await;
+        slow_the_steps(&mut cluster).await;
         let view = pause_at_the_join(&mut cluster, table).await;
         write(&mut cluster, table, 1000..1060);
-        expect_failure(&mut cluster, table, view, "one partition's live changes").await;
+        assert!(commit_until_swept(&mut cluster).await.0 > 0);
+        cluster.define(Definition::SetRateLimit(view, None));
+        cluster.finish_backfills().await;
+    });
+}
+
+/// Lets only a few steps run between two epochs, so that commits fall in the middle of sweeps.
+async fn slow_the_steps(cluster: &mut Cluster) {
+    cluster.tuning.sizes.flush_bytes = 300;
+    cluster.restart(3).await;
+}
+
+/// Commits, with a restart now and then, until the sweeps that begin are over. Returns the most that were under way at
+/// a commit, and the most that were in the middle of a row.
+async fn commit_until_swept(cluster: &mut Cluster) -> (usize, usize) {
+    let mut most = (0, 0);
+    for commit in 1..1000 {
+        cluster.commit().await;
+        let sweeps = cluster.workers.iter().map(|worker| worker.witness().sweeps);
+        let sweeps = sweeps.fold((0, 0), |all, own| (all.0 + own.0, all.1 + own.1));
+        if sweeps.0 == 0 && most.0 > 0 {
+            break;
+        }
+        most = (most.0.max(sweeps.0), most.1.max(sweeps.1));
+        if commit % 7 == 0 {
+            cluster.restart(1 + commit % 3).await;
+        }
+    }
+    most
+}
+
+#[test]
+fn a_view_that_is_too_slow_trails_with_the_views_on_it_and_rejoins_across_restarts() {
+    for_seeds(10, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        cluster.tuning.patience = Duration::ZERO;
+        cluster.restart(3).await;
+        let slow = Plan::Project(scan(table), vec![Op::Slow(1).of(&[0]), Op::Integer.of(&[1])]);
+        let slow = cluster.create_view(slow, None, Placement::Owner);
+        let on_it = cluster.create_view(self_join(slow), None, Placement::Owner);
+        cluster.finish_backfills().await;
+
+        cluster.allowance.share = 0.0;
+        for first in [10, 20, 30] {
+            write(&mut cluster, table, first..first + 10);
+            cluster.commit().await;
+            let (index, upstream) = (RelationId(on_it.0 + 1), Overrun::Upstream);
+            assert_eq!(cluster.trailing, [(slow, Overrun::Time), (on_it, upstream), (index, upstream)].into());
+            cluster.restart(first as usize / 10).await;
+        }
+        cluster.allowance.share = 1.0;
+        cluster.finish_backfills().await;
+        assert_eq!(cluster.read(on_it, Default::default()).await.unwrap().len(), 1600);
+    });
+}
+
+#[test]
+fn a_change_to_a_row_that_joins_with_many_is_swept_on_whichever_side_it_is() {
+    for_seeds(12, |seed| async move {
+        let (mut cluster, facts) = bounded(seed, 0, 1 << 30, 64 << 10).await;
+        slow_the_steps(&mut cluster).await;
+        let (dimension, is_first) = (cluster.create_table(2, &[0]), seed % 2 == 0);
+        let (left, right, on) = if is_first { (dimension, facts, (0, 1)) } else { (facts, dimension, (1, 0)) };
+        let kind = if seed % 4 == 1 { JoinKind::Left } else { JoinKind::Inner };
+        let join = Plan::Join {
+            left: scan(left),
+            right: scan(right),
+            kind,
+            on: vec![on],
+            condition: None,
+            strategy: JoinStrategy::ManyToMany,
+        };
+        let view = cluster.create_view(join, None, Placement::Owner);
+        cluster.finish_backfills().await;
+        write(&mut cluster, facts, 0..1000);
+        cluster.commit().await;
+        assert!(cluster.trailing.is_empty(), "a bulk load is not the view's fault");
+
+        for value in [7, 8] {
+            cluster.put(dimension, vec![(vec![Some(0), Some(value)], false)]);
+            cluster.commit().await;
+            assert_eq!(cluster.trailing, [(view, Overrun::Memory)].into());
+            write(&mut cluster, facts, 990..1010);
+            let (sweeps, within_rows) = commit_until_swept(&mut cluster).await;
+            assert_eq!((sweeps, within_rows), (1, usize::from(is_first)));
+            cluster.finish_backfills().await;
+        }
+    });
+}
+
+#[test]
+fn a_panic_in_an_epoch_fails_its_view_alone() {
+    for_seeds(4, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        let view =
+            cluster.create_view(Plan::Project(scan(table), vec![Op::Panic(50).of(&[0])]), None, Placement::Owner);
+        cluster.finish_backfills().await;
+        write(&mut cluster, table, 10..100);
+        expect_failure(&mut cluster, table, view, "a planted bug").await;
     });
 }
 

@@ -5,10 +5,11 @@
 //! so no recovery can take the answer back.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::catalog::{Kind, Relation, ViewState};
-use seamline_core::cluster::{Command, ViewStatus};
+use seamline_core::cluster::{Command, Snapshot, ViewStatus};
 use seamline_core::{Error, RelationId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
@@ -64,19 +65,20 @@ impl Session {
 
     async fn until_ready(&self, view: RelationId, name: &str) -> Result<()> {
         loop {
-            let (epoch, state) = self.committed_state(view).await?;
+            let (snapshot, state) = self.committed_state(view).await?;
+            let (epoch, was_never_whole) =
+                (snapshot.epoch(), snapshot.trailing().is_some_and(|it| it.was_never_whole(view)));
+            drop(snapshot);
             match state {
-                Some(ViewState::Queued | ViewState::Backfilling { .. }) => {
-                    // The timeout is for a worker that hears of no commits, as when it is cut off.
-                    let _ = timeout(PROGRESS_INTERVAL, self.cluster.commit_after(epoch)).await;
-                }
-                Some(ViewState::Ready { rows_scanned }) => {
+                Some(ViewState::Ready { rows_scanned }) if !was_never_whole => {
                     self.notice(format!("{name} is ready: {rows_scanned} rows scanned"));
                     return Ok(());
                 }
                 Some(ViewState::Failed(error)) => {
                     return Err(SqlState::REFUSED.error(format!("{name} is refused: {}", error.message)));
                 }
+                // The timeout is for a worker that hears of no commits, as when it is cut off.
+                Some(_) => drop(timeout(PROGRESS_INTERVAL, self.cluster.commit_after(epoch)).await),
                 None => {
                     let message = format!("{name} was dropped before it was ready");
                     return Err(SqlState::CANCELLED.error(message));
@@ -85,10 +87,10 @@ impl Session {
         }
     }
 
-    async fn committed_state(&self, view: RelationId) -> Result<(seamline_core::Epoch, Option<ViewState>)> {
+    async fn committed_state(&self, view: RelationId) -> Result<(Arc<dyn Snapshot>, Option<ViewState>)> {
         let snapshot = persist(|| self.cluster.snapshot()).await?;
         let state = snapshot.catalog().get(view).and_then(|relation| Some(relation.view()?.state.clone()));
-        Ok((snapshot.epoch(), state))
+        Ok((snapshot, state))
     }
 
     async fn report_progress(&self, view: RelationId) -> Infallible {

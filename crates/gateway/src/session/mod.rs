@@ -12,6 +12,7 @@ mod interrupt;
 mod rows;
 mod settings;
 mod subscribe;
+mod trailing;
 mod transaction;
 
 use std::sync::Arc;
@@ -20,10 +21,9 @@ use arrow::array::ArrayRef;
 use seamline_connectors::Vault;
 use seamline_core::cancel::Cancel;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
-use seamline_core::memory::measured;
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
-use seamline_core::{Error, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Parsed, Statement, Type};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -126,7 +126,7 @@ impl Session {
             return Ok(Description { parameters: given.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields });
         }
         let (snapshot, parsed) = (self.snapshot().await?, parsed.clone());
-        self.in_context(&*snapshot, move |context| parsed.describe(context, &given)).await
+        self.in_context(snapshot.catalog().clone(), &*snapshot, move |context| parsed.describe(context, &given)).await
     }
 
     pub async fn execute(
@@ -328,12 +328,9 @@ impl Session {
         parameters: Vec<Parameter>,
     ) -> Result<(Statement, Arc<dyn Snapshot>, usize)> {
         COUNTERS.statements.inc();
-        let (snapshot, tag, parsed) = (self.snapshot().await?, parsed.tag(), parsed.clone());
-        let plan = move |context: &Context| Ok(measured(|| parsed.plan(context, &parameters)));
-        let (statement, bytes) = self.in_context(&*snapshot, plan).await?;
-        let statement = statement?;
+        let (((statement, bytes), snapshot), tag) = (self.plan_readable(parsed, parameters).await?, parsed.tag());
+        self.transaction().pin.iter_mut().for_each(|pin| pin.is_used = true);
         let role = statement.role(self.login.name());
-        self.login.require(snapshot.catalog(), role)?;
         let held = &mut self.transaction().held;
         held.role = held.role.max(Some(role));
         if !statement.only_reads() {
@@ -342,13 +339,15 @@ impl Session {
         Ok((statement, snapshot, bytes))
     }
 
+    /// Does `work` with the names of `catalog`, and the epoch and time of `snapshot`.
     async fn in_context<T: Send + 'static>(
         &mut self,
+        catalog: Arc<Catalog>,
         snapshot: &dyn Snapshot,
         work: impl FnOnce(&Context) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.login.require(snapshot.catalog(), Role::Reader)?;
-        let (catalog, epoch, epoch_time) = (snapshot.catalog().clone(), snapshot.epoch(), snapshot.time());
+        self.login.require(&catalog, Role::Reader)?;
+        let (epoch, epoch_time) = (snapshot.epoch(), snapshot.time());
         let (settings, now) = (self.settings.clone(), self.transaction().started_at);
         let setting = move |name: &str| settings.get(name).ok().map(String::from);
         compute(move || work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting })).await

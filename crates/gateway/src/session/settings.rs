@@ -30,6 +30,7 @@ const ISOLATION_LEVELS: &[&str] = &["read uncommitted", "read committed", "repea
 const MESSAGE_LEVELS: &[&str] = &["debug", "debug1", "log", "info", "notice", "warning", "error"];
 
 const KNOWN: &[(&str, &str, Domain)] = &[
+    ("allow_stale_reads", "off", Domain::Boolean),
     ("atomic_blocks", "on", Domain::Boolean),
     ("backfill_placement", "owner", Domain::OneOf(&["owner", "other"])),
     ("backfill_rate_limit", "unlimited", Domain::Rate),
@@ -153,6 +154,10 @@ impl Settings {
 
     pub fn atomic_blocks(&self) -> bool {
         self.value("atomic_blocks") == "on"
+    }
+
+    pub fn allow_stale_reads(&self) -> bool {
+        self.value("allow_stale_reads") == "on"
     }
 
     pub fn share_indexes(&self) -> bool {

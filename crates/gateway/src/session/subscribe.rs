@@ -57,7 +57,22 @@ impl Session {
 
 impl Subscriber {
     /// The news from `since` to the latest commit, and that one's epoch. By then, it can be resumed from.
+    ///
+    /// If the relation trails, that is the next commit to have it whole, and all its changes meanwhile come with that.
     async fn catch_up(&self, since: Option<Epoch>) -> Result<(BoxStream<'static, Result<News>>, Epoch)> {
+        loop {
+            let snapshot = self.leased_snapshot().await?;
+            let epoch = snapshot.epoch();
+            if snapshot.trailing().is_none_or(|trailing| trailing.cause(self.relation).is_none()) {
+                return Ok((snapshot.news(self.relation, since).await?, epoch));
+            }
+            drop(snapshot);
+            let _ = timeout(QUIET, self.cluster.commit_after(epoch)).await;
+        }
+    }
+
+    /// The latest commit, once that keeps the relation's changes.
+    async fn leased_snapshot(&self) -> Result<Arc<dyn Snapshot>> {
         let mut snapshot = self.cluster.snapshot().await?;
         let mut due = self.check(&*snapshot)?;
         while let Some(renewal) = due {
@@ -66,7 +81,7 @@ impl Subscriber {
             // One that went by the last commit before an outage may have lapsed already.
             due = self.check(&*snapshot)?.filter(|_| renewal.until <= snapshot.time());
         }
-        Ok((snapshot.news(self.relation, since).await?, snapshot.epoch()))
+        Ok(snapshot)
     }
 
     /// Fails if the subscription is over. Otherwise, returns the renewal that is due, if one is.

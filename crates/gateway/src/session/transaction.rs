@@ -145,6 +145,8 @@ impl Transaction {
 pub struct Pin {
     snapshot: Arc<Mutex<Option<Arc<dyn Snapshot>>>>,
     pub expires: Instant,
+    /// Whether a statement has run at it. Until then, the transaction may still take a later one.
+    pub is_used: bool,
     _timer: AbortOnDropHandle<()>,
 }
 
@@ -157,7 +159,7 @@ impl Pin {
             sleep_until(expires).await;
             expiring.lock().take();
         });
-        Self { snapshot, expires, _timer: AbortOnDropHandle::new(timer) }
+        Self { snapshot, expires, is_used: false, _timer: AbortOnDropHandle::new(timer) }
     }
 
     pub fn snapshot(&self) -> Result<Arc<dyn Snapshot>> {

@@ -29,7 +29,7 @@ type Input = (Event, Option<Sender>);
 
 enum Record {
     Generation(Generation),
-    Commit(Proposal),
+    Commit(Box<Proposal>),
 }
 
 impl Coordinator {
@@ -88,7 +88,7 @@ impl Coordinator {
                     Action::Close(link) => links.get(&link).into_iter().for_each(Sender::break_off),
                     Action::FreeReserve => self.bucket.free_reserve(),
                     Action::Raise(generation) => record(Record::Generation(generation)),
-                    Action::Publish(proposal) => record(Record::Commit(proposal)),
+                    Action::Publish(proposal) => record(Record::Commit(Box::new(proposal))),
                 }
             }
         }

@@ -23,7 +23,7 @@ use seamline_core::cluster::{Read, Snapshot, Stored, Subject};
 use seamline_core::index::Want;
 use seamline_core::subscription::News;
 use seamline_core::write::Put;
-use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState, Trailing};
 use seamline_dataflow::{Caller, Host, explain, list_wants};
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
@@ -211,6 +211,20 @@ impl Snapshot for Pinned {
 
     fn catalog(&self) -> &Arc<Catalog> {
         &self.catalog
+    }
+
+    fn trailing(&self) -> Option<&Trailing> {
+        Some(&self.commit.trailing)
+    }
+
+    async fn last_whole(&self, view: RelationId) -> Result<Option<Arc<dyn Snapshot>>> {
+        let (snapshots, generation) = (&self.pin.snapshots, self.generation);
+        let Some(commit) = self.commit.last_whole(view).cloned() else { return Ok(None) };
+        let pin = Arc::new(snapshots.pin(Some(&commit)));
+        let mut catalogs = Catalogs::default();
+        let reading = catalogs.read(snapshots.host.store.bucket(), &commit.catalog);
+        let catalog = reading.or_else(|error| snapshots.judge(self.commit.epoch, error)).await?;
+        Ok(Some(Arc::new(Self { commit, generation, catalog, pin })))
     }
 
     async fn read(&self, read: Read) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {

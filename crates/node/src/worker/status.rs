@@ -27,7 +27,10 @@ impl Shared {
         let uncommitted = status.views.iter().filter(|view| view.id >= latest.catalog.next_id());
         status.views = committed.chain(uncommitted.filter(|_| status.commits_are_held).cloned()).collect();
         for view in status.views.iter_mut().filter(|view| matches!(view.state, ViewState::Ready { .. })) {
-            view.staleness = status.at.map(|now| now.duration_since(latest.commit.barrier_at).unwrap_or_default());
+            let (cause, whole) = (latest.commit.trailing.cause(view.id), latest.commit.last_whole(view.id));
+            (view.is_trailing, view.throttled_by) = (cause.is_some(), cause.map(|cause| cause.name().into()));
+            view.staleness =
+                status.at.zip(whole).map(|(now, it)| now.duration_since(it.barrier_at).unwrap_or_default());
         }
         Ok(status)
     }

@@ -29,8 +29,9 @@ pub struct Committed {
     scans: Vec<PartitionScan>,
     /// What a read of each relation must give, sorted.
     pub rows: BTreeMap<RelationId, Result<Vec<Row>>>,
-    /// All that it names.
+    /// All that it names: with what its earlier commits do, and without.
     pub objects: BTreeSet<ObjectName>,
+    own_objects: BTreeSet<ObjectName>,
 }
 
 impl Committed {
@@ -41,6 +42,11 @@ impl Committed {
     /// The size of what a view reads, as far as that can be read.
     pub fn upstream_rows(&self, view: &View) -> usize {
         view.plan.upstream().iter().map(|id| self.rows[id].as_ref().map_or(0, Vec::len)).sum()
+    }
+
+    /// Whether the relation is ready, and doesn't trail.
+    pub fn is_readable(&self, id: RelationId) -> bool {
+        self.catalog.get(id).is_some_and(|it| it.is_ready()) && self.commit.trailing.cause(id).is_none()
     }
 
     pub fn unfinished(&self) -> impl Iterator<Item = (&Arc<Relation>, &View)> {
@@ -78,7 +84,9 @@ impl Audit {
         let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
         let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
         let bases = manifests.iter().filter_map(|manifest| manifest.base);
-        let objects = traces.flat_map(|trace| trace.objects()).chain(documents).chain(bases).collect();
+        let earlier = commit.trailing.earlier().flat_map(|earlier| self.at(earlier.epoch).own_objects.clone());
+        let own_objects: BTreeSet<_> = traces.flat_map(|trace| trace.objects()).chain(documents).chain(bases).collect();
+        let objects = earlier.chain(own_objects.iter().copied()).collect();
         self.objects.named_by_commit(&objects);
 
         for offsets in self.stored(&commit, &manifests, RelationId::OFFSETS, 0) {
@@ -92,6 +100,19 @@ impl Audit {
         for (id, relation) in catalog.iter() {
             if !relation.is_ready() {
                 rows.insert(id, Err(SqlState::NOT_READY.error("unfinished")));
+                continue;
+            }
+            let trails = commit.trailing.cause(id).is_some();
+            let trailing_upstream = relation.upstream().into_iter().find(|&it| commit.trailing.cause(it).is_some());
+            assert!(trails || trailing_upstream.is_none(), "{} doesn't trail with its upstream", relation.name);
+            if trails {
+                assert!(Mark::WorkWasCostly.count() > 0, "{} trails, though work is free", relation.name);
+                let is_whole = |it: &&Arc<Committed>| it.is_readable(id);
+                let expected = self.history.values().rev().find(is_whole).map(|it| it.commit.epoch);
+                assert_eq!(commit.last_whole(id).map(|it| it.epoch), expected, "{}'s last whole result", relation.name);
+                Mark::TrailedWithUpstream.hit_if(trailing_upstream.is_some());
+                Mark::TrailedFromItsFirstEpoch.hit_if(expected.is_none());
+                rows.insert(id, Err(SqlState::NOT_READY.error("trailing")));
                 continue;
             }
             let stored = copies(&self.stored(&commit, &manifests, id, 0), relation.columns.len());
@@ -111,10 +132,10 @@ impl Audit {
         }
 
         let scans = self.steps.scans.remove(&(commit.generation, epoch)).expect("an epoch that was run");
-        let committed = Committed { commit, at: clock::now(), catalog, scans, rows, objects };
+        let committed = Committed { commit, at: clock::now(), catalog, scans, rows, objects, own_objects };
         tracing::info!("{committed}");
         if let Some(last) = self.latest() {
-            compare_views(&last, &committed, &self.steps.upkeep);
+            compare_views(&last, &committed);
             indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);
             compare_scans(&last, &committed, &self.ledger.unpaused);
         }
@@ -137,10 +158,10 @@ impl Audit {
     }
 }
 
-/// A view's own upkeep has to take three quarters of a thread for eight seconds.
-fn is_too_costly(view: &View, upkeep: Option<&Duration>) -> bool {
-    matches!(&view.state, ViewState::Failed(error) if error.message.contains("threads on one worker"))
-        && upkeep >= Some(&Duration::from_secs(6))
+/// One row has to have taken half a minute, which only a [stall](Mark::WorkStalled) does.
+fn is_too_costly(view: &View) -> bool {
+    matches!(&view.state, ViewState::Failed(error) if error.message.contains("s of processor time"))
+        && Mark::WorkStalled.count() > 0
 }
 
 fn has_failed(view: &View) -> bool {
@@ -161,7 +182,7 @@ fn copies(parts: &[Changes], width: usize) -> Vec<Row> {
 }
 
 /// Checks and counts what has become of each view from one commit to the next.
-fn compare_views(last: &Committed, next: &Committed, upkeep: &BTreeMap<RelationId, Duration>) {
+fn compare_views(last: &Committed, next: &Committed) {
     let has_recovered = last.commit.generation != next.commit.generation;
     let owners = |Committed { commit, .. }: &Committed| -> Vec<String> {
         let partitions = 0..commit.ownership.partition_count() as u16;
@@ -177,6 +198,12 @@ fn compare_views(last: &Committed, next: &Committed, upkeep: &BTreeMap<RelationI
         let has_scanned = last.scans.iter().all(|scan| scan.view != relation.name || scan.done);
         Mark::RecoveredAfterScanEnded.hit_if(is_scanning && has_recovered && has_scanned);
     }
+    for view in last.commit.trailing.views() {
+        Mark::RecoveredWhileTrailing.hit_if(has_recovered);
+        Mark::PartitionMovedWhileTrailing.hit_if(owners(last) != owners(next));
+        Mark::DroppedWhileTrailing.hit_if(next.catalog.get(view).is_none());
+        Mark::ViewRejoined.hit_if(next.is_readable(view));
+    }
     for (old, relation) in last.catalog.iter().filter(|(_, relation)| relation.name == "replaced") {
         let (new, successor) = next.catalog.find(&relation.name).expect("a view that is only ever replaced");
         assert!(new == old || successor.is_ready() && next.catalog.get(old).is_none(), "a swap is not whole");
@@ -186,9 +213,9 @@ fn compare_views(last: &Committed, next: &Committed, upkeep: &BTreeMap<RelationI
     for (id, relation) in next.catalog.iter() {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         let was_ready = before.is_some_and(|before| before.is_ready());
-        assert!(relation.is_ready() || !was_ready, "{} is no longer ready", relation.name);
+        assert!(relation.is_ready() || !was_ready || has_failed(view), "{} is no longer ready", relation.name);
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
-        let has_cause = is_too_costly(view, upkeep.get(&id)) || relation.upstream().iter().any(upstream_has_failed);
+        let has_cause = is_too_costly(view) || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
         assert!(!relation.is_ready() || view.replaces.is_none(), "{} is ready, but not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
@@ -201,7 +228,7 @@ fn compare_views(last: &Committed, next: &Committed, upkeep: &BTreeMap<RelationI
         }
         Mark::ViewReady.hit();
         Mark::ViewOfConstants.hit_if(relation.upstream().is_empty());
-        Mark::ViewRaisedError.hit_if(next.rows[&id].is_err());
+        Mark::ViewRaisedError.hit_if(next.is_readable(id) && next.rows[&id].is_err());
         if let Some(table) = next.id_of(Table::Static).filter(|&table| relation.upstream() == [table]) {
             let size = next.rows[&table].as_ref().map_or(0, Vec::len) as u64;
             let size = if *rows_scanned == 0 && needs_no_scan(&view.plan) { 0 } else { size };

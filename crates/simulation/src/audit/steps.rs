@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use seamline_core::cluster::PartitionScan;
-use seamline_core::{Epoch, EpochReport, Generation, RelationId, Result};
+use seamline_core::{Epoch, EpochReport, Generation, Result};
 use seamline_dataflow::{Dataflow, Witness};
 use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
@@ -19,8 +18,6 @@ pub(super) struct Steps {
     open: BTreeMap<(Generation, Epoch), (usize, Accounts)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
-    /// What catching up has cost each view so far.
-    pub upkeep: BTreeMap<RelationId, Duration>,
 }
 
 type Accounts = BTreeMap<ArrangementId, Account>;
@@ -34,7 +31,7 @@ struct Account {
 impl Audit {
     /// One worker has ended an epoch. Once all have, the invariant is checked.
     pub fn step_taken(&mut self, generation: Generation, epoch: Epoch, dataflow: &Dataflow, report: &EpochReport) {
-        report.builds.iter().for_each(|build| *self.steps.upkeep.entry(build.view).or_default() += build.upkeep);
+        Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
         let entry = self.entry.as_ref().expect("a generation starts in the log");
         let is_deposed = generation < entry.generation;
         Mark::DeposedWorkerStepped.hit_if(is_deposed);
@@ -45,6 +42,8 @@ impl Audit {
         self.steps.scans.entry((generation, epoch)).or_default().extend(scans);
 
         let witness = dataflow.witness();
+        Mark::PartitionSwept.hit_if(witness.sweeps.0 > 0);
+        Mark::RowSwept.hit_if(witness.sweeps.1 > 0);
         let (mut workers, mut accounts) = self.steps.open.remove(&(generation, epoch)).unwrap_or_default();
         if let Err(error) = self.enter(&witness, &mut accounts) {
             return assert!(is_deposed, "a backfill needs what has been deleted: {error}");

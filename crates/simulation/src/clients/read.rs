@@ -37,6 +37,12 @@ impl Session {
         for (id, relation) in snapshot.catalog().iter() {
             if dice::chance(if relation.view().is_some() { 0.5 } else { 0.1 }) {
                 self.read(&*snapshot, id).await?;
+                if snapshot.trailing().is_some_and(|trailing| trailing.cause(id).is_some())
+                    && let Some(whole) = snapshot.last_whole(id).await?
+                {
+                    self.read(&*whole, id).await?;
+                    Mark::LastWholeResultRead.hit();
+                }
             }
         }
         Ok(())

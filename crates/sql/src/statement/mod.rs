@@ -5,6 +5,8 @@ pub mod explain;
 pub mod verify;
 pub mod write;
 
+use std::collections::BTreeSet;
+
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
@@ -13,8 +15,9 @@ use seamline_core::{Epoch, RelationId};
 
 use self::explain::Explain;
 use self::verify::Verification;
-use self::write::{CopyIn, CopyStyle, Mutation};
+use self::write::{Change, CopyIn, CopyStyle, Mutation};
 use crate::read::{Field, Query};
+use crate::rel::{Rel, Source};
 
 /// `SUBSCRIBE`.
 pub struct Subscription {
@@ -67,6 +70,24 @@ pub enum Statement {
 }
 
 impl Statement {
+    /// The tables and views whose stored rows it reads at its snapshot.
+    pub fn relations(&self) -> BTreeSet<RelationId> {
+        let query = match self {
+            Self::Query(query) | Self::Mutation(Mutation(Change::Insert(_, query, _))) => query,
+            Self::Verify(verification) => &verification.differences,
+            Self::CopyOut(rows, _) | Self::Declare { rows, .. } => return rows.relations(),
+            _ => return BTreeSet::new(),
+        };
+        let (mut found, mut open) = (BTreeSet::new(), vec![&query.rel]);
+        while let Some(rel) = open.pop() {
+            if let Rel::Scan(Source::Relation(id, _), _) = rel {
+                found.insert(*id);
+            }
+            open.extend(rel.inputs());
+        }
+        found
+    }
+
     /// Whether it may run in a read-only transaction.
     pub fn only_reads(&self) -> bool {
         match self {

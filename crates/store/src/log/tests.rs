@@ -130,9 +130,9 @@ fn no_damaged_entry_is_believed() {
 }
 
 fn committing(number: u64, epoch: u64) -> Entry {
-    let (catalog, ownership, members, scanned) = Default::default();
+    let (catalog, ownership, members, scanned, trailing) = Default::default();
     let (generation, epoch, barrier_at) = (Generation(1), seamline_core::Epoch(epoch), SystemTime::UNIX_EPOCH);
-    let commit = Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned };
+    let commit = Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned, trailing };
     Entry { commit: Some(commit), generation, ..entry(number, "leader") }
 }
 

@@ -4,6 +4,7 @@
 //! then go to the bucket with it, and are never merged.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -57,8 +58,8 @@ impl Backlog {
         self.epochs.extract_if(..=epoch, |_, _| true).map(|(epoch, slot)| (epoch, slot.lock().clone())).collect()
     }
 
-    pub fn since(&self, epoch: Epoch) -> Trace {
-        let runs = self.epochs.range(epoch.next()..).flat_map(|(_, slot)| slot.lock().runs.clone());
+    pub fn within(&self, epochs: impl RangeBounds<Epoch>) -> Trace {
+        let runs = self.epochs.range(epochs).flat_map(|(_, slot)| slot.lock().runs.clone());
         Trace { layout: self.layout.clone(), runs: runs.collect() }
     }
 

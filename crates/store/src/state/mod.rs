@@ -293,7 +293,12 @@ impl State {
 
     /// The part of an arrangement's backlog that is later than `epoch`.
     pub fn changes_since(&self, id: ArrangementId, epoch: Epoch) -> Trace {
-        self.backlogs[&id].since(epoch)
+        self.backlogs[&id].within(epoch.next()..)
+    }
+
+    /// The part of an arrangement's backlog that is later than `after`, and no later than `through`.
+    pub fn changes_between(&self, id: ArrangementId, after: Epoch, through: Epoch) -> Trace {
+        self.backlogs[&id].within(after.next()..through.next())
     }
 
     /// The last epoch in an arrangement's backlog that is no later than `epoch`.

@@ -1,0 +1,61 @@
+//! How long a backfill has left, when that can be told.
+//!
+//! A stage's speed says nothing of the next one's, so there is an estimate only while the present stage is most of what
+//! remains. It follows the slowest worker, and is withheld while the recent speed and the stage's average disagree.
+
+use std::time::Duration;
+
+use seamline_core::BuildProgress;
+
+/// How far back the recent speed is measured.
+const RECENT: Duration = Duration::from_secs(5);
+/// The most by which the two speeds may differ, as a factor.
+const AGREEMENT: f64 = 1.5;
+/// The shortest estimate, in seconds. Below it, the wait for the last commit is most of the time.
+const SHORTEST_SECONDS: f64 = 1.0;
+
+/// The progress of one stage under one rate limit.
+#[derive(Default)]
+pub(super) struct Eta {
+    stage_and_limit: Option<(u32, Option<u64>)>,
+    /// The fraction of the stage that the slowest worker has done.
+    done: f64,
+    /// The fraction gained and the seconds taken: lately, and since the first report.
+    recent: (f64, f64),
+    overall: (f64, f64),
+    is_most_of_the_work: bool,
+}
+
+impl Eta {
+    /// Takes all workers' reports of an epoch that ended `elapsed` after the last.
+    pub fn observe(&mut self, elapsed: Duration, rate_limit: Option<u64>, parts: &[&BuildProgress]) {
+        let fraction = |(done, all): (u64, u64)| if all == 0 { 1.0 } else { done as f64 / all as f64 };
+        let done = parts.iter().map(|part| fraction(part.stage_rows)).fold(1.0, f64::min);
+        let stage_and_limit = Some((parts[0].stage, rate_limit));
+        // A recovery takes progress back.
+        if self.stage_and_limit != stage_and_limit || done < self.done {
+            *self = Self { stage_and_limit, done, ..Self::default() };
+            return;
+        }
+        let (gained, seconds) = (done - std::mem::replace(&mut self.done, done), elapsed.as_secs_f64());
+        let kept = (-elapsed.div_duration_f64(RECENT)).exp();
+        self.recent = (self.recent.0 * kept + gained, self.recent.1 * kept + seconds);
+        self.overall = (self.overall.0 + gained, self.overall.1 + seconds);
+
+        let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
+        let left = sum(|part| part.stage_rows.1.saturating_sub(part.stage_rows.0));
+        // A rate limit holds back only the scans of upstream, so beside those the rest takes next to no time.
+        let later = match rate_limit {
+            Some(_) => sum(|part| part.rows_total.saturating_sub(part.rows_scanned)).saturating_sub(left),
+            None => sum(|part| part.later_rows),
+        };
+        self.is_most_of_the_work = 4 * later <= left && parts.iter().all(|part| !part.is_behind);
+    }
+
+    pub fn seconds(&self) -> Option<f64> {
+        let [recent, overall] = [self.recent, self.overall].map(|(gained, seconds)| gained / seconds);
+        let is_steady = recent > 0.0 && recent <= overall * AGREEMENT && overall <= recent * AGREEMENT;
+        Some((1.0 - self.done) / recent)
+            .filter(|&left| self.is_most_of_the_work && is_steady && left >= SHORTEST_SECONDS)
+    }
+}

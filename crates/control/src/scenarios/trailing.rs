@@ -1,0 +1,83 @@
+use super::views::backfilling;
+use super::*;
+
+const V: RelationId = RelationId(3);
+const W: RelationId = RelationId(4);
+
+/// The views `v`, and `w` on it, were whole at the returned epoch, and have trailed for two commits since.
+fn trailing() -> (Story, Epoch) {
+    let mut story = backfilling(true);
+    story.create("w", Some(3)).finish_stages("a", 2).finish_stages("b", 2).wait(2000);
+    let whole = story.commit.as_ref().unwrap().epoch;
+    story.trailing = [V, W].into();
+    story.wait(2000).skip();
+    (story, whole)
+}
+
+fn last_whole(story: &Story, view: RelationId) -> Option<Epoch> {
+    story.commit.as_ref()?.last_whole(view).map(|commit| commit.epoch)
+}
+
+fn attempts(story: &Story) -> usize {
+    story.trace.iter().filter(|line| line.contains("v:rejoin w:rejoin")).count()
+}
+
+#[test]
+fn commits_carry_the_last_whole_result_across_a_recovery_until_the_view_has_rejoined() {
+    let (mut story, whole) = trailing();
+    story.lose("b").wait(3000);
+    assert_eq!([last_whole(&story, V), last_whole(&story, W)], [Some(whole); 2]);
+    story.has_caught_up = true;
+    assert_eq!(attempts(story.skip().wait(300)), 1);
+    assert_eq!(story.commit.unwrap().trailing, Default::default());
+}
+
+#[test]
+fn attempts_to_rejoin_are_spaced_and_after_ten_minutes_the_view_fails() {
+    let (mut story, _) = trailing();
+    (story.has_caught_up, story.can_rejoin) = (true, false);
+    assert_eq!(attempts(story.wait(10_000)), 5);
+    story.wait(580_000).expect_views("v ready 10/10 -; w ready 10/10 -");
+    story.wait(10_000).expect_views("v failed 10/16 -; w failed 10/16 -");
+    story.trailing.clear();
+    story.command(Command::Refresh(V)).wait(1000).expect_views("v ready 10/10 -; w ready 10/10 -");
+}
+
+#[test]
+fn a_new_view_is_queued_while_its_upstream_trails() {
+    let (mut story, _) = trailing();
+    story.create("x", Some(4)).wait(100_000).expect_views("v ready 10/10 -; w ready 10/10 -; x queued 0/0 upstream");
+    story.has_caught_up = true;
+    story.wait(1000).expect_views("v ready 10/10 -; w ready 10/10 -; x ready 10/10 -");
+}
+
+#[test]
+fn a_view_that_overruns_its_first_epoch_has_no_whole_result_and_is_refused_as_a_new_one() {
+    let mut story = backfilling(true);
+    story.trailing = [V].into();
+    assert_eq!(last_whole(story.finish_stages("a", 2).finish_stages("b", 2).wait(2000), V), None);
+    story.wait(50_000).expect_views("v failed 10/16 -");
+}
+
+/// The estimate after `seconds`, of a backfill whose workers report this.
+fn eta(seconds: u64, symptoms: fn(&Barrier, &mut EpochReport)) -> Option<f64> {
+    let mut story = backfilling(true);
+    story.symptoms(symptoms).wait(1000 * seconds).say("a", ToLeader::Status(0));
+    story.status.unwrap().views[0].eta_seconds
+}
+
+/// Ten rows a second, of a thousand, from the second second on.
+fn steady(barrier: &Barrier) -> (u64, u64) {
+    (barrier.at.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64 / 100 - 10, 1000)
+}
+
+#[test]
+fn an_eta_is_given_only_while_a_steady_stage_is_most_of_what_is_left() {
+    let left = eta(30, |barrier, report| report.builds[0].stage_rows = steady(barrier)).unwrap();
+    assert!((left - 70.0).abs() < 3.0, "{left}");
+    let before_a_large_stage =
+        eta(30, |barrier, report| (report.builds[0].stage_rows, report.builds[0].later_rows) = (steady(barrier), 500));
+    let stalled = eta(40, |barrier, report| report.builds[0].stage_rows = (steady(barrier).0.min(300), 1000));
+    let at_the_end = eta(101, |barrier, report| report.builds[0].stage_rows = (steady(barrier).0.min(1000), 1000));
+    assert_eq!([before_a_large_stage, stalled, at_the_end], [None; 3]);
+}

@@ -1,0 +1,44 @@
+//! How much one step of a backfill may do. All limits are on what it costs, whatever the flow does with a row.
+
+use std::time::Duration;
+
+use seamline_core::{Error, SqlState};
+
+use crate::Tuning;
+use crate::host::budget::FAN_OUT;
+use crate::host::meter::Cost;
+
+/// The processor time after which a step gives up its turn.
+const ENOUGH_TIME: Duration = Duration::from_millis(500);
+/// The processor time after which a page is abandoned for a smaller one.
+const MAX_PAGE_TIME: Duration = Duration::from_secs(5);
+/// The processor time that one row or group may take. It can't be cut, and may hold a thread for all that time.
+const MAX_ROW_TIME: Duration = Duration::from_secs(30);
+/// By how much a page that was too much is cut.
+pub const SHRINK: usize = 8;
+
+/// Whether a step that has cost this much should end, at the end of its page.
+pub fn is_enough(tuning: &Tuning, Cost { time, bytes, pairs }: Cost) -> bool {
+    time >= ENOUGH_TIME || bytes > tuning.output_bytes / 64 || pairs > tuning.max_pairs / 64
+}
+
+/// Whether work that could be done in smaller pages should be abandoned.
+pub fn is_too_much(tuning: &Tuning, Cost { time, bytes, pairs }: Cost) -> bool {
+    time > MAX_PAGE_TIME || bytes > tuning.output_bytes / 16 || pairs > tuning.max_pairs / 16
+}
+
+/// Why work that can't be cut any further fails its view, if it does. The `given_bytes` of a bulk load are not its fault.
+pub fn refusal(tuning: &Tuning, Cost { time, bytes, .. }: Cost, given_bytes: u64) -> Option<Error> {
+    if time > MAX_ROW_TIME {
+        let seconds = MAX_ROW_TIME.as_secs();
+        let reason = format!("a single row or group takes over {seconds} s of processor time. Make the query cheaper");
+        return Some(SqlState::REFUSED.error(reason));
+    }
+    let is_too_large = bytes > tuning.output_bytes / 4 + FAN_OUT * given_bytes;
+    is_too_large.then(|| refuse(&format!("a single row or group would yield over {} MiB", bytes >> 20)))
+}
+
+/// The error for a flow that makes too much of its rows.
+pub fn refuse(reason: &str) -> Error {
+    SqlState::REFUSED.error(format!("{reason}. Filter or aggregate before the join, or join on a more selective key"))
+}

@@ -1,0 +1,107 @@
+//! What one view may cost one epoch on one worker. A view that overruns is stopped, and trails.
+//!
+//! Only a view that is at fault may be stopped, so both limits grow with the changes that the epoch brings. A bulk load
+//! raises them, and waiting for a slow store or a busy machine counts toward neither.
+//!
+//! * **Time.** Once the epoch's flows have run for [`Tuning::patience`](crate::Tuning), so that other views are kept
+//!   waiting, a view is stopped if its own processor time exceeds half of that plus [`TIME_PER_CHANGE`] for each change.
+//! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
+//!   may take a quarter of the worker's memory, and beyond that the flows with a real share of it are stopped.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use seamline_core::{Overrun, RelationId, Result, SqlState};
+use tokio::time::Instant;
+
+use crate::Host;
+use crate::host::meter::{Cost, Meter};
+use crate::host::panics::contain;
+
+/// Ordinary views take a microsecond or two for each change.
+const TIME_PER_CHANGE: Duration = Duration::from_micros(10);
+/// Changes may always yield this many times their own size.
+pub(crate) const FAN_OUT: u64 = 4;
+/// A flow with less than one part in this many of the surplus is not to blame, even if it is the one to cross the limit.
+const BLAMELESS: u64 = 64;
+
+/// A view's work that was finished, or stopped; or an error that ends the generation.
+pub(crate) type Budgeted<T> = Result<Result<T, Overrun>>;
+
+/// The accounts of one epoch.
+pub(crate) struct Budget {
+    /// From when time is enforced, if it is.
+    overdue_at: Option<Instant>,
+    /// The processor time that each view may take.
+    allowed: Duration,
+    /// For each view, the time that it has taken, and what it may take beyond `allowed`.
+    accounts: Mutex<BTreeMap<RelationId, (Duration, Duration)>>,
+    /// That of all flows, in bytes, and its limit.
+    surplus: AtomicU64,
+    max_surplus: u64,
+}
+
+impl Budget {
+    /// For an epoch that makes `changes` to this worker's part of the tables, and whose flows start now.
+    pub fn new(host: &Host, changes: u64, limits_time: bool) -> Self {
+        let patience = host.tuning.patience;
+        Self {
+            overdue_at: limits_time.then(|| Instant::now() + patience),
+            allowed: patience / 2 + TIME_PER_CHANGE.mul_f64(changes as f64),
+            accounts: Mutex::default(),
+            surplus: AtomicU64::new(0),
+            max_surplus: host.tuning.output_bytes / 4,
+        }
+    }
+
+    /// Allows for the `changes` of earlier epochs that a joining view has yet to see.
+    pub fn allow_for(&self, view: RelationId, changes: u64) {
+        self.accounts.lock().entry(view).or_default().1 += TIME_PER_CHANGE.mul_f64(changes as f64);
+    }
+
+    /// Runs one flow's `work` on `given_bytes` of changes. `meter` must be told of its output.
+    pub async fn run<T>(
+        self: &Arc<Self>,
+        host: &Host,
+        view: RelationId,
+        meter: &Meter,
+        given_bytes: u64,
+        work: impl Future<Output = Result<T>>,
+    ) -> Budgeted<T> {
+        let (budget, counted) = (self.clone(), Mutex::new((Duration::ZERO, 0)));
+        let overrun = move |Cost { time, bytes, .. }| {
+            let surplus = bytes.saturating_sub(FAN_OUT * given_bytes);
+            let before = std::mem::replace(&mut *counted.lock(), (time, surplus));
+            let overrun = budget.hold(before.1, surplus).or_else(|| budget.spend(view, time.saturating_sub(before.0)));
+            overrun.inspect(|_| _ = budget.surplus.fetch_sub(surplus, Relaxed))
+        };
+        let metered = async {
+            match meter.run(host, work, overrun).await {
+                Ok((outcome, _)) => outcome.map(Ok),
+                Err(overrun) => Ok(Err(overrun)),
+            }
+        };
+        contain(metered)
+            .await
+            .or_else(|it| if it.state == SqlState::REFUSED { Ok(Err(Overrun::Error)) } else { Err(it) })
+    }
+
+    /// Notes that a flow's surplus has gone from `before` to `now` bytes.
+    fn hold(&self, before: u64, now: u64) -> Option<Overrun> {
+        let growth = now.wrapping_sub(before);
+        let all = self.surplus.fetch_add(growth, Relaxed).wrapping_add(growth);
+        (all > self.max_surplus && now > self.max_surplus / BLAMELESS).then_some(Overrun::Memory)
+    }
+
+    /// Notes that a view has taken this much more processor time.
+    fn spend(&self, view: RelationId, time: Duration) -> Option<Overrun> {
+        let mut accounts = self.accounts.lock();
+        let (taken, extra) = accounts.entry(view).or_default();
+        *taken += time;
+        (*taken > self.allowed + *extra && self.overdue_at.is_some_and(|at| Instant::now() >= at))
+            .then_some(Overrun::Time)
+    }
+}

@@ -1,0 +1,75 @@
+//! Statements that read a view that trails. Whichever way one goes, all that it reads is of one committed epoch.
+//!
+//! * With `allow_stale_reads`, a query of that view alone runs at the last commit that had it whole.
+//! * A transaction that has already read its epoch can't move on, so it computes the view's query at that epoch.
+//! * Any other statement waits for a commit that has the view whole, and runs at that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::Result;
+use seamline_core::cluster::Snapshot;
+use seamline_core::memory::measured;
+use seamline_sql::{Context, Parsed, Statement};
+use tokio::time::timeout;
+
+use super::{Parameter, Session};
+
+/// How long to wait for news of a commit before asking the log, as a worker that is cut off hears none.
+const QUIET: Duration = Duration::from_secs(1);
+
+impl Session {
+    /// Plans a statement. Returns it with the bytes that it takes, and a snapshot at which all that it reads can be read.
+    pub(super) async fn plan_readable(
+        &mut self,
+        parsed: &Parsed,
+        parameters: Vec<Parameter>,
+    ) -> Result<((Statement, usize), Arc<dyn Snapshot>)> {
+        let (parameters, mut has_told) = (Arc::<[_]>::from(parameters), false);
+        let planning = || {
+            let (parsed, parameters) = (parsed.clone(), parameters.clone());
+            move |context: &Context| {
+                let (statement, bytes) = measured(|| parsed.plan(context, &parameters));
+                Ok((statement?, bytes))
+            }
+        };
+        loop {
+            let snapshot = self.snapshot().await?;
+            let catalog = snapshot.catalog().clone();
+            let (statement, bytes) = self.in_context(catalog.clone(), &*snapshot, planning()).await?;
+            self.login.require(&catalog, statement.role(self.login.name()))?;
+            let Some(trailing) = snapshot.trailing().filter(|it| it.views().next().is_some()) else {
+                return Ok(((statement, bytes), snapshot));
+            };
+            let relations = statement.relations();
+            let Some((view, cause)) = relations.iter().find_map(|&id| Some((id, trailing.cause(id)?))) else {
+                return Ok(((statement, bytes), snapshot));
+            };
+            let (name, cause) = (&catalog.get(view).expect("it was bound there").name, cause.name());
+            let notice = |what: &str| format!("materialized view \"{name}\" trails, throttled by {cause}; {what}");
+
+            if self.settings.allow_stale_reads()
+                && statement.only_reads()
+                && relations.len() == 1
+                && let Some(whole) = snapshot.last_whole(view).await?
+            {
+                return Ok((self.in_context(catalog.clone(), &*whole, planning()).await?, whole));
+            }
+            if self.transaction().pin.as_ref().is_some_and(|pin| pin.is_used) {
+                if matches!(statement, Statement::Verify(_)) {
+                    return Ok(((statement, bytes), snapshot));
+                }
+                self.notice(notice("computing its query at this transaction's epoch"));
+                let plain = Arc::new(catalog.with_plain_views(trailing.views()));
+                return Ok((self.in_context(plain, &*snapshot, planning()).await?, snapshot));
+            }
+            if !std::mem::replace(&mut has_told, true) {
+                self.notice(notice("waiting for it to catch up"));
+            }
+            let epoch = snapshot.epoch();
+            drop(snapshot);
+            (self.transaction().pin, self.recent) = (None, None);
+            let _ = timeout(QUIET, self.cluster.commit_after(epoch)).await;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+"""A ready view that becomes too costly falls behind alone, is never wrong, and comes back by itself."""
+
+import signal
+
+import pytest
+
+from harness import in_background, patiently, refused
+from test_subscribe import Subscriber
+
+PAIRS = "SELECT a.id, b.id AS other FROM ev a JOIN ev b ON a.k = b.k AND a.x + b.x = -1"
+
+
+@pytest.fixture
+def cluster(launch):
+    """`pairs` has two rows, `counted` reads it, and `plain` doesn't."""
+    cluster = launch()
+    cluster.sql(
+        "CREATE TABLE ev (id int PRIMARY KEY, k int, x int)",
+        "INSERT INTO ev VALUES (-1, 0, -1), (-2, 0, 0)",
+        f"CREATE MATERIALIZED VIEW pairs AS {PAIRS}",
+        "CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM pairs",
+        "CREATE MATERIALIZED VIEW plain AS SELECT count(*) FROM ev",
+    )
+    return cluster
+
+
+def flood(cluster, rows):
+    """Gives one key so many rows that each pairs with each, of which two pairs match."""
+    cluster.sql(f"INSERT INTO ev SELECT id, 7, CASE id WHEN 1 THEN -3 ELSE id END FROM generate_series(1, {rows}) n (id)")
+
+
+def trailing(cluster):
+    return dict(cluster.sql("SELECT name, throttled_by FROM seamline.views WHERE trailing AND state = 'ready'"))
+
+
+def test_only_the_view_at_fault_and_its_readers_trail_and_their_last_results_outlive_a_crash(cluster):
+    before = cluster.value("SELECT current_epoch()")
+    flood(cluster, 150_000)
+    after = cluster.value("SELECT current_epoch()")
+    for crashed in cluster.workers[:1] + [None]:
+        assert trailing(cluster) == {"pairs": "its processor time", "counted": "upstream"}
+        assert cluster.view("pairs").staleness_seconds > cluster.view("plain").staleness_seconds
+        assert cluster.value("SELECT * FROM plain") == 150_002
+        with refused("57014"):
+            cluster.sql("SET statement_timeout = 300", "SELECT * FROM counted")
+        with refused("57014"):
+            cluster.sql("SET allow_stale_reads = on", "SET statement_timeout = 300", "SELECT * FROM counted, plain")
+        [(count, epoch)] = cluster.sql("SET allow_stale_reads = on", "SELECT count, current_epoch() FROM counted")
+        assert count == 2 and before <= epoch < after
+        if crashed:
+            cluster.stop(crashed, signal.SIGKILL)
+            patiently(cluster.sql, "FLUSH")
+    cluster.sql("DROP MATERIALIZED VIEW pairs CASCADE")
+
+
+def test_reads_and_subscribers_wait_until_it_has_rejoined(cluster):
+    subscriber, notices = Subscriber("counted"), []
+    subscriber.catch_up(cluster)
+    flood(cluster, 20_000)
+    assert "counted" in trailing(cluster)
+    following = in_background(subscriber.catch_up, cluster)
+    with cluster.connect() as connection:
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute("BEGIN READ ONLY")
+        assert connection.execute("SELECT * FROM counted").fetchall() == [(4,)]
+    assert len(notices) == 1 and "waiting for it to catch up" in notices[0]
+    assert trailing(cluster) == {}
+    following.result()
+    assert subscriber.course() == [[(2,)], [(4,)]]
+    assert not cluster.logged("can't go on")
+
+
+def test_a_transaction_whose_epoch_lacks_a_view_computes_it(cluster):
+    flood(cluster, 150_000)
+    with cluster.connect() as connection:
+        connection.execute("BEGIN READ ONLY")
+        assert connection.execute("SELECT * FROM plain").fetchall() == [(150_002,)]
+        assert connection.execute("SELECT other FROM pairs WHERE id = 1").fetchall() == [(2,)]
+
+
+def test_an_expression_that_runs_away_is_stopped_within_its_row_and_can_be_dropped(cluster):
+    cluster.sql("CREATE MATERIALIZED VIEW slow AS SELECT regexp_count(repeat('a', x), 'a*b|a') FROM ev WHERE x > 0")
+    cluster.sql("INSERT INTO ev VALUES (1, 1, 1000000)")
+    assert trailing(cluster) == {"slow": "its processor time"}
+    assert cluster.value("SELECT * FROM plain") == 3
+    cluster.sql("DROP MATERIALIZED VIEW slow", "CREATE MATERIALIZED VIEW next AS SELECT max(x) FROM ev")
+    assert cluster.value("SELECT * FROM next") == 1000000
