@@ -43,3 +43,28 @@ is visible.) The `xmin` of catalog rows serves as their version, so a change tha
 
 What can still pass unseen, all between two checks: two *new* enum labels that swap names, and a column that borrows the name of its unfollowed
 neighbour of the same type and gives it back.
+
+## A second copy
+
+At first a table in doubt stopped. But doubt is common (`int` to `bigint`, a dropped partition), and a stopped table cost all its views. A second
+copy makes it cheap to be conservative: whatever can't be proved harmless is settled by the data.
+
+| option | why not |
+| --- | --- |
+| empty the table, and copy | every view undoes and redoes all its work, as live changes |
+| a new table and new views, swapped in | a backfill of each view, and subscriptions end |
+| put all rows, and let equal ones cancel at their owners | finds no deleted row, and can't serve a table without a key |
+
+Chosen: a grace hash join of the stored rows with the copied ones, in the connector (`postgres/difference.rs`). It compares with what is
+*committed*, so a crash in the middle needs no repair: the next attempt finds a smaller difference. The table's state says whether its offset is
+the old copy's or the new one's. Since a state can now go back, a connector's commands carry their generation; a replaced one could otherwise
+have declared a half-copied table ready.
+
+## Partitions
+
+The log names partitions, not their parent. `publish_via_partition_root` would hide that, but it also hides the truncation of a partition.
+So rows are routed by the partition's OID, and one that no link knows makes the reader check the catalog at once, before its first row.
+
+A partition that is *created* has all its rows in the log, and one that is *attached* doesn't; yet `pg_inherits` looks the same for both. The
+difference is that `ATTACH` updates the rows of all its columns in `pg_attribute`, but not that of `ctid`. Dropping last month's partition costs a
+second copy, since nothing here says which rows were its. Evaluating the partition's bound on the stored rows would avoid reading upstream; not built.

@@ -6,6 +6,7 @@ Each seed follows 16 tables. For 100 fresh seeds: `CDC_FUZZ=100 pytest tests/tes
 
 import contextlib
 import os
+import re
 from collections import Counter
 from random import Random, SystemRandom
 
@@ -49,6 +50,10 @@ class Run:
         self.tables = [Table(self.random, f"t{number}") for number in range(TABLES)]
         #: For each table, its rows after each transaction since the last check, with the log's end at that time.
         self.states = {}
+        #: For each table, its columns' types when it was first followed.
+        self.types = {}
+        #: For each table, how often it has been copied again.
+        self.copies = Counter()
         self.tally = Counter()
 
     def apply(self, table, transaction):
@@ -84,12 +89,29 @@ class Run:
         self.cluster.await_ready(*(f"{table.name}_view" for table in self.tables))
         for table in self.tables:
             self.apply(table, f"ALTER TABLE {table.name} ADD unused int")
+            self.types[table.name] = self.types_upstream(table)
+
+    def types_upstream(self, table):
+        query = """SELECT attname, atttypid, atttypmod, attcollation FROM pg_attribute
+            WHERE attrelid = %s::regclass AND attname = ANY(%s) ORDER BY 1"""
+        return self.theirs.execute(query, [table.name, table.followed]).fetchall()
+
+    def refresh_stopped(self):
+        """With other types, a table's columns would be casts, and its answers no longer upstream's."""
+        stopped = {name for [name] in self.cluster.sql("SELECT table_name FROM seamline.sources WHERE state = 'stopped'")}
+        for table in self.tables:
+            if table.name in stopped and self.types_upstream(table) == self.types[table.name]:
+                with contextlib.suppress(psycopg.errors.InvalidParameterValue):
+                    self.ours.execute(f"REFRESH TABLE {table.name}")
+                    table.may_stop, table.may_recopy = False, True
+                    self.tally["refreshed"] += 1
+        catch_up(self.cluster, self.upstream)
 
     def change(self, table, is_watched):
         random = self.random
         transactions = ["; ".join(table.write() for _ in range(random.choice([1, 1, 3]))) for _ in range(4)]
         if (draw := random.random()) < 0.5:
-            ddl = table.harmful_ddl() if draw < 0.1 else [table.harmless_ddl()]
+            ddl = table.harmful_ddl() if draw < 0.2 else [table.harmless_ddl()]
             if random.random() < 0.3 and not ddl[0].startswith("VACUUM"):
                 ddl[0] = f"{table.write()}; {ddl[0]}; {table.write()}"
             transactions[2:2] = ddl
@@ -107,6 +129,9 @@ class Run:
         assert rows in [UNREADABLE, REJECTED, *(state for _, state in states[first:])], table.name
 
     def check(self, table):
+        copies = len([line for line in self.cluster.logged("is copied again") if re.search(rf"\b{table.name}\b", line)])
+        assert table.may_recopy or copies == self.copies[table.name], f"{table.name} was copied again for nothing"
+        self.copies[table.name], table.may_recopy = copies, False
         theirs = printed(self.theirs, self.everything(table))
         excused = [UNREADABLE] * table.may_stop + [REJECTED] * table.may_reject
         for suffix in ["", "_view"]:
@@ -143,6 +168,7 @@ class Run:
             catch_up(self.cluster, self.upstream)
             for table in self.tables:
                 patiently(self.check, table)
+            self.refresh_stopped()
 
 
 @pytest.mark.parametrize("seed", seeds(os.environ.get("CDC_FUZZ", "0..2")))
@@ -150,5 +176,5 @@ def test_a_followed_table_gives_postgresqls_answer_or_an_error(launch, seed):
     with Upstream() as upstream:
         run = Run(launch(workers=2), upstream, seed)
         run.play()
-    print(run.tally)
+    print(run.tally, run.copies.total(), "copies")
     assert run.tally["equal"] > TABLES and run.tally["queries"] > TABLES

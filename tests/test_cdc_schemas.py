@@ -1,8 +1,12 @@
 """A followed table gives PostgreSQL's answer or an error, whatever its types are and whatever DDL it meets."""
 
+import itertools
+from contextlib import closing, suppress
+
+import psycopg
 import pytest
 
-from harness import Upstream, refused, until
+from harness import Upstream, patiently, refused, until
 from harness.following import agree, await_error, catch_up
 
 #: Too large and too random to be stored inline, so the log omits it from an update that keeps it.
@@ -79,22 +83,129 @@ def test_a_value_that_cannot_be_held_fails_reads_until_it_is_gone(cluster, upstr
     agree(cluster, upstream, "SELECT * FROM t")
 
 
-def test_ddl_that_changes_values_behind_the_log_stops_the_table_before_it_moves_on(cluster, upstream):
+def test_ddl_that_a_table_cannot_follow_stops_it_before_it_moves_on(cluster, upstream):
     changes = {
-        "converted": ("ALTER TABLE {} ALTER n TYPE int USING n * 100", "rewritten"),
-        "relabeled": ("ALTER TYPE {}_mood RENAME VALUE 'a' TO 'b'", "label"),
+        "retyped": ("ALTER TABLE {} ALTER n TYPE float8", "type of column"),
         "replaced": ("ALTER TABLE {} DROP n, ADD n int DEFAULT 7", "dropped or renamed"),
         "inherited": ("CREATE TABLE child () INHERITS ({})", "inherit"),
     }
-    for name in changes:
-        upstream.sql(f"CREATE TYPE {name}_mood AS ENUM ('a'); CREATE TABLE {name} (id int PRIMARY KEY, n int, m {name}_mood)")
-        upstream.sql(f"INSERT INTO {name} VALUES (1, 1, 'a')")
+    upstream.sql(*(f"CREATE TABLE {name} (id int PRIMARY KEY, n int); INSERT INTO {name} VALUES (1, 1)" for name in changes))
     follow(cluster, upstream, *changes)
     for name, (change, saying) in changes.items():
         upstream.sql(f"{change.format(name)}; INSERT INTO {name} VALUES (2)")
         catch_up(cluster, upstream)
         with refused("55000", saying):
             cluster.sql(f"SELECT * FROM {name}")
+
+
+def changes_since(cluster, view, epoch):
+    """The changes that a subscriber is sent from `epoch` until now, as (weight, row...)."""
+    now, changes = cluster.value("SELECT current_epoch()"), []
+    with cluster.connect() as connection, closing(connection.cursor().stream(f"SUBSCRIBE {view} SINCE {epoch}")) as rows:
+        for at, weight, *row in rows:
+            if weight:
+                changes.append((weight, *row))
+            elif at >= now:
+                return sorted(changes)
+
+
+def test_ddl_that_changes_values_behind_the_log_has_the_table_copied_again_and_views_see_the_difference(cluster, upstream):
+    upstream.sql(
+        "CREATE TYPE mood AS ENUM ('a', 'z'); CREATE TABLE t (id int PRIMARY KEY, n int, m mood)",
+        "INSERT INTO t SELECT i, i, 'z' FROM generate_series(1, 20000) i; UPDATE t SET m = 'a' WHERE id = 1",
+        "CREATE TABLE bag AS SELECT n % 3 AS n FROM t; ALTER TABLE bag REPLICA IDENTITY FULL",
+    )
+    follow(cluster, upstream, "t", "bag")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+    with cluster.connect() as connection, closing(connection.cursor().stream("SUBSCRIBE v")) as rows:
+        epoch = next(row[0] for row in rows if not row[1])
+    for change in [
+        "ALTER TABLE t ALTER n TYPE int USING CASE n WHEN 2 THEN 200 ELSE n END; DELETE FROM t WHERE id = 3",
+        "ALTER TYPE mood RENAME VALUE 'a' TO 'b'",
+        "ALTER TABLE t ALTER id TYPE bigint",
+        "ALTER TABLE bag ALTER n TYPE int USING n % 2",
+    ]:
+        upstream.sql(change)
+        agree(cluster, upstream, "SELECT * FROM t", "SELECT n, count(*) FROM bag GROUP BY n")
+    gone, come = [(-1, 1, 1, "a"), (-1, 2, 2, "z"), (-1, 3, 3, "z")], [(1, 1, 1, "b"), (1, 2, 200, "z")]
+    assert changes_since(cluster, "v", epoch) == gone + come
+    written = [int(line.split("changes=")[1].split()[0]) for line in cluster.logged("has been copied again")]
+    assert written == [3, 2, 0, 2 * 6667]
+
+    upstream.sql("INSERT INTO t VALUES (5000000000)")
+    catch_up(cluster, upstream)
+    with refused("22000", "out of range for type integer"):
+        cluster.sql("SELECT * FROM v")
+
+
+def test_a_stopped_table_is_copied_again_under_its_views_on_request(cluster, upstream):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)")
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t")
+    for change, repair in [
+        ("ALTER TABLE t RENAME n TO m", "ALTER TABLE t ADD n int DEFAULT 5"),
+        ("DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n date)", "ALTER TABLE t ALTER n TYPE int USING NULL"),
+    ]:
+        upstream.sql(change)
+        await_error(cluster, "t", "stopped")
+        until(lambda: not upstream.sql("TABLE pg_replication_slots"), "the slot that nothing follows is gone")
+        with refused("22023", '"n"'):
+            cluster.sql("REFRESH TABLE t")
+        upstream.sql(repair, "INSERT INTO t (id, n) VALUES (3, 3)")
+        cluster.sql("REFRESH TABLE t")
+        assert cluster.sql("SELECT * FROM v") == upstream.sql("SELECT sum(n) FROM t")
+        upstream.sql("UPDATE t SET n = n + 1")
+        agree(cluster, upstream, "SELECT id, n FROM t")
+    with refused("42809"):
+        cluster.sql("REFRESH TABLE v")
+
+
+def test_no_read_sees_part_of_a_second_copy_whenever_the_cluster_crashes(cluster, upstream):
+    rows = 200_000
+    upstream.sql(f"CREATE TABLE t AS SELECT i AS n FROM generate_series(1, {rows}) i; ALTER TABLE t REPLICA IDENTITY FULL")
+    upstream.sql("CREATE TABLE other (id int PRIMARY KEY)")
+    follow(cluster, upstream, "t", "other")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*), min(n), max(n) FROM t")
+    upstream.sql("ALTER TABLE t ALTER n TYPE int USING -n; INSERT INTO t VALUES (0); INSERT INTO other VALUES (1)")
+
+    def is_done():
+        with suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            [seen] = patiently(cluster.sql, "SELECT v.*, (SELECT count(*) FROM other) AS others FROM v")
+            assert seen in [(rows, 1, rows, 0), (rows + 1, -rows, 0, 1)]
+            return seen.others
+
+    for attempt in itertools.count(1):
+        if any(patiently(cluster.sql, "FLUSH") or is_done() for _ in range(4 * attempt)):
+            break
+        cluster.kill()
+        cluster.start()
+    agree(cluster, upstream, "SELECT count(*), sum(n) FROM t")
+
+
+def test_a_partitioned_table_is_followed_as_its_partitions_come_and_go(cluster, upstream):
+    part = "CREATE TABLE p{0} PARTITION OF t FOR VALUES FROM ({0}0) TO ({0}9)".format
+    upstream.sql(
+        f"CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id); {part(1)}; {part(2)} PARTITION BY HASH (id)",
+        "CREATE TABLE p2a PARTITION OF p2 FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+        f"INSERT INTO t VALUES (10, {TOASTED}), (11, 'a'), (20, 'b')",
+        "CREATE TABLE keyless (n int) PARTITION BY LIST (n); ALTER TABLE keyless REPLICA IDENTITY FULL",
+    )
+    with refused("22023", "give it a primary key"):
+        follow(cluster, upstream, "keyless")
+    follow(cluster, upstream, "t")
+    for copies, change in [
+        (0, "UPDATE t SET id = 21 WHERE id = 10"),
+        (0, f"{part(3)}; INSERT INTO t VALUES (30, 'in its first transaction')"),
+        (1, "CREATE TABLE p4 (note text, id int PRIMARY KEY); INSERT INTO p4 VALUES ('older', 40);"
+            "ALTER TABLE t ATTACH PARTITION p4 DEFAULT"),
+        (1, "UPDATE t SET note = 'in another order' WHERE id = 40"),
+        (2, "ALTER TABLE t DETACH PARTITION p1; INSERT INTO p1 VALUES (12)"),
+        (3, "TRUNCATE p2"),
+        (4, "DROP TABLE p3"),
+        (4, "TRUNCATE t; INSERT INTO t VALUES (20)"),
+    ]:  # fmt: skip
+        upstream.sql(change)
+        agree(cluster, upstream, "SELECT * FROM t")
+        assert len(cluster.logged("has been copied again")) == copies, change
 
 
 def test_ddl_that_changes_no_value_stops_nothing(cluster, upstream):

@@ -103,6 +103,11 @@ QUERIES = [
 ]
 
 
+def bounds(partition):
+    """Four partitions have three ids each."""
+    return f"FOR VALUES IN ({partition}, {partition + 4}, {partition + 8})"
+
+
 class Table:
     """A table upstream. It knows which errors its history would excuse in a table that follows it."""
 
@@ -113,8 +118,11 @@ class Table:
         self.key = random.choice([["id"], ["id"], ["id", *usable[:1]], usable[:1], []])
         self.columns["id"] = Kind("int", [f"'{number}'" for number in range(12)])
         self.followed = list(self.columns)
+        self.is_partitioned = "id" in self.key and random.random() < 0.3
         #: Whether it has had DDL after which it needn't be followed.
         self.may_stop = False
+        #: Whether it has had DDL since the last check that may call for a new copy.
+        self.may_recopy = False
         #: Whether a value may have been written that Seamline needn't hold.
         self.may_reject = False
         #: Whether such values are still being written.
@@ -139,8 +147,13 @@ class Table:
         name, columns = self.name, [f"{column} {self.fill(kind.name)}" for column, kind in self.columns.items()]
         key = [f"PRIMARY KEY ({', '.join(self.key)})"] if self.key else []
         identity = "DEFAULT" if self.key and self.random.random() < 0.8 else "FULL"
+        partitions = "; ".join(["PARTITION BY LIST (id)", *map(self.add_partition, range(3))]) * self.is_partitioned
         return f"""CREATE TYPE {name}_mood AS ENUM ('sad', 'ok', 'happy'); CREATE TYPE {name}_pair AS (n int, m {name}_mood);
-            CREATE TABLE {name} ({", ".join(["unused int", *columns, *key])}); ALTER TABLE {name} REPLICA IDENTITY {identity}"""
+            CREATE TABLE {name} ({", ".join(["unused int", *columns, *key])}) {partitions};
+            ALTER TABLE {name} REPLICA IDENTITY {identity}"""
+
+    def add_partition(self, number):
+        return f"CREATE TABLE {self.name}_part{number} PARTITION OF {self.name} {bounds(number)}"
 
     def write(self):
         """One statement, which PostgreSQL may well refuse."""
@@ -162,7 +175,7 @@ class Table:
         return f"ALTER TABLE {self.name} ADD {column} {kind.name} DEFAULT {default}"
 
     def harmless_ddl(self):
-        """DDL that changes no value. It stops nothing, if Seamline has seen the table since the DDL before."""
+        """DDL that changes no value. It needs no new copy, if Seamline has seen the table since the DDL before."""
         name, column = self.name, self.random.choice(self.followed)
         kinds = [self.columns[column].name for column in self.followed]
         choices = [
@@ -179,6 +192,7 @@ class Table:
         ]
         if "{table}_mood[]" not in kinds and "{table}_pair" not in kinds:
             choices += [f"ALTER TYPE {name}_mood ADD VALUE '{self.fresh('label')}' BEFORE 'ok'"] * 2
+        choices += [self.add_partition(3)] * 3 * self.is_partitioned
         short = [column for column in self.followed if self.columns[column].name == "varchar(5)" and column not in self.key]
         if short and self.random.random() < 0.5:
             self.columns[short[0]] = wider = Kind(self.random.choice(["varchar(50)", "text"]), [*WORDS, "'no longer short'"])
@@ -187,7 +201,6 @@ class Table:
 
     def harmful_ddl(self):
         """Transactions that may change what queries give without a row in the log."""
-        self.may_stop = True
         random, name = self.random, self.name
         column, other = random.choice(self.followed), random.choice(self.followed)
         kind, alter, label, child = self.columns[column], f"ALTER TABLE {name}", self.fresh("label"), self.fresh(f"{name}_child")
@@ -214,17 +227,35 @@ class Table:
             }
             return retype(wider.get(kind.name, KINDS[10]), "")
 
-        return random.choice([
+        number = random.randrange(4)
+        part = f"{name}_part{number}"
+        detach, attach = f"{alter} DETACH PARTITION {part}", f"{alter} ATTACH PARTITION {part} {bounds(number)}"
+        of_partitions = [
+            lambda: [f"DROP TABLE {part}", self.write(), self.add_partition(number)],
+            lambda: [f"TRUNCATE {part}"],
+            lambda: [detach, f"DELETE FROM {part} WHERE id > 3", *random.choice([[], [attach]])],
+            lambda: [f"CREATE TABLE {child} AS TABLE {part}; DROP TABLE {part}; CREATE TABLE {part} (LIKE {name}); "
+                f"INSERT INTO {part} SELECT * FROM {child} LIMIT 2; {attach}"],
+        ]  # fmt: skip
+        mended_by_a_copy = [
             lambda: [f"{alter} ALTER {column} TYPE {self.fill(kind.name)} USING {constant}"],
             lambda: [f"{alter} ALTER id TYPE int USING id + 1"],
+            lambda: [f"{alter} ALTER id TYPE bigint"],
+            lambda: [rename("sad", label), self.write(), *random.choice([[], [rename(label, "sad")]])],
+            lambda: [f"ALTER TYPE {name}_mood ADD VALUE '{label}'", *moods, rename(label, f"{label}x")],
+            lambda: [f"ALTER TYPE {name}_pair ADD ATTRIBUTE {self.fresh('field')} int"],
+            *of_partitions * 2 * self.is_partitioned,
+        ]
+        if random.random() < 0.6:
+            self.may_recopy = True
+            return random.choice(mended_by_a_copy)()
+        self.may_stop = self.may_recopy = True
+        return random.choice([
             lambda: retype(random.choice(KINDS), "USING NULL"),
             widen,
             widen,
             lambda: [f"{alter} DROP {column}; {alter} ADD {column} {self.fill(kind.name)} DEFAULT {constant}"],
             lambda: [swap, self.write(), *random.choice([[], [swap]])],
-            lambda: [rename("sad", label), self.write(), *random.choice([[], [rename(label, "sad")]])],
-            lambda: [f"ALTER TYPE {name}_mood ADD VALUE '{label}'", *moods, rename(label, f"{label}x")],
-            lambda: [f"ALTER TYPE {name}_pair ADD ATTRIBUTE {self.fresh('field')} int"],
             lambda: [f"CREATE TABLE {child} () INHERITS ({name}); INSERT INTO {child} SELECT * FROM ONLY {name}"],
             lambda: [publication("DROP"), self.write(), self.write(), publication("ADD")],
             lambda: [

@@ -76,10 +76,16 @@ impl Job {
         self.inlet.report(table, trouble);
     }
 
-    /// Stops a table for good.
+    /// Stops a table.
     pub async fn stop(&self, table: RelationId, reason: String) -> Result<()> {
-        tracing::warn!(table = table.0, "a source stops: {reason}");
-        self.inlet.set_state(table, SourceState::Stopped(reason)).await
+        self.suspend(table, SourceState::Stopped(reason)).await
+    }
+
+    /// Puts a table in a state in which it is unreadable, and returns once that is committed.
+    pub async fn suspend(&self, table: RelationId, state: SourceState) -> Result<()> {
+        state.failure().inspect(|reason| tracing::warn!(table = table.0, "a source stops: {reason}"));
+        state.recopy_reason().inspect(|reason| tracing::warn!(table = table.0, "a table is copied again: {reason}"));
+        self.inlet.set_state(table, state).await
     }
 }
 

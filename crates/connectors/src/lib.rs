@@ -25,6 +25,7 @@ use seamline_core::source::Secret;
 
 pub use self::options::Defined;
 use self::options::Options;
+pub use self::postgres::renew;
 pub use self::supervisor::run;
 pub use self::vault::Vault;
 

@@ -31,7 +31,7 @@ impl fmt::Display for Source {
     }
 }
 
-/// How far a source has come. It only moves down this list, unless it is adopted.
+/// How far a source has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceState {
     /// Its rows are not yet those of any one moment upstream, so they can't be read.
@@ -49,6 +49,14 @@ pub enum SourceState {
     },
     /// It can't follow upstream any more, for this reason. Neither it nor its views can be read.
     Stopped(String),
+    /// Its rows may differ from upstream's, so a new copy replaces them. Its views see the difference, and neither it nor
+    /// they can be read until it is ready again.
+    Recopying {
+        /// Why they may differ.
+        reason: String,
+        /// Whether the new copy is committed, so that the table only has to catch up with the others.
+        has_copy: bool,
+    },
 }
 
 impl SourceState {
@@ -60,7 +68,23 @@ impl SourceState {
                 "this cluster's store is a copy, or has been moved, and the source belongs to the original. If the \
                  original is gone for good, run ALTER SYSTEM ADOPT SOURCES; otherwise drop the table and create it anew",
             ),
-            Self::Copying | Self::Ready | Self::Bound(_) => None,
+            Self::Copying | Self::Ready | Self::Bound(_) | Self::Recopying { .. } => None,
+        }
+    }
+
+    /// Why it is being copied again, if it is.
+    pub fn recopy_reason(&self) -> Option<&str> {
+        if let Self::Recopying { reason, .. } = self { Some(reason) } else { None }
+    }
+
+    /// Whether its connector may move it on to `next`. An admin may have changed it since the connector last looked.
+    pub fn may_become(&self, next: &Self) -> bool {
+        match (self, next) {
+            (Self::Detached { .. } | Self::Stopped(_), _) => false,
+            (_, Self::Stopped(_) | Self::Recopying { has_copy: false, .. }) => true,
+            (Self::Recopying { has_copy: false, .. }, next) => matches!(next, Self::Recopying { .. }),
+            (Self::Copying | Self::Recopying { .. }, Self::Ready) | (Self::Ready, Self::Bound(_)) => true,
+            _ => false,
         }
     }
 
@@ -71,7 +95,7 @@ impl SourceState {
 }
 
 /// A place in a database's log, which all tables of that database share. It stays in the catalog after the last of
-/// them, until the database has been told to keep its log no longer.
+/// them is dropped, until the database has been told to keep its log no longer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Slot {
     /// Which database it is in.

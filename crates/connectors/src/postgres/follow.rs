@@ -99,15 +99,21 @@ impl Follow<'_, '_> {
                 () = std::future::ready(()), if is_due => {}
                 () = &mut due, if may_cut => {}
                 message = reader.event() => {
-                    if let Some(misfit) = log.take(Event::parse(&message?)?, &row_sizes)? {
-                        return Ok(vec![misfit]);
+                    let message = message?;
+                    let event = Event::parse(&message)?;
+                    if log.is_unknown(&event) && let misfits = self.validate(&mut log).await? && !misfits.is_empty() {
+                        return Ok(misfits);
+                    }
+                    if let Some(misfit) = log.take(event, &row_sizes)? {
+                        // The catalog knows better whether a new copy would help.
+                        return Ok(Some(self.validate(&mut log).await?).filter(|it| !it.is_empty()).unwrap_or(vec![misfit]));
                     } else if log.in_transaction() && log.bytes() >= PART_BYTES {
                         spool.push(log.cut()?).await?;
                     }
                     continue;
                 }
             }
-            let misfits = self.validator.lock().await.check(&log.take_evidence()).await?;
+            let misfits = self.validate(&mut log).await?;
             if !misfits.is_empty() {
                 return Ok(misfits);
             }
@@ -117,6 +123,14 @@ impl Follow<'_, '_> {
             let _ = admitted.send((spool.apply(last).await?, log.position()));
             due.as_mut().reset(Instant::now() + BATCH_TIME);
         }
+    }
+
+    /// Checks all that the log has brought so far against upstream's catalog.
+    async fn validate(&self, log: &mut Log) -> Result<Vec<Misfit>> {
+        let mut validator = self.validator.lock().await;
+        let misfits = validator.check(&log.take_evidence()).await?;
+        log.relink(validator.links());
+        Ok(misfits)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! PostgreSQL's log has no DDL, and some DDL changes values without logging a row: `ALTER ... TYPE ... USING`, a renamed
 //! enum label, a column that is dropped and added again. So a [`Link`] keeps the [`Shape`] for which the table's rows are
-//! right, and each later shape must be shown to leave those rows as they are. In doubt, it is taken not to.
+//! right, and each later shape must be shown to leave those rows as they are. In doubt, the table is copied again.
 
 use std::collections::BTreeSet;
 
@@ -82,28 +82,45 @@ impl Link {
             }
         });
         let shape = now.with_columns(columns.collect::<Result<_, _>>()?);
-        self.check_key(now.has_full_identity() && self.key.is_empty(), &now.key)?;
+        self.check_key(now.needs_no_key() && self.key.is_empty(), &now.key)?;
         Ok(Self { shape, ..self.clone() })
     }
 
-    /// The link for upstream as it is `now`, if no row can have changed since the last one, except through the log.
-    pub fn advance(&self, now: &Shape, publication: &str) -> Result<Self, Reason> {
-        let (next, then, name) = (self.for_copy(now)?, &self.shape, &now.name);
-        if now.publications.get(publication) != then.publications.get(publication) {
-            return Err(format!("the publication {publication} was altered, and may have missed changes to {name}"));
+    /// The link for a table that its user wants copied again from `shape`, whose columns are found anew by their names.
+    pub fn renewed(&self, table: &Relation, shape: &Shape) -> Result<Self, Reason> {
+        let mut settled = table.clone();
+        let (link, _) = Self::new(&mut settled, shape, self.in_c)?;
+        match table.columns.iter().zip(&settled.columns).find(|(own, needed)| own != needed) {
+            Some((own, needed)) => Err(format!("column \"{}\" would need the type {}", own.name, needed.sql_type)),
+            None => Ok(link),
         }
+    }
+
+    /// Fails if rows that are right for this link may not be for the `next`, though they have followed the log.
+    pub fn check_rows_unchanged(&self, next: &Self) -> Result<(), Reason> {
+        let (then, now, name) = (&self.shape, &next.shape, &next.shape.name);
+        for (oid, member) in &now.members {
+            if then.members.get(oid).map_or(!member.was_born_attached, |it| it.attachment != member.attachment) {
+                return Err(format!("{} was attached to {name}", member.name));
+            }
+        }
+        if let Some((_, member)) = then.members.iter().find(|(oid, _)| !now.members.contains_key(oid)) {
+            return Err(format!("{} was detached from {name}, or dropped", member.name));
+        }
+        // A new partition's first file is not known.
+        let is_rewritten = now.leaves().any(|(oid, leaf)| then.members.get(&oid).is_none_or(|it| it.file != leaf.file));
         // With another identity, the log itself shows a time without a key.
         let is_key_unlogged = !self.key.is_empty() && (then.has_full_identity() || now.has_full_identity());
         if is_key_unlogged && now.key_index != then.key_index {
             return Err(format!("the key of {name} was created anew, so its rows may not always have been unique"));
         }
-        for (before, after) in then.columns.iter().zip(&next.shape.columns) {
+        for (before, after) in then.columns.iter().zip(&now.columns) {
             let column = format!("column \"{}\" of {name}", after.name);
             let keeps =
                 |(label, version): (&String, _)| after.labels.as_ref().and_then(|it| it.get(label)) == Some(version);
             if !is_same_type(before.type_oid, after.type_oid) {
                 return Err(self.retyped(before));
-            } else if now.file != then.file && may_be_converted(before, after) {
+            } else if is_rewritten && may_be_converted(before, after) {
                 return Err(format!("{column} was altered and the table rewritten, which the log doesn't show"));
             } else if !before.labels.iter().flatten().all(keeps) {
                 return Err(format!("a label of the enum in {column} was renamed"));
@@ -111,7 +128,7 @@ impl Link {
                 return Err(format!("a type that is part of {column} was altered"));
             }
         }
-        Ok(next)
+        Ok(())
     }
 
     /// Where each of its columns lies in the log's rows, if it holds for those.
@@ -124,7 +141,9 @@ impl Link {
         };
         let places: Vec<_> = self.shape.columns.iter().map(place).collect::<Result<_, _>>()?;
         // The log names columns and doesn't number them, but it keeps their order, which shows if names were swapped.
-        let mut in_order = Vec::from_iter(self.shape.columns.iter().zip(&places));
+        // A partition may have an order of its own.
+        let mut in_order =
+            Vec::from_iter(self.shape.columns.iter().zip(&places).filter(|_| !self.shape.is_partitioned()));
         in_order.sort_by_key(|(column, _)| column.number);
         let swapped = in_order.windows(2).find(|pair| pair[0].1 > pair[1].1).map(|pair| &pair[0]);
         if let Some((column, _)) = swapped.or(in_order.iter().find(|(column, place)| **place >= column.number as usize))
@@ -161,8 +180,9 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
         return Err("is generated, and so is not in the log; leave it out, and compute it in a view".into());
     }
     let local = theirs.local_type(in_c).map_err(|why| format!("{why}; or list the table's columns without it"))?;
+    let is_opaque_key = is_key && !local.can_be_key() && local.foreign().is_none();
     match (listed, local) {
-        (None, _) if is_key && !local.can_be_key() && local.foreign().is_none() => Ok(Foreign(self::Foreign::Other)),
+        (None | Some(Foreign(self::Foreign::Other)), _) if is_opaque_key => Ok(Foreign(self::Foreign::Other)),
         (None, _) | (Some(Text | Varchar(_)), Foreign(_)) => Ok(local),
         (Some(Varchar(_)), Text | Varchar(_)) => Ok(Varchar(None)),
         (Some(own @ (Text | Varchar(_))), _)
@@ -172,9 +192,10 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
     }
 }
 
-/// Whether a query gives the same answer for a value of either type.
+/// Whether the types differ only in their bounds. A value beyond those of the column here is rejected.
 fn behave_alike(a: Type, b: Type) -> bool {
     match (a, b) {
+        (Type::SmallInt | Type::Int | Type::BigInt, Type::SmallInt | Type::Int | Type::BigInt) => true,
         (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
         (Type::Decimal { scale: a, .. }, Type::Decimal { scale: b, .. }) => a == b,
         _ => a == b,

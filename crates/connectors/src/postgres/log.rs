@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use seamline_core::inlet::Batch;
+use seamline_core::source::SourceState;
 use seamline_core::write::RowSizes;
 use seamline_core::{RelationId, Result};
 
@@ -22,13 +23,15 @@ struct Follower {
     link: Link,
     mirror: Mirror,
     offset: Lsn,
-    /// As of the last description of its table. That may be from before its copy, so a misfit counts only when used.
-    places: Option<Result<Vec<usize>, Reason>>,
+    /// Where its columns lie in the rows of each member, as of the last description of that. It may be from before the
+    /// copy, so a misfit counts only when used.
+    places: BTreeMap<u32, Result<Vec<usize>, Reason>>,
 }
 
 pub struct Log {
-    /// By the OID upstream.
-    followers: BTreeMap<u32, Vec<Follower>>,
+    followers: Vec<Follower>,
+    /// The followers of each table or partition upstream, by its OID.
+    routes: BTreeMap<u32, Vec<usize>>,
     /// All transactions that committed before this have been taken.
     position: Lsn,
     /// The same, of those that have been cut into batches.
@@ -49,25 +52,42 @@ pub struct Evidence {
     pub new_labels: BTreeSet<(RelationId, usize, String)>,
 }
 
-/// A table that can't follow any further, and why.
-pub struct Misfit(pub RelationId, pub Reason);
+/// A table that can't follow the log any further, and the state that it must be put in.
+pub struct Misfit(pub RelationId, pub SourceState);
+
+impl Misfit {
+    /// It no longer fits upstream.
+    pub fn stop(table: RelationId, reason: Reason) -> Self {
+        Self(table, SourceState::Stopped(reason))
+    }
+
+    /// Its rows may be wrong, which a new copy mends.
+    pub fn recopy(table: RelationId, reason: Reason) -> Self {
+        Self(table, SourceState::Recopying { reason, has_copy: false })
+    }
+}
 
 impl Log {
     /// Of tables that each have an offset. There must be one at least.
     pub fn new(tables: impl Iterator<Item = (Mirror, Link, Lsn)>) -> Self {
-        let (mut followers, mut position, mut level_at) = (BTreeMap::<_, Vec<_>>::new(), Lsn::MAX, 0);
-        for (mirror, link, offset) in tables {
-            (position, level_at) = (position.min(offset), level_at.max(offset));
-            followers.entry(link.shape.oid).or_default().push(Follower { link, mirror, offset, places: None });
-        }
-        Self {
-            followers,
-            position,
-            cut_at: position,
-            level_at,
-            transaction: None,
-            bytes: 0,
-            evidence: Evidence::default(),
+        let follower = |(mirror, link, offset)| Follower { link, mirror, offset, places: BTreeMap::new() };
+        let followers = Vec::from_iter(tables.map(follower));
+        let offsets = || followers.iter().map(|follower| follower.offset);
+        let (position, level_at) = offsets().min().zip(offsets().max()).expect("a table");
+        let (routes, evidence) = (routes(&followers), Evidence::default());
+        Self { followers, routes, position, cut_at: position, level_at, transaction: None, bytes: 0, evidence }
+    }
+
+    /// Whether `event` describes a table that no link has: perhaps a new partition, of which [`Self::relink`] must tell first.
+    pub fn is_unknown(&self, event: &Event) -> bool {
+        matches!(event, Event::Relation(oid, _) if !self.routes.contains_key(oid))
+    }
+
+    /// Takes up links that have been shown to leave the tables' rows as they are.
+    pub fn relink(&mut self, links: &BTreeMap<RelationId, Link>) {
+        if self.followers.iter().any(|follower| follower.link != links[&follower.mirror.table()]) {
+            self.followers.iter_mut().for_each(|follower| follower.link = links[&follower.mirror.table()].clone());
+            self.routes = routes(&self.followers);
         }
     }
 
@@ -105,24 +125,36 @@ impl Log {
             }
             (Event::Passed(_) | Event::Other, _) => {}
             (Event::Relation(table, layout), _) => {
-                for follower in self.followers.get_mut(&table).into_iter().flatten() {
-                    follower.places = Some(follower.link.places(&layout));
+                for &index in self.routes.get(&table).into_iter().flatten() {
+                    let follower = &mut self.followers[index];
+                    follower.places.insert(table, follower.link.places(&layout));
                 }
             }
             (Event::Truncate(tables), Some(commit)) => {
-                for table in tables {
-                    takers(&mut self.followers, table, commit).for_each(|follower| follower.mirror.truncate());
+                for Follower { link, mirror, .. } in self.followers.iter_mut().filter(|it| commit >= it.offset) {
+                    let (emptied, kept): (Vec<_>, Vec<_>) =
+                        link.shape.leaves().partition(|(oid, _)| tables.contains(oid));
+                    match emptied.first() {
+                        None => {}
+                        Some(_) if kept.is_empty() => mirror.truncate(),
+                        // Nothing here says which rows were that partition's.
+                        Some((_, leaf)) => {
+                            return Ok(Some(Misfit::recopy(mirror.table(), format!("{} was truncated", leaf.name))));
+                        }
+                    }
                 }
             }
             (Event::Change { table, old, new }, Some(commit)) => {
                 let width = old.iter().chain(&new).map(Vec::len).min().unwrap_or(0);
-                for Follower { link, mirror, places, .. } in takers(&mut self.followers, table, commit) {
-                    let places = match places {
+                for &index in self.routes.get(&table).into_iter().flatten() {
+                    let Follower { link, mirror, offset, places } = &mut self.followers[index];
+                    let places = match places.get(&table) {
+                        _ if commit < *offset => continue,
                         Some(Ok(places)) if places.iter().all(|&place| place < width) => places,
-                        Some(Err(reason)) => return Ok(Some(Misfit(mirror.table(), reason.clone()))),
+                        Some(Err(reason)) => return Ok(Some(Misfit::recopy(mirror.table(), reason.clone()))),
                         _ => return Err(violation()),
                     };
-                    for (index, (column, &place)) in link.shape.columns.iter().zip(&*places).enumerate() {
+                    for (index, (column, &place)) in link.shape.columns.iter().zip(places).enumerate() {
                         if let (Some(labels), Some(Value::Text(label))) =
                             (&column.labels, new.as_ref().map(|it| it[place]))
                             && !labels.contains_key(label)
@@ -148,7 +180,7 @@ impl Log {
     /// All that has been taken since the last call. Inside a transaction it has no offsets, and must not commit alone.
     pub fn cut(&mut self) -> Result<Batch> {
         let mut batch = Batch::default();
-        for Follower { mirror, offset, .. } in self.followers.values_mut().flatten() {
+        for Follower { mirror, offset, .. } in &mut self.followers {
             batch.writes.extend(mirror.cut()?);
             if self.transaction.is_none() && self.position > *offset {
                 *offset = self.position;
@@ -160,10 +192,10 @@ impl Log {
     }
 }
 
-fn takers(
-    followers: &mut BTreeMap<u32, Vec<Follower>>,
-    table: u32,
-    commit: Lsn,
-) -> impl Iterator<Item = &mut Follower> {
-    followers.get_mut(&table).into_iter().flatten().filter(move |follower| commit >= follower.offset)
+fn routes(followers: &[Follower]) -> BTreeMap<u32, Vec<usize>> {
+    let mut routes = BTreeMap::<_, Vec<_>>::new();
+    for (index, follower) in followers.iter().enumerate() {
+        follower.link.shape.members.keys().for_each(|&oid| routes.entry(oid).or_default().push(index));
+    }
+    routes
 }

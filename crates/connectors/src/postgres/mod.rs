@@ -2,17 +2,20 @@
 //!
 //! All tables of one database share a [`slot`], which one worker reads, so that a transaction reaches them all in one
 //! commit. A new table gets a [`copy`] while the others [`follow`] the log; [`log`] has the rule that joins the two.
+//! The log has no DDL, so each batch is [`validate`]d against the catalog, and a table in doubt is copied again.
 //!
 //! A *session* does this for one set of tables. When a copy ends, the set changes or anything fails, the next session
 //! starts from the offsets that are committed. So a handover is no different from a crash, and there is only one path.
 
 mod connection;
 mod copy;
+mod difference;
 mod follow;
 mod link;
 mod log;
 mod mirror;
 mod rejects;
+mod scratch;
 mod session;
 mod settings;
 mod shape;
@@ -27,14 +30,15 @@ mod wire;
 use std::time::Duration;
 
 use postgres_protocol::escape::escape_literal;
-use seamline_core::Result;
 use seamline_core::catalog::Relation;
-use seamline_core::source::Slot;
+use seamline_core::source::{Secret, Slot};
+use seamline_core::{Catalog, Result, SqlState};
 
 use self::connection::{Connection, Purpose, within};
 use self::link::Link;
 pub use self::session::run;
 use self::settings::Database;
+use self::shape::Shape;
 use crate::options::{Defined, Options, invalid};
 use crate::vault::Vault;
 
@@ -46,17 +50,7 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     let (database, name) = (Database::new(&mut options)?, options.required("table")?);
     let in_c = options.choice("collation", &["C"])?.is_some();
     options.no_more()?;
-    let look = async {
-        // For this purpose, so that it fails if the user may not replicate.
-        let mut connection = Connection::open(&database, Purpose::Replication).await?;
-        if connection.column("SELECT current_setting('wal_level')").await? != ["logical"] {
-            return Err(invalid("the database must run with wal_level = logical"));
-        }
-        slot::shapes(&mut connection, &format!("to_regclass({})", escape_literal(&name))).await
-    };
-    // Upstream's own SQLSTATE would seem to the client to be about its session here.
-    let shape = within(PATIENCE, look).await.map_err(|error| invalid(error.message))?.pop();
-    let shape = shape.ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))?;
+    let shape = look_up(&database, &name, 0).await?;
     let (link, notices) = Link::new(&mut table, &shape, in_c).map_err(invalid)?;
 
     // Only the slot has the password, so that a newer table can give it anew for all.
@@ -68,4 +62,30 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
         slot: Some(Slot { database: database.identity(), owner, settings: vault.seal(&database) }),
         notices,
     })
+}
+
+/// The settings with which a table is to be copied again, from whichever table upstream now has the name in its options.
+pub async fn renew(table: &Relation, catalog: &Catalog, vault: &Vault) -> Result<Secret> {
+    let (source, owner) = (table.source.as_ref().expect("a follower"), vault.owner().await?);
+    let slot = source.slot.as_ref().and_then(|name| catalog.slots().get(name)).filter(|slot| slot.owner == owner);
+    let slot = slot.ok_or_else(|| SqlState::NOT_READY.error("the source belongs to another cluster"))?;
+    let (database, link): (Database, Link) = (vault.open(&slot.settings)?, vault.open(&source.settings)?);
+    let (_, name) = source.options.iter().find(|(option, _)| option == "table").expect("a required option");
+    let shape = look_up(&database, name, link.shape.oid).await?;
+    Ok(Vault::default().seal(&link.renewed(table, &shape).map_err(invalid)?))
+}
+
+/// The table upstream that has this name, or else the one with the `former` OID.
+async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> {
+    let look = async {
+        // For this purpose, so that it fails if the user may not replicate.
+        let mut connection = Connection::open(database, Purpose::Replication).await?;
+        if connection.column("SELECT current_setting('wal_level')").await? != ["logical"] {
+            return Err(invalid("the database must run with wal_level = logical"));
+        }
+        slot::shapes(&mut connection, &format!("coalesce(to_regclass({})::oid, {former})", escape_literal(name))).await
+    };
+    // Upstream's own SQLSTATE would seem to the client to be about its session here.
+    let shape = within(PATIENCE, look).await.map_err(|error| invalid(error.message))?.pop();
+    shape.ok_or_else(|| invalid(format!("the database has no table \"{name}\"")))
 }

@@ -1,4 +1,4 @@
-//! One slot's job: session after session, until no table follows it, and it has been removed from its database.
+//! One slot's job: session after session, until no table names it, and it has been removed from its database.
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -6,14 +6,16 @@ use std::mem::replace;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::Snapshot;
+use seamline_core::source::SourceState;
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState};
 use seamline_sql::Target;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use super::connection::within;
-use super::copy::copy;
+use super::copy::TableCopy;
 use super::follow::Follow;
 use super::link::Link;
 use super::log::{Evidence, Log, Misfit};
@@ -36,7 +38,7 @@ struct Table {
     target: Target,
     link: Link,
     rejects: Rejects,
-    /// None until it has been copied.
+    /// None while it needs a copy.
     offset: Option<Lsn>,
 }
 
@@ -45,6 +47,8 @@ struct Session<'a> {
     slot: &'a str,
     database: Database,
     tables: Vec<Table>,
+    /// Whether any table names the slot, if only a stopped one.
+    is_named: bool,
     /// When the tables were these.
     epoch: Epoch,
 }
@@ -74,13 +78,18 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
 
     let session = Session::new(job, slot, database, &*job.inlet.snapshot().await?).await?;
     let misfits = match within(SETUP_PATIENCE, session.set_up(&mut keeper)).await? {
-        _ if session.tables.is_empty() => return job.inlet.forget_slot(slot).await,
+        _ if !session.is_named => return job.inlet.forget_slot(slot).await,
+        _ if session.tables.is_empty() => {
+            // All its tables have stopped. It stays in the catalog, as they need its settings to be copied again.
+            drop(keeper);
+            return session.outdated(None).await;
+        }
         misfits if misfits.is_empty() => session.work(&mut keeper, scratch).await?,
         misfits => misfits,
     };
     // Nothing more is admitted until this is committed, so the other tables never move on without one that is read.
-    for Misfit(table, reason) in misfits {
-        job.stop(table, reason).await?;
+    for Misfit(table, state) in misfits {
+        job.suspend(table, state).await?;
     }
     Ok(())
 }
@@ -99,17 +108,22 @@ fn followers(catalog: &Catalog, slot: &str) -> BTreeSet<RelationId> {
     catalog.followers(slot).map(|(id, _)| id).collect()
 }
 
+/// Whether its offset is that of rows that are to be replaced.
+fn awaits_recopy(table: &Relation) -> bool {
+    table.source.as_ref().is_some_and(|source| matches!(source.state, SourceState::Recopying { has_copy: false, .. }))
+}
+
 impl<'a> Session<'a> {
     async fn new(job: &'a Job, slot: &'a str, database: Database, snapshot: &dyn Snapshot) -> Result<Self> {
         let mut tables = Vec::new();
         for id in followers(snapshot.catalog(), slot) {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
             let link = job.vault.open(&relation.source.as_ref().expect("a follower").settings)?;
-            let offset = offsets(snapshot, id).await?.get(PRODUCER).copied();
+            let offset = offsets(snapshot, id).await?.get(PRODUCER).copied().filter(|_| !awaits_recopy(&relation));
             let target = Target::new(id, relation);
             tables.push(Table { rejects: Rejects::read(&target, snapshot).await?, target, link, offset });
         }
-        Ok(Self { job, slot, database, tables, epoch: snapshot.epoch() })
+        Ok(Self { job, slot, database, tables, is_named: snapshot.catalog().is_named(slot), epoch: snapshot.epoch() })
     }
 
     fn copied(&self) -> impl Iterator<Item = (&Table, Lsn)> {
@@ -130,10 +144,10 @@ impl<'a> Session<'a> {
         let start = keeper.position().await?;
         let lost = self.copied().filter(|&(_, offset)| start.is_none_or(|start| start > offset));
         let reason = format!("the slot {} is gone, or no longer has the log that this table needs", self.slot);
-        Ok(lost.map(|(table, _)| Misfit(table.target.table, reason.clone())).collect())
+        Ok(lost.map(|(table, _)| Misfit::stop(table.target.table, reason.clone())).collect())
     }
 
-    /// Returns when it is time for another session, with the tables that must be stopped first.
+    /// Returns when it is time for another session, with the tables that must be suspended first.
     async fn work(&self, keeper: &mut Keeper, scratch: &Path) -> Result<Vec<Misfit>> {
         let links = self.copied().map(|(table, _)| (table.target.table, table.link.clone())).collect();
         let mut validator = Validator::new(self.job, keeper, self.slot, links).await?;
@@ -146,7 +160,7 @@ impl<'a> Session<'a> {
         let others = async {
             let ended = tokio::select! {
                 misfits = watch(&validator) => misfits,
-                misfit = self.copy(to_copy) => Ok(Vec::from_iter(misfit)),
+                misfit = self.copy(to_copy, scratch) => Ok(Vec::from_iter(misfit)),
                 changed = self.outdated(to_copy) => changed.map(|()| Vec::new()),
             };
             (ended, busy.lock().await)
@@ -177,13 +191,14 @@ impl<'a> Session<'a> {
     }
 
     /// Tries until it has succeeded or never will, without troubling the tables that follow the log meanwhile.
-    async fn copy(&self, table: Option<&Table>) -> Option<Misfit> {
+    async fn copy(&self, table: Option<&Table>, scratch: &Path) -> Option<Misfit> {
         let Some(Table { target, link, .. }) = table else { return pending().await };
+        let copy = TableCopy { job: self.job, database: &self.database, slot: self.slot, scratch, target, link };
         loop {
-            match copy(self.job, &self.database, self.slot, target.clone(), link).await {
-                Ok(copied) => return copied.err().map(|reason| Misfit(target.table, reason)),
+            match copy.run().await {
+                Ok(copied) => return copied.err().map(|reason| Misfit::stop(target.table, reason)),
                 Err(error) if error.state.as_str().starts_with(ACCESS_RULE_VIOLATION) => {
-                    return Some(Misfit(target.table, error.message));
+                    return Some(Misfit::stop(target.table, error.message));
                 }
                 Err(error) => self.job.report(target.table, Some(&error)),
             }
@@ -191,14 +206,20 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Waits until the set of tables has changed. But a copy is broken off only if its own table is gone.
+    /// Waits until the set of tables has changed, or one is to be copied again. But a copy is broken off only if its own
+    /// table is gone.
     async fn outdated(&self, copying: Option<&Table>) -> Result<()> {
-        let (own, mut epoch): (BTreeSet<_>, _) = (self.tables.iter().map(|it| it.target.table).collect(), self.epoch);
+        let own = Vec::from_iter(self.tables.iter().map(|it| (it.target.table, awaits_recopy(&it.target.relation))));
+        let mut epoch = self.epoch;
         loop {
             self.job.inlet.catalog_changed(epoch).await;
             let snapshot = self.job.inlet.snapshot().await?;
-            let now = followers(snapshot.catalog(), self.slot);
-            if copying.map_or(now != own, |table| !now.contains(&table.target.table)) {
+            let now = Vec::from_iter(snapshot.catalog().followers(self.slot).map(|(id, it)| (id, awaits_recopy(it))));
+            let is_outdated = match copying {
+                Some(table) => now.iter().all(|&(id, _)| id != table.target.table),
+                None => now != own || !snapshot.catalog().is_named(self.slot),
+            };
+            if is_outdated {
                 return Ok(());
             }
             epoch = snapshot.epoch();

@@ -18,21 +18,34 @@ pub struct Shape {
     pub oid: u32,
     /// With its schema, and quoted as need be.
     pub name: String,
-    /// Not a view, partitioned, unlogged or temporary.
-    is_plain: bool,
     pub is_owned: bool,
+    /// Whether tables inherit from it, other than as partitions.
     has_children: bool,
-    /// `pg_class.relreplident`.
-    identity: char,
-    /// `pg_class.relfilenode`, which changes when the table is rewritten or truncated.
-    pub file: u32,
+    /// The table itself and its partitions at all levels, by OID.
+    pub members: BTreeMap<u32, Member>,
     /// The index that is its replica identity, or else its primary key.
     pub key_index: Option<u32>,
     /// The columns of that index.
     pub key: BTreeSet<String>,
-    /// The publications that have it, each with a version that changes if it is altered, or the table added anew.
+    /// The publications that have all of it, each with a version that changes if it is altered, or the table added anew.
     pub publications: BTreeMap<String, String>,
     pub columns: Vec<Column>,
+}
+
+/// A table or one of its partitions.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    /// Not a view, foreign, unlogged or temporary.
+    is_logged_table: bool,
+    /// `pg_class.relreplident`.
+    identity: char,
+    /// `pg_class.relfilenode`, which changes when it is rewritten or truncated. It is 0 if it is partitioned.
+    pub file: u32,
+    /// Changes if it, or a partition above it, is detached and attached again.
+    pub attachment: String,
+    /// Whether it is known to have been created as a partition, so that all its rows are in the log.
+    pub was_born_attached: bool,
 }
 
 /// A column upstream.
@@ -88,23 +101,44 @@ impl Shape {
         Self { columns, ..self.clone() }
     }
 
-    /// Whether the log has the whole old row of an update or a delete.
+    /// The members that hold its rows.
+    pub fn leaves(&self) -> impl Iterator<Item = (u32, &Member)> {
+        self.members.iter().map(|(&oid, member)| (oid, member)).filter(|(_, member)| member.file != 0)
+    }
+
+    pub fn is_partitioned(&self) -> bool {
+        self.members.get(&self.oid).is_some_and(|own| own.file == 0)
+    }
+
+    /// Whether the log has the whole old row of an update or a delete, for any of its members.
     pub fn has_full_identity(&self) -> bool {
-        self.identity == 'f'
+        self.leaves().any(|(_, leaf)| leaf.identity == 'f')
+    }
+
+    /// Whether its rows can be told apart without a key. A new partition wouldn't inherit `REPLICA IDENTITY FULL`.
+    pub fn needs_no_key(&self) -> bool {
+        self.has_full_identity() && !self.is_partitioned()
     }
 
     /// Fails if the log would lack some of its rows, or if publishing it would make PostgreSQL refuse writes to it.
     pub fn check_followable(&self) -> Result<(), Reason> {
-        let name = &self.name;
-        if !self.is_plain {
-            Err(format!("{name} is not a plain, logged table"))
+        let (name, members) = (&self.name, || self.members.values());
+        let has_other_identity = |member: &&Member| !matches!(member.identity, 'd' | 'f');
+        if let Some(member) = members().find(|member| !member.is_logged_table) {
+            Err(format!("{} is not a plain or partitioned table that is logged", member.name))
         } else if self.has_children {
             Err(format!("other tables inherit from {name}; follow those, and join them with UNION ALL"))
-        } else if self.identity == 'n' || self.key.is_empty() && !self.has_full_identity() {
+        } else if let Some(member) = members().find(has_other_identity).filter(|_| self.is_partitioned()) {
+            Err(format!(
+                "{name} is followed by its primary key, so run ALTER TABLE {} REPLICA IDENTITY DEFAULT",
+                member.name
+            ))
+        } else if members().any(|member| member.identity == 'n') || self.key.is_empty() && !self.needs_no_key() {
+            let other_way = format!(", or run ALTER TABLE {name} REPLICA IDENTITY FULL");
             Err(format!(
                 "{name} has no key that is its replica identity, so PostgreSQL would refuse to update or delete its rows \
-                 while it is followed; give it a primary key that is not deferrable, \
-                 or run ALTER TABLE {name} REPLICA IDENTITY FULL"
+                 while it is followed; give it a primary key that is not deferrable{}",
+                if self.is_partitioned() { "" } else { &other_way }
             ))
         } else {
             Ok(())

@@ -2,16 +2,32 @@
 SELECT json_build_object(
     'oid', c.oid::int8,
     'name', format('%I.%I', n.nspname, c.relname),
-    'is_plain', c.relkind = 'r' AND c.relpersistence = 'p',
     'is_owned', pg_has_role(c.relowner, 'USAGE'),
-    'has_children', EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
-    'identity', c.relreplident,
-    'file', c.relfilenode::int8,
+    'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
+    'members', (
+        WITH RECURSIVE tree(oid, attachment, was_born_attached) AS (
+            SELECT c.oid, '', true
+            UNION ALL SELECT inhrelid, concat(attachment, h.xmin, '/'), was_born_attached AND EXISTS (
+                -- ATTACH PARTITION updates every column's row, but never that of the system column ctid.
+                SELECT FROM pg_attribute own JOIN pg_attribute system USING (attrelid)
+                WHERE attrelid = inhrelid AND own.attnum > 0 AND NOT own.attisdropped AND system.attname = 'ctid'
+                    AND own.xmin = system.xmin AND own.cmin = system.cmin)
+            FROM tree JOIN pg_inherits h ON inhparent = tree.oid
+            WHERE c.relkind = 'p' AND (to_jsonb(h) ->> 'inhdetachpending') IS DISTINCT FROM 'true')
+        SELECT json_object_agg(oid, json_build_object(
+            'name', format('%s.%I', relnamespace::regnamespace, relname),
+            'is_logged_table', relkind IN ('r', 'p') AND relpersistence = 'p',
+            'identity', relreplident,
+            'file', relfilenode::int8,
+            'attachment', attachment,
+            'was_born_attached', was_born_attached))
+        FROM tree JOIN pg_class USING (oid)),
     'key_index', i.indexrelid::int8,
     'key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY(i.indkey[0:i.indnkeyatts - 1])),
     'publications', (
         SELECT coalesce(json_object_agg(p.pubname, concat(p.xmin, ':', r.oid)), '{}')
-        FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE r.prrelid = c.oid),
+        FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE r.prrelid = c.oid
+            AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NULL),
     'columns', ARRAY(
         SELECT json_build_object(
             'name', a.attname,
@@ -73,6 +89,6 @@ SELECT json_build_object(
         ORDER BY a.attnum))
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
-LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate
+LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
     AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
 WHERE c.oid IN ($OIDS)

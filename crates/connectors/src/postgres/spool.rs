@@ -3,7 +3,6 @@
 //! Commits are held while those parts are applied. As they are all here by then, commits never wait for upstream.
 
 use std::collections::BTreeMap;
-use std::io::{self, SeekFrom};
 use std::mem::take;
 use std::path::Path;
 
@@ -13,24 +12,20 @@ use seamline_core::cluster::{Acknowledgement, Read};
 use seamline_core::expr::Selection;
 use seamline_core::inlet::Batch;
 use seamline_core::write::Write;
-use seamline_core::{Changes, Error, RelationId, Result, SqlState};
+use seamline_core::{Changes, RelationId, Result};
 use seamline_sql::Target;
-use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
 
+use super::scratch::{Extent, ScratchFile};
 use crate::job::Job;
 
 /// The most of a transaction that is kept in memory, and the size of its parts.
 pub const PART_BYTES: usize = 16 << 20;
 
-const IO_ERROR: SqlState = SqlState::new("58030");
-
 pub struct Spool<'a> {
     job: &'a Job,
     folder: &'a Path,
-    file: Option<File>,
-    /// The size in bytes and the CRC-32 of each part.
-    parts: Vec<(usize, u32)>,
+    file: Option<ScratchFile>,
+    parts: Vec<Extent>,
     /// For each table that is truncated, how many parts came before that, and so needn't touch it.
     overtaken: BTreeMap<RelationId, usize>,
 }
@@ -63,21 +58,10 @@ impl<'a> Spool<'a> {
     pub async fn apply(&mut self, last: Batch) -> Result<Shared<Acknowledgement>> {
         let overtaken = take(&mut self.overtaken);
         let Some(mut file) = self.file.take() else { return self.job.admit(last).await };
-        file.flush().await.map_err(failed)?;
-        file.seek(SeekFrom::Start(0)).await.map_err(failed)?;
         let release = self.job.inlet.hold_commits().await?;
-        tracing::info!(
-            bytes = self.parts.iter().map(|(size, _)| size).sum::<usize>(),
-            "commits wait for a large transaction"
-        );
-        for (number, (size, checksum)) in take(&mut self.parts).into_iter().enumerate() {
-            let mut bytes = vec![0; size];
-            file.read_exact(&mut bytes).await.map_err(failed)?;
-            if crc32fast::hash(&bytes) != checksum {
-                return Err(failed(io::Error::other("it was changed on the disk")));
-            }
-            let mut writes: Vec<Write> =
-                postcard::from_bytes(&bytes).map_err(|error| failed(io::Error::other(error)))?;
+        tracing::info!(bytes = self.parts.last().map(|part| part.bytes.end), "commits wait for a large transaction");
+        for (number, part) in take(&mut self.parts).iter().enumerate() {
+            let mut writes: Vec<Write> = file.read(part).await?;
             writes.retain(|write| overtaken.get(&write.table()).is_none_or(|&until| number >= until));
             drop(self.job.admit(Batch { writes, offsets: Vec::new() }).await?);
         }
@@ -90,7 +74,8 @@ impl<'a> Spool<'a> {
     /// A truncation undoes all rows in one epoch. So if a table has many, parts that delete most of them go first.
     async fn thin_out(&mut self, table: RelationId) -> Result<()> {
         let snapshot = self.job.inlet.snapshot().await?;
-        let Some(relation) = snapshot.catalog().get(table).filter(|relation| relation.is_ready()) else {
+        // A first copy's rows are dropped, and not undone.
+        let Some(relation) = snapshot.catalog().get(table).filter(|relation| !relation.is_in_first_copy()) else {
             return Ok(());
         };
         let target = Target::new(table, relation.clone());
@@ -113,14 +98,9 @@ impl<'a> Spool<'a> {
     async fn write(&mut self, writes: &[Write]) -> Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(File::from_std(tempfile::tempfile_in(self.folder).map_err(failed)?)),
+            none => none.insert(ScratchFile::create(self.folder)?),
         };
-        let bytes = postcard::to_stdvec(writes).expect("writing to memory");
-        self.parts.push((bytes.len(), crc32fast::hash(&bytes)));
-        file.write_all(&bytes).await.map_err(failed)
+        self.parts.push(file.append(&writes).await?);
+        Ok(())
     }
-}
-
-fn failed(error: io::Error) -> Error {
-    IO_ERROR.error(format!("can't keep a large transaction in the worker's folder: {error}"))
 }

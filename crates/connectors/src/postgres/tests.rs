@@ -22,8 +22,9 @@ fn log(offsets: &[Lsn]) -> Log {
             "type_oid": oid, "base_oid": oid, "base_name": base_name, "collation": "c",
             "part_types": [], "part_relations": [], "prints_names": false, "parts_version": ""})
     };
-    let shape = json!({"oid": 7, "name": "t", "is_plain": true, "is_owned": true, "has_children": false, "identity": "d",
-        "file": 1, "key": ["id"], "publications": {}, "columns": [column("id", 1, 23, "integer"), column("note", 2, 25, "text")]});
+    let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "attachment": "", "was_born_attached": true});
+    let shape = json!({"oid": 7, "name": "t", "is_owned": true, "has_children": false, "members": {"7": own},
+        "key": ["id"], "publications": {}, "columns": [column("id", 1, 23, "integer"), column("note", 2, 25, "text")]});
     let mut relation = (*table("id int PRIMARY KEY, note text").relation).clone();
     let (link, _) = Link::new(&mut relation, &serde_json::from_value(shape).unwrap(), false).unwrap();
     relation.source = Some(Options::new(Vec::new()).unwrap().into_source(

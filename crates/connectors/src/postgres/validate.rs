@@ -58,6 +58,11 @@ impl<'a> Validator<'a> {
         Ok(Self { job, keeper, slot, links, valid_digest: None })
     }
 
+    /// The links as of the last check.
+    pub fn links(&self) -> &BTreeMap<RelationId, Link> {
+        &self.links
+    }
+
     /// Returns the tables that must not take the transactions that `evidence` is of, nor any later ones.
     pub async fn check(&mut self, evidence: &Evidence) -> Result<Vec<Misfit>> {
         let digest = within(TIMEOUT, self.digest_after(&evidence.transactions)).await?;
@@ -67,6 +72,7 @@ impl<'a> Validator<'a> {
             if !misfits.is_empty() {
                 return Ok(misfits);
             }
+            // If the links now have other members or types, the next digest covers those, and so differs.
             self.valid_digest = Some(digest);
         }
         // A label that was added and renamed between two checks shows only in the log.
@@ -74,7 +80,11 @@ impl<'a> Validator<'a> {
             let shape = &self.links[table].shape;
             let (column, name) = (&shape.columns[*column], &shape.name);
             let reason = || format!("a label of the enum in column \"{}\" of {name} was renamed", column.name);
-            column.labels.as_ref().is_none_or(|labels| !labels.contains_key(label)).then(|| Misfit(*table, reason()))
+            column
+                .labels
+                .as_ref()
+                .is_none_or(|labels| !labels.contains_key(label))
+                .then(|| Misfit::recopy(*table, reason()))
         });
         Ok(vanished.collect())
     }
@@ -82,7 +92,7 @@ impl<'a> Validator<'a> {
     /// The digest in a snapshot that sees all of these transactions.
     async fn digest_after(&mut self, transactions: &[u32]) -> Result<String> {
         let columns = || self.links.values().flat_map(|link| &link.shape.columns);
-        let tables = self.links.values().map(|link| &link.shape.oid);
+        let tables = self.links.values().flat_map(|link| link.shape.members.keys());
         let relations = array(tables.chain(columns().flat_map(|column| &column.part_relations)));
         let query = format!("EXECUTE digest({relations}, {})", array(columns().flat_map(|it| &it.part_types)));
         loop {
@@ -99,19 +109,29 @@ impl<'a> Validator<'a> {
     async fn advance(&mut self, shapes: &[Shape]) -> Result<Vec<Misfit>> {
         let mut misfits = Vec::new();
         for (&table, link) in &mut self.links {
-            let now = shapes.iter().find(|shape| shape.oid == link.shape.oid);
-            let now = now.ok_or_else(|| format!("{} has been dropped, or is no longer published", link.shape.name));
-            match now.and_then(|now| link.advance(now, self.slot)) {
+            match successor(table, link, shapes, self.slot) {
                 Ok(next) if next == *link => {}
                 Ok(next) => {
                     self.job.inlet.set_settings(table, Vault::default().seal(&next)).await?;
                     *link = next;
                 }
-                Err(reason) => misfits.push(Misfit(table, reason)),
+                Err(misfit) => misfits.push(misfit),
             }
         }
         Ok(misfits)
     }
+}
+
+/// The link that follows `link`, given the `shapes` of all that `publication` has now.
+fn successor(table: RelationId, link: &Link, shapes: &[Shape], publication: &str) -> Result<Link, Misfit> {
+    let (then, stop) = (&link.shape, |reason| Misfit::stop(table, reason));
+    let now = shapes.iter().find(|shape| shape.oid == then.oid);
+    let now = now.ok_or_else(|| stop(format!("{} has been dropped, or is no longer published", then.name)))?;
+    let next = link.for_copy(now).map_err(stop)?;
+    if now.publications.get(publication) != then.publications.get(publication) {
+        return Err(stop(format!("the publication {publication} was altered, and may lack changes to {}", now.name)));
+    }
+    link.check_rows_unchanged(&next).map(|()| next).map_err(|reason| Misfit::recopy(table, reason))
 }
 
 /// An array literal.

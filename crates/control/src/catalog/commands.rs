@@ -24,12 +24,7 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         }
         Command::SetSourceState(id, state) => {
             let source = catalog.get(id).and_then(|table| table.source.as_ref());
-            let moves_on = source.is_some_and(|source| match source.state {
-                SourceState::Copying => true,
-                SourceState::Ready => matches!(state, SourceState::Bound(_) | SourceState::Stopped(_)),
-                SourceState::Bound(_) => matches!(state, SourceState::Stopped(_)),
-                SourceState::Detached { .. } | SourceState::Stopped(_) => false,
-            });
+            let moves_on = source.is_some_and(|source| source.state.may_become(&state));
             Ok((Vec::from_iter(moves_on.then_some(Definition::SetSourceState(id, state))), Outcome::default()))
         }
         Command::DetachSource(id, store) => {
@@ -47,6 +42,15 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let exists = catalog.get(id).is_some_and(|table| table.source.is_some());
             Ok((Vec::from_iter(exists.then_some(Definition::SetSourceSettings(id, settings))), Outcome::default()))
         }
+        Command::Recopy(id, settings) => {
+            let source = catalog.get(id).and_then(|table| table.source.as_ref());
+            let is_idle =
+                source.is_some_and(|source| matches!(source.state, SourceState::Ready | SourceState::Stopped(_)));
+            let state = SourceState::Recopying { reason: "REFRESH TABLE asked for it".into(), has_copy: false };
+            let definitions = vec![Definition::SetSourceSettings(id, settings), Definition::SetSourceState(id, state)];
+            Ok((if is_idle { definitions } else { Vec::new() }, Outcome::default()))
+        }
+        Command::Fenced(_, command) => decide(catalog, *command),
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Replace(view) => replace(catalog, view),
         Command::Rename { name, noun, if_exists, column, to } => {
@@ -209,7 +213,7 @@ fn create_source(catalog: &Catalog, mut table: Relation, slot: Option<Slot>, if_
     let mut set_slot = None;
     if let Some((name, slot)) = table.source.as_mut().and_then(|source| source.slot.as_mut()).zip(slot) {
         let is_shared = |(name, other): &(&String, &Slot)| {
-            (&other.database, &other.owner) == (&slot.database, &slot.owner) && catalog.followers(name).next().is_some()
+            (&other.database, &other.owner) == (&slot.database, &slot.owner) && catalog.is_named(name)
         };
         if let Some((shared, _)) = catalog.slots().iter().find(is_shared) {
             name.clone_from(shared);

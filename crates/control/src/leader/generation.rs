@@ -207,11 +207,11 @@ impl LiveGeneration {
         if matches!(command, Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..)) {
             self.cadence.force_intake();
         }
+        if matches!(command, Command::HoldForSource(of, _) | Command::Fenced(of, _) if of != self.terms.generation) {
+            return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
+        }
         if let Command::HoldCommits(held) | Command::HoldForSource(_, held) = command {
             match command {
-                Command::HoldForSource(generation, _) if generation != self.terms.generation => {
-                    return out.push(answer(asker, Err(SqlState::UNAVAILABLE.error("the generation is over"))));
-                }
                 Command::HoldForSource(_, true) => self.cadence.open_transactions += 1,
                 Command::HoldForSource(_, false) => self.cadence.open_transactions -= 1,
                 _ => self.cadence.held = held,

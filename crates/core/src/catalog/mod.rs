@@ -127,10 +127,15 @@ impl Catalog {
         &self.slots
     }
 
-    /// The tables that follow a slot, and have not stopped. Once there are none, only adoption brings any back.
+    /// The tables that follow a slot, and have not stopped.
     pub fn followers(&self, slot: &str) -> impl Iterator<Item = (RelationId, &Arc<Relation>)> {
         let follows = move |source: &Source| source.slot.as_deref() == Some(slot);
         self.iter().filter(move |(_, table)| table.source.as_deref().is_some_and(follows) && table.failure().is_none())
+    }
+
+    /// Whether any table names this slot, if only a stopped one. Once none does, none ever will again.
+    pub fn is_named(&self, slot: &str) -> bool {
+        self.iter().any(|(_, table)| table.source.as_ref().is_some_and(|source| source.slot.as_deref() == Some(slot)))
     }
 
     /// Whether this is the [rejects table](Relation::rejects) of a table that follows a database.

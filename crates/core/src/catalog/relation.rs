@@ -10,7 +10,7 @@ use super::view::{Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Index;
 use crate::plan::Plan;
-use crate::source::Source;
+use crate::source::{Source, SourceState};
 
 /// A column of a table or a view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -179,6 +179,16 @@ impl Relation {
     /// Whether it mirrors a table without a key. A deletion then names a row by all its values, and removes one copy.
     pub fn is_bag(&self) -> bool {
         matches!(&self.kind, Kind::Table { key } if key.is_empty()) && self.follows_database()
+    }
+
+    /// Whether its source is still copying its first rows, which nothing has read.
+    pub fn is_in_first_copy(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.state == SourceState::Copying)
+    }
+
+    /// Whether its source is replacing its rows with a new copy.
+    pub fn is_recopying(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.state.recopy_reason().is_some())
     }
 
     /// Whether it is a table that mirrors one in another database.

@@ -27,7 +27,7 @@ pub enum Command {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
-    /// Moves a source on. One that is gone, or further on, is skipped.
+    /// Moves a source on. One that is gone, or may not move there, is skipped.
     SetSourceState(RelationId, SourceState),
     /// Stops a source that is another cluster's. The text is this cluster's store's fingerprint. A stopped one is skipped.
     DetachSource(RelationId, String),
@@ -35,6 +35,10 @@ pub enum Command {
     AdoptSources,
     /// Replaces what a table's connector knows of its source. One that is gone is skipped.
     SetSourceSettings(RelationId, Secret),
+    /// Has a table that is ready or stopped copied again from its database, with these settings. Any other is skipped.
+    Recopy(RelationId, Secret),
+    /// A connector's command, which is refused unless its generation is still the current one.
+    Fenced(Generation, Box<Command>),
     /// Removes a slot that no table follows.
     ForgetSlot(String),
     /// Adds a view, in place of any of the same name and kind, which nothing may depend on. A materialized one has a
@@ -102,6 +106,8 @@ impl Command {
             | Self::DetachSource(..)
             | Self::AdoptSources
             | Self::SetSourceSettings(..)
+            | Self::Recopy(..)
+            | Self::Fenced(..)
             | Self::User(..) => Role::Admin,
             Self::CreateSource { .. } | Self::SetSourceState(..) | Self::ForgetSlot(_) | Self::HoldForSource(..) => {
                 Role::Admin

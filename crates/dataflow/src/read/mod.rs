@@ -119,6 +119,7 @@ fn check_source(table: &Relation) -> Result<()> {
     let why = match table.source.as_ref().map(|source| &source.state) {
         None | Some(SourceState::Ready | SourceState::Bound(_)) => return Ok(()),
         Some(SourceState::Copying) => "is still being copied from its source; see seamline.sources".to_owned(),
+        Some(SourceState::Recopying { reason, .. }) => format!("is being copied again from its source: {reason}"),
         Some(state) => format!("has stopped following its source: {}", state.failure().unwrap_or_default()),
     };
     Err(SqlState::NOT_READY.error(format!("table \"{}\" {why}", table.name)))

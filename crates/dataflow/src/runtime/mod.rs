@@ -293,7 +293,7 @@ impl Dataflow {
         let mut kept = BTreeMap::new();
         for (&id, retention) in self.catalog.retentions() {
             let is_wanted = barrier.at < retention.until || self.state.has_history(rows_of(id));
-            if is_wanted && self.catalog.get(id).is_some_and(|relation| relation.is_ready()) {
+            if is_wanted && self.catalog.get(id).is_some_and(|it| it.is_ready() || it.is_recopying()) {
                 let is_doubtful = self.views.get(&id).is_some_and(|view| view.overrun().is_some())
                     || with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
                 kept.insert(rows_of(id), (Milestone { at: barrier.at, is_doubtful }, *retention));
@@ -302,9 +302,11 @@ impl Dataflow {
         self.state.keep_histories(barrier.epoch, &kept);
     }
 
-    /// Whether this worker holds rows that may make reads of the relation fail.
+    /// Whether this worker knows of anything that may make reads of the relation fail.
     fn may_fail(&self, id: RelationId) -> bool {
-        self.views.contains_key(&id) && !self.state.trace(errors_of(id)).is_blank() || self.may_have_rejects(id)
+        self.catalog.get(id).is_some_and(|table| table.source.is_some() && !table.is_ready())
+            || self.views.contains_key(&id) && !self.state.trace(errors_of(id)).is_blank()
+            || self.may_have_rejects(id)
     }
 
     /// Whether it follows a database, and this worker may list values upstream that it can't hold.

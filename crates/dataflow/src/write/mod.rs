@@ -17,7 +17,6 @@ use arrow::array::{ArrayRef, Decimal128Array};
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
 use seamline_core::expr::Expr;
-use seamline_core::source::SourceState;
 use seamline_core::write::{Action, Edit, Put, Replay, Write};
 use seamline_core::{Barrier, Catalog, Changes, Error, RelationId, Result, SqlState};
 use seamline_store::{Sorted, State, persevere};
@@ -123,8 +122,7 @@ impl Writer<'_> {
 
     /// Takes away the tables' old rows. Returns those that are left to be [restarted](Written::restarted) instead.
     async fn truncate(&self, truncated: Vec<RelationId>, changes: &mut ByTable) -> Result<Vec<RelationId>> {
-        let source = |table: &RelationId| self.catalog.get(*table)?.source.as_ref();
-        let is_copying = |table: &RelationId| source(table).is_some_and(|it| it.state == SourceState::Copying);
+        let is_copying = |table: &RelationId| self.catalog.get(*table).is_some_and(|table| table.is_in_first_copy());
         let (restarted, truncated): (Vec<_>, Vec<_>) = truncated.into_iter().partition(is_copying);
         for table in truncated {
             let (trace, changes) = (self.state.trace(rows_of(table)), changes.entry(table).or_default());

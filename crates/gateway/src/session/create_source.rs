@@ -1,4 +1,4 @@
-//! `CREATE TABLE ... WITH (connector = ...)`, from the options until the table can be read.
+//! `CREATE TABLE ... WITH (connector = ...)`, from the options until the table can be read; and `REFRESH TABLE`.
 //!
 //! As with a view, the copy goes on whether or not anyone waits, and only an interrupt or its failure drops the table.
 
@@ -8,7 +8,7 @@ use seamline_connectors::Defined;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
-use seamline_core::{RelationId, Result, SqlState};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
 use tokio::time::timeout;
 
 use super::create_view::{CANCEL_PATIENCE, persist};
@@ -53,6 +53,19 @@ impl Session {
         }
         self.transaction().applied -= 1;
         Err(cause)
+    }
+
+    /// An interrupt only ends the wait: the table's old rows may be partly replaced by then.
+    pub(super) async fn refresh_table(
+        &mut self,
+        id: RelationId,
+        catalog: &Catalog,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        let table = catalog.get(id).expect("bound in this catalog");
+        let settings = interrupt.guard(seamline_connectors::renew(table, catalog, &self.vault)).await?;
+        self.command(Command::Recopy(id, settings), interrupt).await?;
+        if self.settings.background_ddl() { Ok(()) } else { interrupt.guard(self.until_copied(id, &table.name)).await }
     }
 
     async fn until_copied(&self, id: RelationId, name: &str) -> Result<()> {

@@ -167,6 +167,12 @@ impl Session {
             Statement::CreateSource { .. } if self.is_atomic() => {
                 return Err(refusal("create a table with a connector"));
             }
+            Statement::RefreshTable(_) if self.is_atomic() => return Err(refusal("refresh a table")),
+            Statement::RefreshTable(table) => {
+                let catalog = snapshot.catalog().clone();
+                drop(snapshot);
+                self.refresh_table(table, &catalog, interrupt).await?;
+            }
             Statement::CreateView(command) if self.is_atomic() => {
                 self.transaction().held.add(Change::CreateView(command)).await?
             }

@@ -39,6 +39,11 @@ impl Seated {
         self.worker.command(command).await.map(drop).map_err(|_| recovering())
     }
 
+    /// For a command that rests on what this connector has admitted, which only its own generation can commit.
+    async fn fenced(&self, command: Command) -> Result<()> {
+        self.command(Command::Fenced(self.seat.terms.generation, Box::new(command))).await
+    }
+
     async fn hold(&self, held: bool) -> Result<()> {
         self.command(Command::HoldForSource(self.seat.terms.generation, held)).await
     }
@@ -111,7 +116,7 @@ impl Inlet for Seated {
     }
 
     async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()> {
-        self.command(Command::SetSourceState(table, state)).await
+        self.fenced(Command::SetSourceState(table, state)).await
     }
 
     async fn detach(&self, table: RelationId, store: String) -> Result<()> {
@@ -119,7 +124,7 @@ impl Inlet for Seated {
     }
 
     async fn set_settings(&self, table: RelationId, settings: Secret) -> Result<()> {
-        self.command(Command::SetSourceSettings(table, settings)).await
+        self.fenced(Command::SetSourceSettings(table, settings)).await
     }
 
     async fn forget_slot(&self, name: &str) -> Result<()> {

@@ -229,6 +229,7 @@ impl<'a> Binder<'a> {
             }),
             Syntax::ExplainExisting(name) => Statement::Explain(Explain::View(self.materialized(name)?.clone())),
             Syntax::ShowCreate(name) => Statement::Query(self.show_create(name)?),
+            Syntax::RefreshTable(name) => self.refresh_table(name)?,
             Syntax::Refresh(name) => Statement::Command(self.refresh(name)?),
             &Syntax::Rename { ref name, noun, if_exists, ref column, ref to } => {
                 let (name, column, to) = (self.own_name(name)?, column.clone(), to.clone());

@@ -267,6 +267,7 @@ async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> 
             (SourceState::Stopped(_) | SourceState::Detached { .. }, _) => ("stopped", table.failure().and_then(text)),
             (_, Some(reason)) => ("down", text(reason)),
             (SourceState::Copying, None) => ("copying", None),
+            (SourceState::Recopying { reason, .. }, None) => ("copying", text(reason)),
             (SourceState::Ready | SourceState::Bound(_), None) => ("running", errors.get(&id).and_then(text)),
         };
         let (count, example) = rejected.get(&id).map(|it| (text(it.count), it.example.clone())).unwrap_or_default();

@@ -77,6 +77,7 @@ pub enum Syntax {
         to: String,
     },
     Refresh(ObjectName),
+    RefreshTable(ObjectName),
     ShowCreate(ObjectName),
     Drop {
         names: Vec<ObjectName>,
@@ -206,6 +207,7 @@ impl<'a> Reader<'a> {
             _ if self.eat("refresh materialized view concurrently") || self.eat("refresh materialized view") => {
                 ("REFRESH MATERIALIZED VIEW", Syntax::Refresh(self.name()?))
             }
+            _ if self.eat("refresh table") => ("REFRESH TABLE", Syntax::RefreshTable(self.name()?)),
             _ if self.eat("create user") => ("CREATE ROLE", self.create_user()?),
             _ if self.eat("alter user") => ("ALTER ROLE", self.alter_user()?),
             _ if self.eat("drop user") => ("DROP ROLE", self.drop_user()?),

@@ -63,6 +63,8 @@ pub enum Statement {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
+    /// Copy a table again from the database that it follows.
+    RefreshTable(RelationId),
     /// Read how something is run.
     Explain(Explain),
     /// Pass on this `Create` or `Replace` of a materialized view or an index, with the session's rate limit and placement.
@@ -103,7 +105,7 @@ impl Statement {
             Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => Role::Reader,
             Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => Role::Reader,
             Self::Mutation(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
-            Self::CreateSource { .. } => Role::Admin,
+            Self::CreateSource { .. } | Self::RefreshTable(_) => Role::Admin,
             Self::Command(command) => command.role(user),
         }
     }

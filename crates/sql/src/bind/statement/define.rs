@@ -195,6 +195,15 @@ impl Binder<'_> {
         Ok(self.finish(table))
     }
 
+    pub(in crate::bind) fn refresh_table(&self, name: &ObjectName) -> Result<Statement> {
+        match self.existing(name)? {
+            (id, table) if table.follows_database() => Ok(Statement::RefreshTable(id)),
+            (_, other) => {
+                Err(SqlState::WRONG_KIND.error(format!("\"{}\" doesn't follow a PostgreSQL table", other.name)))
+            }
+        }
+    }
+
     /// A failed view is built again. Any other keeps itself up to date, so all that is left is to commit what has arrived.
     pub(in crate::bind) fn refresh(&self, name: &ObjectName) -> Result<Command> {
         let has_failed = self.materialized(name)?.failure().is_some();
