@@ -105,7 +105,10 @@ impl Rig {
                 memory_bytes: MEMORY_BYTES,
                 processor_time: || Duration::ZERO,
                 // So that a few hundred rows make runs of many blocks.
-                tuning: Tuning { sizes: Sizes { block_bytes: 2048, ..Sizes::default() }, ..Tuning::default() },
+                tuning: Tuning {
+                    sizes: Sizes { block_bytes: 2048, packed_block_bytes: 256, ..Sizes::default() },
+                    ..Tuning::default()
+                },
                 pages: Default::default(),
             };
             Worker::start(name.into(), Addresses { peer: name.into(), ..Addresses::default() }, host, environment(name))

@@ -47,6 +47,7 @@ impl Shape {
         };
         let sizes = Sizes {
             block_bytes: dice::pick(&[200, 600, 10_000]),
+            packed_block_bytes: 150,
             object_bytes: dice::pick(&[3_000, 100_000]),
             flush_bytes: dice::pick(&[1_000, 1 << 20]),
             small_merge_rows: 30,

@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 /// Opens every object. The digits are the version of all stored formats: blocks, keys, manifests and catalogs.
-pub(crate) const FORMAT: &[u8; 8] = b"SEAM0006";
+pub(crate) const FORMAT: &[u8; 8] = b"SEAM0007";
 
 const FOLDER: &str = "objects";
 /// A path outside that folder, at which there is nothing of use.
@@ -282,7 +282,7 @@ impl Bucket {
         for &extent in extents {
             let part = all.get((extent.offset - first.offset) as usize..).and_then(|it| it.get(..extent.len as usize));
             parts.push(match part.filter(|part| crc32fast::hash(part) == extent.checksum) {
-                Some(part) => Ok(Bytes::copy_from_slice(part)),
+                Some(part) => Ok(all.slice_ref(part)),
                 None => self.get(extent).await,
             });
         }

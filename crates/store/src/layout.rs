@@ -70,9 +70,17 @@ impl Layout {
 
     /// The partition of each row, out of `partition_count`.
     pub fn partitions(&self, rows: &Changes, partition_count: usize) -> Vec<Partition> {
+        self.key_hashes(rows)
+            .into_iter()
+            .map(|hash| (((hash >> 32) * partition_count as u64) >> 32) as Partition)
+            .collect()
+    }
+
+    /// The hash of each row's key.
+    pub(crate) fn key_hashes(&self, rows: &Changes) -> Vec<u64> {
         let mut hashes = vec![0; rows.len()];
         self.key().iter().for_each(|&by| Column::new(&rows.columns, by).hash_into(&mut hashes));
-        hashes.into_iter().map(|hash| (((hash >> 32) * partition_count as u64) >> 32) as Partition).collect()
+        hashes
     }
 
     /// No rows.

@@ -6,13 +6,13 @@
 //! ```text
 //!   Block   --append-->  State  --trace-->  Trace  --page, lookup-->  rows
 //!                          |                  |
-//!                  flush, compaction       Store: a local cache, then the Bucket
+//!                  flush, compaction       Store: memory, disk, then the Bucket
 //!                          |                  |
 //!                          +---> Manifest ----+        (named by a commit in the log)
 //! ```
 //!
-//! Each folder builds on those before it: `packed` columns, the `order` of rows, a sorted `batch`, a `block`, a `trace`
-//! of runs of blocks, their `storage`, the ways to `read` them, and a worker's `state`. The [`log`] comes last.
+//! Each folder builds on those before it: `packed` columns, the `order` of rows, a sorted `batch`, a `block`, a `segment`
+//! of blocks, a `trace` of runs of segments, their `storage`, the ways to `read` them, and a worker's `state`. The [`log`] comes last.
 
 pub mod log;
 
@@ -23,6 +23,7 @@ mod layout;
 mod order;
 mod packed;
 mod read;
+mod segment;
 mod state;
 mod storage;
 mod task;
@@ -42,7 +43,7 @@ pub use read::matches::Matches;
 pub use read::page::{Cut, Page};
 pub use state::{Sizes, State};
 pub use storage::catalogs::Catalogs;
-pub use storage::store::Store;
+pub use storage::store::{Reads, Store};
 pub use storage::warmth::Warmth;
 pub use task::{joined, persevere};
 pub use trace::Trace;

@@ -31,8 +31,14 @@ fn state_in(store: &Store) -> State {
 }
 
 fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
-    let sizes =
-        Sizes { block_bytes: 500, object_bytes: 5_000, flush_bytes: 5_000, small_merge_rows: 500, chapter_commits: 3 };
+    let sizes = Sizes {
+        block_bytes: 2_000,
+        packed_block_bytes: 100,
+        object_bytes: 5_000,
+        flush_bytes: 5_000,
+        small_merge_rows: 500,
+        chapter_commits: 3,
+    };
     let mut state = State::new(store.clone(), (generation, worker), sizes, &Handle::current(), &Handle::current());
     state.create(ID, Arc::new(layout()));
     state

@@ -71,6 +71,7 @@ impl Cluster {
         let mut pick = |sizes: &[usize]| *sizes.choose(&mut rng).unwrap();
         let sizes = Sizes {
             block_bytes: pick(&[100, 600, 10_000]),
+            packed_block_bytes: 150,
             object_bytes: pick(&[2_000, 100_000]),
             flush_bytes: pick(&[1_000, 1 << 20]) as u64,
             small_merge_rows: 50,

@@ -255,6 +255,14 @@ impl std::ops::AddAssign for Size {
     }
 }
 
+impl std::iter::Sum for Size {
+    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
+        let mut sum = Self::default();
+        sizes.for_each(|size| sum += size);
+        sum
+    }
+}
+
 impl Serialize for Block {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         self.0.bytes.serialize(serializer)

@@ -59,9 +59,20 @@ impl Key {
         self.0.len() <= size_of::<Partition>()
     }
 
-    /// The length of the shortest prefix in which it differs from `other`.
+    /// Whether it lies among the rows that begin with `prefix`, or at either end of them.
+    pub(crate) fn begins_with(&self, prefix: &Self) -> bool {
+        self.0.starts_with(&prefix.0)
+    }
+
+    /// What it takes in memory, in bytes.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.0.capacity()
+    }
+
+    /// The length of the shortest prefix in which it differs from `other`, and that still names a partition.
     pub(crate) fn bytes_to_tell_from(&self, other: &Self) -> usize {
-        self.0.iter().zip(&other.0).take_while(|(ours, theirs)| ours == theirs).count() + 1
+        let shared = self.0.iter().zip(&other.0).take_while(|(ours, theirs)| ours == theirs).count();
+        (shared + 1).max(size_of::<Partition>())
     }
 
     /// A key of `len` bytes at most that is not above this one.

@@ -89,6 +89,11 @@ impl<'a> Rows<'a> {
         self.columns.key(self.partitions[row], row)
     }
 
+    /// The same, in place of another key.
+    pub(crate) fn write_key(&self, row: usize, key: &mut Key) {
+        self.columns.write_key(self.partitions[row], row, key);
+    }
+
     /// The rows that lie in `range`.
     pub fn within(&self, range: &Range<Key>) -> Range<usize> {
         let start = self.count_below(&range.start);

@@ -8,11 +8,10 @@ use crate::read::gap::{Cuts, Gap};
 impl Located {
     /// Reads the gaps that lie across the cuts. Each of the others is then wholly below its key's cut, or not at all.
     pub(super) async fn read_gaps_across(&mut self, cuts: &Cuts) -> Result<()> {
-        self.gaps
-            .read(&mut self.picks, |gap| {
-                cuts.get(&gap.key).is_some_and(|cut| gap.bounds.start < *cut && *cut < gap.bounds.end)
-            })
-            .await
+        let is_across =
+            |gap: &Gap| cuts.get(&gap.key).is_some_and(|cut| gap.bounds.start < *cut && *cut < gap.bounds.end);
+        while self.gaps.read(&mut self.picks, is_across).await? {}
+        Ok(())
     }
 
     /// Passes over the gaps at the start of each chosen key in which all rows cancel, by bisection on the sum of the

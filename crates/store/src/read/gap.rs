@@ -1,15 +1,16 @@
 //! The rows of a large key that a lookup has counted but not read.
 //!
 //! One key may have more rows than memory holds, while a minimum needs just the first of them, and a count none. So a
-//! stored block that lies wholly within one key stays unread, as a *gap*, until a reader needs its rows. Its bounds and the
+//! segment or a block that lies wholly within one key stays unread, as a *gap*, until a reader needs its rows. Its bounds and the
 //! sum of its weights are known, which is enough to pass over it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use seamline_core::{Extent, Result};
+use seamline_core::Result;
 
 use crate::block::{Pick, Size};
+use crate::segment::{Address, Index, Part};
 use crate::trace::run::Entry;
 use crate::{Key, Store};
 
@@ -21,7 +22,7 @@ pub(crate) struct Gaps {
     store: Option<Store>,
 }
 
-/// An unread block, all of whose rows are one key's.
+/// An unread segment or block, all of whose rows are one key's.
 #[derive(Clone)]
 pub(crate) struct Gap {
     /// The index of the key, and its place.
@@ -29,30 +30,39 @@ pub(crate) struct Gap {
     pub prefix: Key,
     pub bounds: Range<Key>,
     pub size: Size,
-    extent: Extent,
+    /// The block, or the root of the segment.
+    address: Address,
 }
 
 /// A place within each of some keys, by the key's index.
 pub(super) type Cuts = BTreeMap<u32, Key>;
 
 impl Gaps {
-    /// Takes a block as a gap if it lies wholly within the key at `prefix`, and says whether it does.
-    pub fn try_add(&mut self, store: &Store, (key, prefix): (u32, &Key), entry: &Entry) -> bool {
-        let Entry { bounds, size, gone, .. } = entry;
-        let is_within = *prefix <= bounds.start && bounds.end <= prefix.clone().successor();
-        let Some(extent) = entry.extent().filter(|_| is_within) else { return false };
-        if !gone.contains(&prefix.partition()) {
+    /// Takes a segment, or a block of it, as a gap if it lies wholly within the key at `prefix`. Says whether it does.
+    pub fn try_add(
+        &mut self,
+        store: &Store,
+        (key, prefix): (u32, &Key),
+        entry: &Entry,
+        block: Option<(&Index, usize)>,
+    ) -> bool {
+        let Some(segment) = entry.segment() else { return false };
+        let (bounds, size, address) = match block {
+            Some((index, at)) => (index.bounds(&entry.bounds, at), index.size(at), index.address(segment, at)),
+            None => (&entry.bounds.start..&entry.bounds.end, entry.size, segment.root()),
+        };
+        let is_within = bounds.start.begins_with(prefix) && bounds.end.begins_with(prefix);
+        if is_within && !entry.gone.contains(&prefix.partition()) {
             self.store.get_or_insert_with(|| store.clone());
-            self.list.push(Gap { key, prefix: prefix.clone(), bounds: bounds.clone(), size: *size, extent });
+            let bounds = bounds.start.clone()..bounds.end.clone();
+            self.list.push(Gap { key, prefix: prefix.clone(), bounds, size, address });
         }
-        true
+        is_within
     }
 
     /// What all their rows come to.
     pub fn size(&self) -> Size {
-        let mut size = Size::default();
-        self.list.iter().for_each(|gap| size += gap.size);
-        size
+        self.list.iter().map(|gap| gap.size).sum()
     }
 
     /// Those of some adjacent keys, which are numbered from 0 again.
@@ -77,14 +87,22 @@ impl Gaps {
         })
     }
 
-    /// Reads the gaps that are wanted, all together, and adds their rows to `picks`.
-    pub async fn read(&mut self, picks: &mut Vec<Pick<u32>>, is_wanted: impl Fn(&Gap) -> bool) -> Result<()> {
-        let Self { list, store: Some(store) } = self else { return Ok(()) };
+    /// Reads the gaps that are wanted, all together, and says whether there were any. The rows of a block join `picks`,
+    /// and a segment is replaced by a gap for each of its blocks.
+    pub async fn read(&mut self, picks: &mut Vec<Pick<u32>>, is_wanted: impl Fn(&Gap) -> bool) -> Result<bool> {
+        let Self { list, store: Some(store) } = self else { return Ok(false) };
         let wanted = Vec::from_iter(list.extract_if(.., |gap| is_wanted(gap)));
-        let blocks = store.blocks(&Vec::from_iter(wanted.iter().map(|gap| gap.extent))).await?;
-        for (gap, block) in wanted.iter().zip(blocks) {
-            picks.push(Pick { ranges: vec![(gap.key, 0..block.rows() as u32)], block });
+        let parts = store.parts(&Vec::from_iter(wanted.iter().map(|gap| gap.address))).await?;
+        for (gap, part) in wanted.iter().zip(parts) {
+            match part {
+                Part::Block(block) => picks.push(Pick { ranges: vec![(gap.key, 0..block.rows() as u32)], block }),
+                Part::Index(index) => list.extend((0..index.len()).map(|block| {
+                    let (Range { start, end }, size) = (index.bounds(&gap.bounds, block), index.size(block));
+                    let (bounds, address) = (start.clone()..end.clone(), index.address(gap.address.segment, block));
+                    Gap { key: gap.key, prefix: gap.prefix.clone(), bounds, size, address }
+                })),
+            }
         }
-        Ok(())
+        Ok(!wanted.is_empty())
     }
 }

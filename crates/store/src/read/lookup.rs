@@ -1,5 +1,5 @@
-//! Finding the rows of many keys at once. Keys are first located, by searching each run's blocks in place, and
-//! then as many of their rows are unpacked as their reader needs.
+//! The result of a lookup of many keys at once: where their rows lie. As many of those are then unpacked as their reader
+//! needs.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -14,8 +14,8 @@ use crate::block::{Pick, unpack};
 use crate::order;
 use crate::read::gap::Gaps;
 use crate::read::probes::Probes;
-use crate::trace::run::{Entry, Place};
-use crate::{Block, Layout, Sorted, Store, Trace};
+use crate::trace::run::Entry;
+use crate::{Block, Layout, Sorted};
 
 /// The rows of some keys, added up, in the order of the keys and then in their own.
 pub struct Found {
@@ -70,62 +70,6 @@ pub struct Located {
     pub(crate) picks: Vec<Pick<u32>>,
     /// The rows that are not among the picks.
     pub(crate) gaps: Gaps,
-}
-
-impl Trace {
-    /// All rows of `keys`, which have the layout [`Layout::of_key`].
-    pub async fn lookup(&self, store: &Store, keys: &Sorted) -> Result<Found> {
-        self.locate(store, keys).await?.all(None).await
-    }
-
-    /// Where those rows lie.
-    pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
-        let mut located =
-            Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new(), gaps: Gaps::default() };
-        let (places, probes) = (keys.rows(&self.layout.of_key()), Probes::new(keys));
-        let mut missing = Vec::new();
-        for run in self.runs.iter().filter(|_| !keys.is_empty()) {
-            let (mut wanted, mut entries) = (0..keys.len(), &run.entries[..]);
-            while let Some(entry) = entries.split_off_first() {
-                let mut within = wanted.clone();
-                if let Place::Stored(_) = entry.place {
-                    within = places.within(&entry.bounds);
-                    // A key's rows lie between it and its successor, so a block can start in the midst of them.
-                    let before =
-                        within.start.checked_sub(1).filter(|&key| places.key(key).successor() > entry.bounds.start);
-                    within.start = before.unwrap_or(within.start);
-                    wanted.start = within.start;
-                }
-                if !within.is_empty() {
-                    let key = within.start;
-                    if within.len() == 1 && located.gaps.try_add(store, (key as u32, &places.key(key)), entry) {
-                        continue;
-                    }
-                    match store.cached(entry) {
-                        Some(block) => located.search(block, Some(entry), &probes, within),
-                        None => missing.push((entry, within)),
-                    }
-                } else if let Some(next) = wanted.clone().next().map(|key| places.key(key)) {
-                    entries = &entries[entries.partition_point(|entry| entry.bounds.end <= next)..];
-                } else {
-                    break;
-                }
-            }
-        }
-        let (at_once, mut bytes_read) = (store.fetches_at_once(missing.iter().map(|(entry, _)| *entry)), 0);
-        for batch in missing.chunks(at_once) {
-            let extents = Vec::from_iter(batch.iter().filter_map(|(entry, _)| entry.extent()));
-            let picks_before = located.picks.len();
-            for (block, (entry, within)) in store.read(&extents).await?.into_iter().zip(batch) {
-                bytes_read += block.bytes().len() as u64;
-                located.search(block, Some(entry), &probes, within.clone());
-            }
-            if bytes_read > store.fetch_bytes {
-                located.copy_out(picks_before, keys);
-            }
-        }
-        Ok(located)
-    }
 }
 
 impl Located {
@@ -195,7 +139,7 @@ impl Located {
             return Ok(Cow::Borrowed(&self.picks));
         }
         let mut whole = self.clone();
-        whole.gaps.read(&mut whole.picks, |_| true).await?;
+        while whole.gaps.read(&mut whole.picks, |_| true).await? {}
         Ok(Cow::Owned(whole.picks))
     }
 
@@ -210,30 +154,11 @@ impl Located {
     }
 
     /// Picks the rows that the `wanted` keys have in a block.
-    fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, wanted: Range<usize>) {
+    pub(super) fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, wanted: Range<usize>) {
         let is_gone = |partition| entry.is_some_and(|entry| entry.gone.contains(&partition));
         let ranges = probes.search(&self.layout, &block, probes.stretches(&block, wanted, is_gone));
         if !ranges.is_empty() {
             self.picks.push(Pick { block, ranges });
-        }
-    }
-
-    /// Copies the rows of the picks from `first` on into a block of their own, where they are few among their blocks' rows.
-    /// A lookup of scattered keys would otherwise hold a block in memory for each.
-    fn copy_out(&mut self, first: usize, keys: &Sorted) {
-        let is_sparse =
-            |pick: &mut Pick<u32>| pick.rows().map(|rows| rows.len()).sum::<usize>() * 2 < pick.block.rows();
-        let sparse = Vec::from_iter(self.picks.extract_if(first.., is_sparse));
-        let found = self.add_up(&sparse, None, false);
-        let mut end = 0;
-        let rows_of = |same: &[u32]| {
-            end += same.len() as u32;
-            (same[0], end - same.len() as u32..end)
-        };
-        let ranges = Vec::from_iter(found.keys.chunk_by(u32::eq).map(rows_of));
-        if !ranges.is_empty() {
-            self.picks
-                .push(Pick { block: Block::pack(&Sorted::trusted(found.partitions(keys), found.changes)), ranges });
         }
     }
 }

@@ -8,4 +8,5 @@ pub mod probes;
 mod cuts;
 mod gap;
 mod heads;
+mod locate;
 mod sizes;

@@ -14,6 +14,7 @@ use seamline_core::{Changes, Partition, Result};
 use super::gap::Gaps;
 use super::probes::{Probes, Stretch};
 use crate::block::{Pick, unpack, unpack_sorted};
+use crate::segment::{Index, Part};
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
@@ -39,7 +40,7 @@ pub enum Cut {
 }
 
 impl Trace {
-    /// All that another worker needs to read `range`: where its stored blocks lie, and a copy of its rows that are
+    /// All that another worker needs to read `range`: where its segments lie, and a copy of its rows that are
     /// still in memory. Committed or not, nothing is left out.
     pub fn replica(&self, range: &Range<Key>) -> Self {
         let narrow_entry = |entry: &Entry| match &entry.place {
@@ -56,15 +57,15 @@ impl Trace {
         Self { layout: self.layout.clone(), runs: self.runs.iter().map(narrow).collect() }
     }
 
-    /// Brings about the first `rows` of `range` into the cache, many blocks at a time, ahead of reading them in pages.
+    /// Brings about the first `rows` of `range` into the disk cache, many segments at a time, ahead of reading them in pages.
     pub async fn prefetch(&self, store: &Store, range: &Range<Key>, rows: usize) -> Result<()> {
         let (share, mut fetches) = (rows as f64 / self.stored_rows().max(1) as f64, Vec::new());
         for run in &self.runs {
             let entries = run.entries_within(range).iter().take((run.entries.len() as f64 * share).ceil() as usize);
             fetches.extend(entries.filter(|entry| !store.is_local(entry)));
         }
-        let at_once = store.fetches_at_once(fetches.iter().copied());
-        let fetches: Vec<_> = fetches.into_iter().map(|entry| store.load(entry)).collect();
+        let at_once = store.fetches_at_once(fetches.iter().filter_map(|entry| entry.extent()));
+        let fetches: Vec<_> = fetches.into_iter().map(|entry| store.make_local(entry)).collect();
         stream::iter(fetches).buffered(at_once).try_for_each(async |_| Ok(())).await
     }
 
@@ -99,10 +100,7 @@ impl Trace {
                 if entry.bounds.start >= page.end {
                     break;
                 }
-                let may_skip = page.is_one_key() && !page.picks.is_empty();
-                if !(may_skip && page.gaps.try_add(store, (0, &page.start), entry)) {
-                    page.add(store.load(entry).await?, &entry.gone, &mut allowed);
-                }
+                page.add_segment(store, entry, &mut allowed).await?;
             }
             allowed = allowed.saturating_add(std::mem::take(&mut spare));
         }
@@ -220,6 +218,51 @@ impl Page {
             start: range.start.clone(),
             end: range.end.clone(),
         }
+    }
+
+    /// Picks a segment's rows, and reads just the blocks that they are in.
+    async fn add_segment(&mut self, store: &Store, entry: &Entry, allowed: &mut usize) -> Result<()> {
+        let root = match &entry.place {
+            Place::Memory(block) => Part::Block(block.clone()),
+            Place::Stored(_) if self.skip(store, entry, None) => return Ok(()),
+            Place::Stored(segment) => store.parts(&[segment.root()]).await?.remove(0),
+        };
+        let (index, segment) = match root {
+            Part::Index(index) => (index, entry.segment().expect("only a stored segment has an index")),
+            Part::Block(block) => {
+                self.add(block, &entry.gone, allowed);
+                return Ok(());
+            }
+        };
+        let mut blocks = index.block_at(&self.start)..index.len();
+        loop {
+            // As many as it may take to fill the page.
+            let (mut batch, mut rows) = (Vec::new(), 0);
+            while rows <= *allowed
+                && let Some(block) = blocks.next()
+                && let bounds = index.bounds(&entry.bounds, block)
+                && *bounds.start < self.end
+            {
+                let is_gone = !entry.gone.is_empty()
+                    && (bounds.start.partition()..=bounds.end.partition()).all(|it| entry.gone.contains(&it));
+                if !is_gone && !self.skip(store, entry, Some((&index, block))) {
+                    batch.push(index.address(segment, block));
+                    rows += index.size(block).rows as usize;
+                }
+            }
+            if batch.is_empty() {
+                return Ok(());
+            }
+            for part in store.parts(&batch).await? {
+                let Part::Block(block) = part else { unreachable!("an index leads only to blocks") };
+                self.add(block, &entry.gone, allowed);
+            }
+        }
+    }
+
+    /// If the page is one large key, leaves unread a segment or a block that lies within it, and says so.
+    fn skip(&mut self, store: &Store, entry: &Entry, block: Option<(&Index, usize)>) -> bool {
+        !self.picks.is_empty() && self.is_one_key() && self.gaps.try_add(store, (0, &self.start), entry, block)
     }
 
     /// Picks a block's rows. If they are more than `allowed`, the page ends there.

@@ -36,8 +36,10 @@ use crate::{ArrangementId, Block, Chapter, History, Layout, Manifest, Milestone,
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
 #[derive(Clone, Copy, Debug)]
 pub struct Sizes {
-    /// The unit of fetching and checking, before it is packed.
+    /// The size of a segment, which is the unit of fetching, before it is packed.
     pub block_bytes: usize,
+    /// The size of a block of a segment, which is the unit of reading and caching, once it is packed.
+    pub packed_block_bytes: usize,
     /// An object is closed once it has this much.
     pub object_bytes: usize,
     /// Runs in memory are flushed before their commit if they come to this much.
@@ -52,6 +54,7 @@ impl Default for Sizes {
     fn default() -> Self {
         Self {
             block_bytes: 2 << 20,
+            packed_block_bytes: std::env::var("BLOCK_KIB").map_or(32, |it| it.parse().unwrap()) << 10,
             object_bytes: 16 << 20,
             flush_bytes: 32 << 20,
             small_merge_rows: 1 << 19,

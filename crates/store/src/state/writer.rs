@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use seamline_core::{Extent, Generation, ObjectName, Result, WorkerIndex};
+use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -17,12 +17,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
 use crate::bucket::FORMAT;
+use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
-use crate::{Block, Cut, Key, Layout, Store, Trace, joined, persevere};
+use crate::{Cut, Key, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
-/// A lone block is stored as it is, unless it is this many times too large.
-const MOST_OVERSIZE: usize = 8;
 
 /// Why runs are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -89,20 +88,22 @@ impl Objects {
         let mut writer =
             Writer { objects: self, errand, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() };
         let (mut runs, mut merging) = (vec![Run::default(); traces.len()], VecDeque::new());
-        let threads = Handle::current().metrics().num_workers();
+        let (threads, block_bytes) = (Handle::current().metrics().num_workers(), self.sizes.packed_block_bytes);
         for (index, trace) in traces.iter().enumerate() {
-            let (block_rows, mut range) = (trace.rows_in(self.sizes.block_bytes), Key::everything());
-            if let Some(block) = trace.as_block().filter(|block| block.rows() <= MOST_OVERSIZE * block_rows) {
-                Merged::of(&trace.layout, block.clone()).into_iter().for_each(|it| writer.append(it, &mut runs[index]));
+            let (segment_rows, mut range) = (trace.rows_in(self.sizes.block_bytes), Key::everything());
+            if let Some(block) = trace.as_block().filter(|block| block.bytes().len() <= 2 * block_bytes) {
+                Segment::of_block(&trace.layout, block.clone())
+                    .into_iter()
+                    .for_each(|it| writer.append(it, &mut runs[index]));
                 writer.close_object_if_full().await?;
                 writer.wait_for_uploads(UPLOADS_AT_ONCE).await?;
                 continue;
             }
             while !range.is_empty() {
-                let page = persevere(|| trace.page(&self.store, &range, block_rows, Cut::Anywhere)).await?;
+                let page = persevere(|| trace.page(&self.store, &range, segment_rows, Cut::Anywhere)).await?;
                 range.start = page.end.clone();
                 let layout = trace.layout.clone();
-                let merge = async move { Ok(Merged::of(&layout, Block::pack(&page.sorted(None)))) };
+                let merge = async move { Ok(Segment::pack(&layout, &page.sorted(None), block_bytes)) };
                 merging.push_back((index, AbortOnDropHandle::new(tokio::spawn(merge))));
                 if merging.len() >= 3 * threads {
                     writer.append_next(&mut merging, &mut runs).await?;
@@ -132,25 +133,8 @@ struct Writer<'a> {
     uploads: JoinSet<Result<()>>,
 }
 
-/// A page, added up and packed.
-struct Merged {
-    block: Block,
-    /// The places of its first and last rows.
-    first: Key,
-    last: Key,
-    highest: Option<Key>,
-}
-
 /// Pages being merged, in order, each with the index of its run.
-type Merging = VecDeque<(usize, AbortOnDropHandle<Result<Option<Merged>>>)>;
-
-impl Merged {
-    fn of(layout: &Layout, block: Block) -> Option<Self> {
-        let (last, rows, partitions) = (block.rows().checked_sub(1)?, block.columns(layout.order()), block.span());
-        let (first, last) = (rows.key(partitions.start, 0), rows.key(partitions.end - 1, last));
-        Some(Self { first, last, highest: block.highest_key(layout), block })
-    }
-}
+type Merging = VecDeque<(usize, AbortOnDropHandle<Result<Option<Segment>>>)>;
 
 impl Writer<'_> {
     async fn append_next(&mut self, merging: &mut Merging, runs: &mut [Run]) -> Result<()> {
@@ -166,14 +150,11 @@ impl Writer<'_> {
         if is_full { self.close_object().await } else { Ok(()) }
     }
 
-    fn append(&mut self, Merged { block, first, last, highest }: Merged, run: &mut Run) {
+    fn append(&mut self, segment: Segment, run: &mut Run) {
         let (object, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), FORMAT.to_vec()));
-        let (offset, len) = (bytes.len() as u64, block.bytes().len() as u64);
-        let extent = Extent { object: **object, offset, len, checksum: crc32fast::hash(block.bytes()) };
-        bytes.extend_from_slice(block.bytes());
-        run.push(extent, block.size(), first, last);
-        self.objects.store.keep(extent, block);
-        run.highest = run.highest.take().max(highest);
+        let (stored, parts) = segment.append_to(**object, bytes);
+        parts.into_iter().for_each(|(extent, part)| self.objects.store.keep(extent, part));
+        run.push(segment, stored);
         if run.holds.last() != Some(object) {
             run.holds.push(object.clone());
         }

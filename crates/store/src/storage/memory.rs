@@ -1,6 +1,6 @@
-//! The memory cache: blocks whose checksums have been verified, up to a number of bytes.
+//! The memory cache: blocks and indexes whose checksums have been verified, up to a number of bytes.
 //!
-//! Eviction is `quick_cache`'s variant of CLOCK-Pro. A block that is read once leaves before any that is read again, so
+//! Eviction is `quick_cache`'s variant of CLOCK-Pro. A part that is read once leaves before any that is read again, so
 //! a scan doesn't push out what every epoch looks up.
 
 use std::collections::BTreeSet;
@@ -10,21 +10,21 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use seamline_core::{Extent, ObjectName};
 
-use crate::Block;
+use crate::segment::Part;
 
 /// The least capacity of a shard, in bytes. Nothing larger than its shard can be cached.
 const MIN_SHARD_BYTES: u64 = 16 << 20;
 const MAX_SHARDS: u64 = 64;
 
 /// The hasher is fixed so that a simulation repeats exactly.
-pub(crate) struct MemoryCache(Cache<Extent, Block, ByBytes, FixedState>);
+pub(crate) struct MemoryCache(Cache<Extent, Part, ByBytes, FixedState>);
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Extent, Block> for ByBytes {
-    fn weight(&self, _: &Extent, block: &Block) -> u64 {
-        block.memory_bytes() as u64
+impl Weighter<Extent, Part> for ByBytes {
+    fn weight(&self, _: &Extent, part: &Part) -> u64 {
+        part.memory_bytes() as u64
     }
 }
 
@@ -36,7 +36,7 @@ impl MemoryCache {
         Self(Cache::with_options(options, ByBytes, FixedState::default(), DefaultLifecycle::default()))
     }
 
-    pub fn get(&self, extent: Extent) -> Option<Block> {
+    pub fn get(&self, extent: Extent) -> Option<Part> {
         self.0.get(&extent)
     }
 
@@ -45,8 +45,8 @@ impl MemoryCache {
         self.0.contains_key(&extent)
     }
 
-    pub fn insert(&self, extent: Extent, block: Block) {
-        self.0.insert(extent, block);
+    pub fn insert(&self, extent: Extent, part: Part) {
+        self.0.insert(extent, part);
     }
 
     pub fn used_bytes(&self) -> u64 {

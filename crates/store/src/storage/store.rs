@@ -1,20 +1,20 @@
 //! The bucket behind the memory cache and the disk cache.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::{Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 
+use crate::segment::{Address, Part, Stored};
 use crate::storage::disk::DiskCache;
-use crate::storage::fetcher::Fetcher;
+use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::MemoryCache;
-use crate::trace::run::{Entry, FETCHES_AT_ONCE, Place};
-use crate::{ArrangementId, Block, Bucket, History, Manifest, Trace};
+use crate::trace::run::{Entry, FETCHES_AT_ONCE};
+use crate::{ArrangementId, Bucket, History, Manifest, Trace};
 
 /// Enough for the commit in flight, the latest, and reads that began just before that.
 const OWN_MANIFESTS_KEPT: usize = 3;
@@ -22,6 +22,8 @@ const OWN_MANIFESTS_KEPT: usize = 3;
 const FETCHED_MANIFESTS_KEPT: usize = 8;
 /// The capacity of the memory cache, unless another is given.
 const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
+/// The most reads that one reader has the disk work on at a time. That fills the queue of any device.
+const READS_AT_ONCE: usize = 256;
 
 /// A worker's way to stored data. It outlives generations, and clones share their caches.
 #[derive(Clone)]
@@ -29,11 +31,25 @@ pub struct Store {
     bucket: Bucket,
     memory: Arc<MemoryCache>,
     pub(crate) disk: Arc<DiskCache>,
+    reads: Arc<Mutex<Reads>>,
     manifests: Arc<Mutex<RecentManifests>>,
     fetcher: Arc<Fetcher>,
     background_fetcher: Arc<Fetcher>,
     /// About the most bytes that one lookup or scan reads at a time.
     pub(crate) fetch_bytes: u64,
+}
+
+/// The reads that missed the memory cache.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reads {
+    /// The blocks and indexes that the disk cache had.
+    pub from_disk: u64,
+    /// Their size.
+    pub disk_bytes: u64,
+    /// The segments that were wanted from the bucket. Neighbours may have come in one request.
+    pub from_bucket: u64,
+    /// Their size.
+    pub bucket_bytes: u64,
 }
 
 /// The newest first.
@@ -52,7 +68,16 @@ impl Store {
             .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
         let (memory, disk) = (Arc::new(MemoryCache::new(DEFAULT_CACHE_BYTES)), Arc::new(disk));
         let [fetcher, background_fetcher] = [(); 2].map(|()| Arc::new(Fetcher::new(bucket.clone(), disk.clone())));
-        Ok(Self { bucket, memory, disk, manifests: Arc::default(), fetcher, background_fetcher, fetch_bytes: u64::MAX })
+        Ok(Self {
+            bucket,
+            memory,
+            disk,
+            reads: Arc::default(),
+            manifests: Arc::default(),
+            fetcher,
+            background_fetcher,
+            fetch_bytes: u64::MAX,
+        })
     }
 
     /// Gives it an empty memory cache of `bytes`.
@@ -76,15 +101,30 @@ impl Store {
         Self { fetcher: self.background_fetcher.clone(), ..self.clone() }
     }
 
-    /// Keeps the blocks that one lookup or scan has on their way from the disk or the bucket to about `bytes`.
+    /// Keeps the data that one lookup or scan has on their way from the disk or the bucket to about `bytes`.
     pub fn fetching_at_most(self, bytes: u64) -> Self {
         Self { fetch_bytes: bytes, ..self }
     }
 
-    /// How many of these blocks to fetch at a time.
-    pub(crate) fn fetches_at_once<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> usize {
-        let largest = entries.filter_map(Entry::extent).map(|extent| extent.len).max().unwrap_or(1);
+    /// How many of these segments to fetch at a time.
+    pub(crate) fn fetches_at_once(&self, segments: impl Iterator<Item = Extent>) -> usize {
+        let largest = segments.map(|extent| extent.len).max().unwrap_or(1).max(1);
         (self.fetch_bytes / largest).clamp(1, FETCHES_AT_ONCE as u64) as usize
+    }
+
+    /// How many of these parts, from the first on, to read in one batch; one at least.
+    pub(crate) fn reads_at_once<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> usize {
+        let mut bytes = 0;
+        let fits = |address: &&Address| {
+            bytes += address.extent.len;
+            bytes <= self.fetch_bytes
+        };
+        addresses.take(READS_AT_ONCE).take_while(fits).count().max(1)
+    }
+
+    /// What has been read since it was made.
+    pub fn reads(&self) -> Reads {
+        *self.reads.lock()
     }
 
     /// The bucket itself.
@@ -150,51 +190,72 @@ impl Store {
         own.push_front((extent, Arc::new(manifest)));
     }
 
-    pub(crate) async fn load(&self, entry: &Entry) -> Result<Block> {
-        match self.cached(entry) {
-            Some(block) => Ok(block),
-            None => Ok(self.read(&[entry.extent().expect("a stored block")]).await?.remove(0)),
+    /// The part, if it is in memory.
+    pub(crate) fn cached(&self, address: Address) -> Option<Part> {
+        self.memory.get(address.extent)
+    }
+
+    /// Some parts. Those that are not in memory are read together.
+    pub(crate) async fn parts(&self, addresses: &[Address]) -> Result<Vec<Part>> {
+        let cached = Vec::from_iter(addresses.iter().map(|&address| self.cached(address)));
+        let missing = Vec::from_iter(addresses.iter().zip(&cached).filter(|(_, it)| it.is_none()).map(|(&it, _)| it));
+        let mut read = Vec::new();
+        for batch in missing.chunks(READS_AT_ONCE) {
+            read.extend(self.read(batch).await?);
         }
+        let mut read = read.into_iter();
+        Ok(cached.into_iter().filter_map(|part| part.or_else(|| read.next())).collect())
     }
 
-    /// The block, if it is in memory.
-    pub(crate) fn cached(&self, entry: &Entry) -> Option<Block> {
-        match &entry.place {
-            Place::Memory(block) => Some(block.clone()),
-            Place::Stored(extent) => self.memory.get(*extent),
+    /// Reads some parts together into the memory cache: from the disk cache, or else with their segments from the bucket.
+    pub(crate) async fn read(&self, addresses: &[Address]) -> Result<Vec<Part>> {
+        let (mut parts, mut absent) = (vec![None; addresses.len()], BTreeMap::<_, Vec<_>>::new());
+        let on_disk = self.disk.read(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
+        {
+            let mut reads = self.reads.lock();
+            reads.from_disk += on_disk.iter().flatten().count() as u64;
+            reads.disk_bytes += on_disk.iter().flatten().map(|bytes| bytes.len() as u64).sum::<u64>();
         }
+        for (at, (address, bytes)) in addresses.iter().zip(on_disk).enumerate() {
+            match bytes {
+                Some(bytes) => self.keep(address.extent, parts[at].insert(address.open(bytes)?).clone()),
+                None => absent.entry(address.segment).or_default().push(at),
+            }
+        }
+        let at_once = self.fetches_at_once(absent.keys().map(|segment| segment.extent));
+        let fetch = |(segment, wanted)| async move { self.fetch(segment).await.map(|all| (all, wanted)) };
+        let mut fetches = stream::iter(Vec::from_iter(absent.into_iter().map(fetch))).buffer_unordered(at_once);
+        while let Some((all, wanted)) = fetches.try_next().await? {
+            for at in wanted {
+                parts[at] = all.iter().find(|(extent, _)| *extent == addresses[at].extent).map(|(_, it)| it.clone());
+            }
+        }
+        parts.into_iter().map(|part| part.ok_or_else(|| SqlState::CORRUPT.error("a segment lacks a block"))).collect()
     }
 
-    /// Some stored blocks. Those that are not in memory are read together.
-    pub(crate) async fn blocks(&self, extents: &[Extent]) -> Result<Vec<Block>> {
-        let cached = Vec::from_iter(extents.iter().map(|&extent| self.memory.get(extent)));
-        let missing = Vec::from_iter(extents.iter().zip(&cached).filter(|(_, it)| it.is_none()).map(|(&it, _)| it));
-        let mut read = self.read(&missing).await?.into_iter();
-        Ok(cached.into_iter().filter_map(|block| block.or_else(|| read.next())).collect())
-    }
-
-    /// Reads some blocks together: from the disk cache, and those that it lacks from the bucket.
-    pub(crate) async fn read(&self, extents: &[Extent]) -> Result<Vec<Block>> {
-        let open = |(&extent, bytes)| async move {
-            let block = match bytes {
-                Some(bytes) => Block::open(bytes)?,
-                None => self.fetcher.fetch(extent, self.fetch_bytes).await?,
-            };
-            self.keep(extent, block.clone());
-            Ok(block)
-        };
-        let blocks = Vec::from_iter(extents.iter().zip(self.disk.read(extents).await).map(open));
-        try_join_all(blocks).await
-    }
-
-    /// Whether a block is known to be in one of the caches.
+    /// Whether a segment is known to need no fetch. Nothing is read.
     pub(crate) fn is_local(&self, entry: &Entry) -> bool {
-        entry.extent().is_none_or(|extent| self.memory.contains(extent) || self.disk.has_written(extent))
+        entry.segment().is_none_or(|it| self.disk.has_written(it.extent) || self.memory.contains(it.root().extent))
     }
 
-    /// Puts a block in the memory cache.
-    pub(crate) fn keep(&self, extent: Extent, block: Block) {
-        self.memory.insert(extent, block);
+    /// Fetches a segment, unless the disk cache has its root, and so most likely all of it.
+    pub(crate) async fn make_local(&self, entry: &Entry) -> Result<()> {
+        self.read(&Vec::from_iter(entry.segment().map(Stored::root))).await.map(drop)
+    }
+
+    /// Puts a part in the memory cache.
+    pub(crate) fn keep(&self, extent: Extent, part: Part) {
+        self.memory.insert(extent, part);
+    }
+
+    /// Brings a segment from the bucket into both caches.
+    async fn fetch(&self, segment: Stored) -> Result<Parts> {
+        let parts = self.fetcher.fetch(segment, self.fetch_bytes).await?;
+        parts.iter().for_each(|(extent, part)| self.keep(*extent, part.clone()));
+        let mut reads = self.reads.lock();
+        reads.from_bucket += 1;
+        reads.bucket_bytes += segment.extent.len;
+        Ok(parts)
     }
 
     /// Drops from the caches the objects that have for a while been neither `needed` nor read.

@@ -1,4 +1,4 @@
-//! Fetches the blocks of partitions that are about to come to this worker.
+//! Fetches the segments of partitions that are about to come to this worker.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +10,7 @@ use crate::storage::disk::Spared;
 use crate::trace::run::{Entry, Run};
 
 /// More than the fetcher has requests under way, so that each of those takes in its neighbours.
-const BLOCKS_AT_ONCE: usize = 256;
+const SEGMENTS_AT_ONCE: usize = 256;
 
 /// Keeps what it has fetched from being swept out of the cache, as no state of this worker names that yet.
 pub struct Warmth {
@@ -56,14 +56,14 @@ impl Warmth {
         let fetch = |entry: Entry| async move {
             let is_cold = !store.is_local(&entry);
             if is_cold {
-                store.load(&entry).await?;
+                store.make_local(&entry).await?;
             }
             tokio::task::yield_now().await;
             Ok(entry.extent().filter(|_| is_cold).map_or(0, |extent| extent.len))
         };
         stream::iter(entries)
             .map(fetch)
-            .buffer_unordered(BLOCKS_AT_ONCE)
+            .buffer_unordered(SEGMENTS_AT_ONCE)
             .try_fold(0, async |sum, len| Ok(sum + len))
             .await
     }

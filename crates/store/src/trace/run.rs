@@ -1,4 +1,4 @@
-//! A run: an immutable, sorted, added-up sequence of rows, in one block in memory or in any number of stored ones.
+//! A run: an immutable, sorted, added-up sequence of rows, in one block in memory or in any number of stored segments.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -8,11 +8,12 @@ use seamline_core::{Extent, ObjectName, Partition};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Size;
+use crate::segment::{Segment, Stored};
 use crate::{Block, Key, Layout};
 
 /// A bucket is slow to answer, but answers many requests at once.
 pub(crate) const FETCHES_AT_ONCE: usize = 32;
-/// The bytes of a key that a block's bound keeps in any case.
+/// The bytes of a key that a segment's bound keeps in any case.
 const MIN_BOUND_BYTES: usize = 64;
 
 /// While a copy of this is alive, its worker reports the object as held, and the collector spares it.
@@ -47,10 +48,10 @@ pub(crate) struct Listed {
     pub index: usize,
 }
 
-/// What is known of a block without reading it.
+/// What is known of a segment, or of a block in memory, without reading it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Entry {
-    /// Its rows lie within, and those of the run's other blocks outside.
+    /// Its rows lie within, and those of the run's other segments outside.
     pub bounds: Range<Key>,
     pub place: Place,
     /// The size of all its rows, even if some are `gone`.
@@ -62,15 +63,19 @@ pub(crate) struct Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Place {
     Memory(Block),
-    Stored(Extent),
+    Stored(Stored),
 }
 
 impl Entry {
-    pub fn extent(&self) -> Option<Extent> {
+    pub fn segment(&self) -> Option<Stored> {
         match self.place {
             Place::Memory(_) => None,
-            Place::Stored(extent) => Some(extent),
+            Place::Stored(segment) => Some(segment),
         }
+    }
+
+    pub fn extent(&self) -> Option<Extent> {
+        self.segment().map(|segment| segment.extent)
     }
 }
 
@@ -82,17 +87,18 @@ impl Run {
         Self { entries: vec![entry], size, ..Self::default() }
     }
 
-    /// Adds a stored block, given the places of its first and last rows.
+    /// Adds a segment, which has been `stored`.
     ///
     /// Bounds are in every manifest, so they are cut short; but never so short that they fail to tell two neighbours apart.
-    pub fn push(&mut self, extent: Extent, size: Size, first: Key, last: Key) {
+    pub fn push(&mut self, Segment { size, first, last, highest, .. }: Segment, stored: Stored) {
         let mut bounds = first.lower_bound(MIN_BOUND_BYTES)..last.upper_bound(MIN_BOUND_BYTES);
         if let Some((before, its_last)) = self.entries.last_mut().zip(self.last_row.as_ref()) {
             let len = its_last.bytes_to_tell_from(&first).max(MIN_BOUND_BYTES);
             (before.bounds.end, bounds.start) = (its_last.upper_bound(len), first.lower_bound(len));
         }
-        self.entries.push(Entry { bounds, place: Place::Stored(extent), size, gone: BTreeSet::new() });
+        self.entries.push(Entry { bounds, place: Place::Stored(stored), size, gone: BTreeSet::new() });
         self.size += size;
+        self.highest = self.highest.take().max(highest);
         self.last_row = Some(last);
     }
 
@@ -112,7 +118,7 @@ impl Run {
     pub fn packed_bytes(&self) -> u64 {
         let bytes = |entry: &Entry| match &entry.place {
             Place::Memory(block) => block.bytes().len() as u64,
-            Place::Stored(extent) => extent.len,
+            Place::Stored(segment) => segment.extent.len,
         };
         self.entries.iter().map(bytes).sum()
     }

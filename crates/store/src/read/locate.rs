@@ -1,0 +1,135 @@
+//! Finding where the rows of many keys lie.
+//!
+//! Each run is descended from its manifest entries, by way of its segments' indexes, to blocks. Whatever is in memory is
+//! searched at once. All else is put on one list for all runs and keys, which is read in large batches, so a lookup waits
+//! for the disk a few times and not once for each key.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use seamline_core::Result;
+
+use crate::block::Pick;
+use crate::read::gap::Gaps;
+use crate::read::probes::Probes;
+use crate::segment::{Address, Index, Part, Route};
+use crate::trace::run::{Entry, Place, Run};
+use crate::{Block, Found, Located, Rows, Sorted, Store, Trace};
+
+impl Trace {
+    /// All rows of `keys`, which have the layout [`Layout::of_key`](crate::Layout::of_key).
+    pub async fn lookup(&self, store: &Store, keys: &Sorted) -> Result<Found> {
+        self.locate(store, keys).await?.all(None).await
+    }
+
+    /// Where those rows lie.
+    pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
+        let located =
+            Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new(), gaps: Gaps::default() };
+        let (places, probes, hashes) = (keys.rows(&self.layout.of_key()), Probes::new(keys), OnceLock::new());
+        let mut search = Search { store, keys, places, probes, hashes, located, missing: Vec::new() };
+        self.runs.iter().filter(|_| !keys.is_empty()).for_each(|run| search.visit_run(run));
+
+        let mut bytes_read = 0;
+        while !search.missing.is_empty() {
+            let count = store.reads_at_once(search.missing.iter().rev().map(|(address, ..)| address));
+            let batch = search.missing.split_off(search.missing.len() - count);
+            let addresses = Vec::from_iter(batch.iter().map(|(address, ..)| *address));
+            let picks_before = search.located.picks.len();
+            for (part, (address, entry, wanted)) in store.read(&addresses).await?.into_iter().zip(batch) {
+                bytes_read += address.extent.len;
+                search.visit_part(part, entry, wanted);
+            }
+            if bytes_read > store.fetch_bytes {
+                search.copy_out(picks_before);
+            }
+        }
+        Ok(search.located)
+    }
+}
+
+/// One lookup under way.
+struct Search<'a> {
+    store: &'a Store,
+    keys: &'a Sorted,
+    places: Rows<'a>,
+    probes: Probes<'a>,
+    /// The hash of each key, once a Bloom filter has needed them.
+    hashes: OnceLock<Vec<u64>>,
+    located: Located,
+    /// The parts that are not in memory, each with its segment's entry and the keys that it may have.
+    missing: Vec<(Address, &'a Entry, Range<usize>)>,
+}
+
+impl<'a> Search<'a> {
+    fn visit_run(&mut self, run: &'a Run) {
+        let (mut entries, count) = (&run.entries[..], self.keys.len());
+        while let Some(entry) = entries.split_off_first() {
+            let segment = match &entry.place {
+                Place::Stored(segment) => segment,
+                Place::Memory(block) => {
+                    self.visit_part(Part::Block(block.clone()), entry, 0..count);
+                    continue;
+                }
+            };
+            let mut wanted = self.places.within(&entry.bounds);
+            // A key's rows lie between it and its successor, so a segment can start in the midst of them.
+            let before =
+                wanted.start.checked_sub(1).filter(|&key| self.places.key(key).successor() > entry.bounds.start);
+            wanted.start = before.unwrap_or(wanted.start);
+            if wanted.start == count {
+                break;
+            } else if wanted.is_empty() {
+                let next = self.places.key(wanted.start);
+                entries = &entries[entries.partition_point(|entry| entry.bounds.end <= next)..];
+            } else if wanted.len() > 1 || !self.skip(wanted.start, entry, None) {
+                self.visit(segment.root(), entry, wanted);
+            }
+        }
+    }
+
+    fn visit(&mut self, address: Address, entry: &'a Entry, wanted: Range<usize>) {
+        match self.store.cached(address) {
+            Some(part) => self.visit_part(part, entry, wanted),
+            None => self.missing.push((address, entry, wanted)),
+        }
+    }
+
+    fn visit_part(&mut self, part: Part, entry: &'a Entry, wanted: Range<usize>) {
+        match part {
+            Part::Block(block) => self.located.search(block, Some(entry), &self.probes, wanted),
+            Part::Index(index) => {
+                let hashes = self.hashes.get_or_init(|| self.located.layout.of_key().key_hashes(self.keys.changes()));
+                let segment = entry.segment().expect("only a stored segment has an index");
+                for Route { block, keys, is_inner } in index.route(wanted, &self.places, hashes) {
+                    if !is_inner || !self.skip(keys.start, entry, Some((&index, block))) {
+                        self.visit(index.address(segment, block), entry, keys);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Leaves a segment or one of its blocks unread if all its rows are one key's, and says whether they are.
+    fn skip(&mut self, key: usize, entry: &Entry, block: Option<(&Index, usize)>) -> bool {
+        self.located.gaps.try_add(self.store, (key as u32, &self.places.key(key)), entry, block)
+    }
+
+    /// Copies the rows of the picks from `first` on into a block of their own, where they are few among their blocks' rows.
+    /// A lookup of scattered keys would otherwise hold a block in memory for each.
+    fn copy_out(&mut self, first: usize) {
+        let is_sparse =
+            |pick: &mut Pick<u32>| pick.rows().map(|rows| rows.len()).sum::<usize>() * 2 < pick.block.rows();
+        let sparse = Vec::from_iter(self.located.picks.extract_if(first.., is_sparse));
+        let (found, mut end) = (self.located.add_up(&sparse, None, false), 0);
+        let rows_of = |same: &[u32]| {
+            end += same.len() as u32;
+            (same[0], end - same.len() as u32..end)
+        };
+        let ranges = Vec::from_iter(found.keys.chunk_by(u32::eq).map(rows_of));
+        if !ranges.is_empty() {
+            let block = Block::pack(&Sorted::trusted(found.partitions(self.keys), found.changes));
+            self.located.picks.push(Pick { block, ranges });
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! A segment: a stretch of a stored run, like an LSM tree's SSTable, and the unit that is fetched from the bucket.
+//!
+//! ```text
+//!   block 0 | block 1 | ... | index: each block's size and checksum, the keys between them, a Bloom filter
+//! ```
+//!
+//! Its blocks are small row groups, each with all columns. A block or the index is a [`Part`]: the unit that is read from
+//! the disk, verified and cached. So once the index is cached, a point lookup costs one read however wide the row is, and
+//! nearly never one in a run that lacks the key. The price is that a scan from the disk reads columns it doesn't need.
+//!
+//! Checksums form a tree: the manifest has the index's, and the index has the blocks'. A segment of one block has no
+//! index, as most runs of most views are that small.
+
+mod index;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_core::{Extent, ObjectName, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::index::{Index, Route};
+use crate::block::Size;
+use crate::{Block, Key, Layout, Sorted};
+
+/// How much smaller rows are taken to become when packed, until the first block has shown it.
+const GUESSED_COMPRESSION: usize = 3;
+
+/// A segment that is packed, and not yet stored.
+pub(crate) struct Segment {
+    blocks: Vec<(Block, u32)>,
+    index: Option<(Arc<Index>, Vec<u8>)>,
+    pub size: Size,
+    /// The places of its first and last rows.
+    pub first: Key,
+    pub last: Key,
+    /// Its highest key in any partition, as a place in partition 0.
+    pub highest: Option<Key>,
+}
+
+/// Where a segment is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub extent: Extent,
+    /// The length in bytes and the checksum of the index that it ends with, if it has one.
+    index: Option<(u32, u32)>,
+}
+
+/// Where a part is stored, and the segment to fetch if no cache has it.
+#[derive(Clone, Copy)]
+pub(crate) struct Address {
+    pub extent: Extent,
+    pub segment: Stored,
+}
+
+/// A block or an index, verified and in memory.
+#[derive(Clone)]
+pub(crate) enum Part {
+    Block(Block),
+    Index(Arc<Index>),
+}
+
+impl Segment {
+    /// Cuts the rows into blocks of about `block_bytes` each, once packed. There is no segment of no rows.
+    pub fn pack(layout: &Layout, sorted: &Sorted, block_bytes: usize) -> Option<Self> {
+        let (mut blocks, mut separators, places) = (Vec::new(), Vec::new(), sorted.rows(layout));
+        let (mut start, mut sample) = (0, (sorted.len(), sorted.bytes() / GUESSED_COMPRESSION));
+        while start < sorted.len() {
+            let rows = (block_bytes.saturating_mul(sample.0) / sample.1.max(1)).max(1);
+            // The last block takes in what would make less than half of another.
+            let end = if sorted.len() - start <= rows.saturating_add(rows / 2) { sorted.len() } else { start + rows };
+            if start > 0 {
+                let first = places.key(start);
+                separators.push(first.lower_bound(first.bytes_to_tell_from(&places.key(start - 1))));
+            }
+            let block = Block::pack(&sorted.slice(start..end));
+            (start, sample) = (end, (block.rows(), block.bytes().len()));
+            blocks.push(with_checksum(block));
+        }
+        let index = (blocks.len() > 1).then(|| Index::new(&blocks, separators, layout.key_hashes(sorted.changes())));
+        Self::new(layout, blocks, index)
+    }
+
+    /// A segment of one block that is packed already.
+    pub fn of_block(layout: &Layout, block: Block) -> Option<Self> {
+        Self::new(layout, Vec::from_iter((block.rows() > 0).then(|| with_checksum(block))), None)
+    }
+
+    /// Appends it to the bytes of an object. Returns where it then lies, and its parts.
+    pub fn append_to(&self, object: ObjectName, bytes: &mut Vec<u8>) -> (Stored, Vec<(Extent, Part)>) {
+        let (start, mut parts, mut whole) = (bytes.len(), Vec::new(), crc32fast::Hasher::new());
+        let mut append = |content: &[u8], checksum, part| {
+            parts.push((Extent { object, offset: bytes.len() as u64, len: content.len() as u64, checksum }, part));
+            bytes.extend_from_slice(content);
+            whole.update(content);
+        };
+        self.blocks.iter().for_each(|(block, checksum)| append(block.bytes(), *checksum, Part::Block(block.clone())));
+        let index = self.index.as_ref().map(|(index, encoded)| {
+            let checksum = crc32fast::hash(encoded);
+            append(encoded, checksum, Part::Index(index.clone()));
+            (encoded.len() as u32, checksum)
+        });
+        let (offset, len) = (start as u64, (bytes.len() - start) as u64);
+        (Stored { extent: Extent { object, offset, len, checksum: whole.finalize() }, index }, parts)
+    }
+
+    fn new(layout: &Layout, blocks: Vec<(Block, u32)>, index: Option<Index>) -> Option<Self> {
+        let ((first, _), (last, _)) = blocks.first().zip(blocks.last())?;
+        let first = first.columns(layout.order()).key(first.span().start, 0);
+        let last = last.columns(layout.order()).key(last.span().end - 1, last.rows() - 1);
+        let highest = blocks.iter().filter_map(|(block, _)| block.highest_key(layout)).max();
+        let size = blocks.iter().map(|(block, _)| block.size()).sum();
+        let index = index.map(|index| (index.encode(), index)).map(|(encoded, index)| (Arc::new(index), encoded));
+        Some(Self { blocks, index, size, first, last, highest })
+    }
+}
+
+fn with_checksum(block: Block) -> (Block, u32) {
+    let checksum = crc32fast::hash(block.bytes());
+    (block, checksum)
+}
+
+impl Stored {
+    /// The part that a reader starts from: the index, or else the only block.
+    pub fn root(self) -> Address {
+        let Extent { offset, len: all, .. } = self.extent;
+        let extent = self.index.map_or(self.extent, |(len, checksum)| {
+            let offset = offset.saturating_add(all.saturating_sub(len.into()));
+            Extent { offset, len: len.into(), checksum, ..self.extent }
+        });
+        Address { extent, segment: self }
+    }
+
+    /// All its parts, from its `bytes` as they came from the bucket. Here alone the contents of blocks are validated.
+    pub fn open(self, bytes: &[u8]) -> Result<Vec<(Extent, Part)>> {
+        let open = |address: Address| {
+            let start = (address.extent.offset - self.extent.offset) as usize;
+            let content = bytes.get(start..).and_then(|rest| rest.get(..address.extent.len as usize));
+            let content = content.ok_or_else(|| SqlState::CORRUPT.error("a segment's index is malformed"))?;
+            // A copy, so that a part in the cache holds no more memory than it is charged for.
+            let part = address.open(Bytes::copy_from_slice(content))?;
+            if let Part::Block(block) = &part {
+                block.check_strings()?;
+            }
+            Ok((address.extent, part))
+        };
+        let root = open(self.root())?;
+        let Part::Index(index) = root.1.clone() else { return Ok(vec![root]) };
+        (0..index.len()).map(|block| open(index.address(self, block))).chain([Ok(root)]).collect()
+    }
+}
+
+impl Address {
+    /// The part here, from `bytes` that have passed its checksum.
+    pub fn open(self, bytes: Bytes) -> Result<Part> {
+        if self.segment.index.is_some() && self.extent == self.segment.root().extent {
+            Ok(Part::Index(Arc::new(Index::decode(&bytes)?)))
+        } else {
+            Block::open(bytes).map(Part::Block)
+        }
+    }
+}
+
+impl Part {
+    /// About what it takes in memory, in bytes.
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Self::Block(block) => block.memory_bytes(),
+            Self::Index(index) => index.memory_bytes(),
+        }
+    }
+}
