@@ -9,6 +9,7 @@ mod evaluator;
 mod functions;
 mod lower;
 mod scan;
+mod spill;
 
 use std::panic::resume_unwind;
 use std::path::Path;
@@ -63,9 +64,11 @@ pub fn limit_reads(memory_bytes: usize, folder: &Path, disk_bytes: u64) -> io::R
     let _ = fs::remove_dir_all(folder);
     fs::create_dir_all(folder)?;
     let files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![folder.into()]));
+    let files = files.with_max_temp_directory_size(disk_bytes).build().map_err(io::Error::other)?;
+    let files = Arc::new(spill::ChecksummedFiles(Arc::new(files)));
     let runtime = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(FairSpillPool::new(memory_bytes)))
-        .with_disk_manager_builder(files.with_max_temp_directory_size(disk_bytes));
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_temp_file_factory(files));
     let session = new_session(runtime.build_arc().map_err(io::Error::other)?);
     SESSION.set(session).map_err(|_| io::Error::other("reads have begun"))
 }
