@@ -10,3 +10,6 @@ mod gap;
 mod heads;
 mod locate;
 mod sizes;
+
+#[cfg(test)]
+mod tests;

@@ -54,7 +54,7 @@ impl Default for Sizes {
     fn default() -> Self {
         Self {
             block_bytes: 2 << 20,
-            packed_block_bytes: std::env::var("BLOCK_KIB").map_or(32, |it| it.parse().unwrap()) << 10,
+            packed_block_bytes: 32 << 10,
             object_bytes: 16 << 20,
             flush_bytes: 32 << 20,
             small_merge_rows: 1 << 19,

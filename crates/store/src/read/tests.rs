@@ -1,0 +1,150 @@
+//! Reads of stored segments: what they find, and how many reads that takes.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray};
+use rand::prelude::*;
+use seamline_core::{Changes, Generation, ObjectName};
+
+use crate::segment::Segment;
+use crate::trace::run::Run;
+use crate::{Bucket, Cut, Key, Layout, Sorted, Store, Trace};
+
+/// The columns of some keys, from a number for each.
+type Keys = fn(&[i64]) -> Vec<ArrayRef>;
+
+const PLAIN: Keys = |numbers| vec![integers(numbers, Some)];
+const URLS: Keys = |numbers| vec![strings(numbers, |it| format!("https://example.com/{}{it}", "folder/".repeat(20)))];
+const AWKWARD: [Keys; 7] = [
+    |_| Vec::new(),
+    |numbers| vec![integers(numbers, |it| (it % 7 != 0).then_some(it))],
+    |numbers| vec![integers(numbers, |it| Some([i64::MIN, it, it, i64::MAX][it as usize % 4]))],
+    |numbers| vec![integers(numbers, |it| Some(it % 5)), integers(numbers, Some)],
+    |numbers| vec![Arc::new(Float64Array::from_iter_values(numbers.iter().map(|&it| it as f64 / 3.0)))],
+    |numbers| vec![Arc::new(Decimal128Array::from_iter_values(numbers.iter().map(|&it| i128::from(it) << 56)))],
+    |numbers| vec![strings(numbers, |it| format!("{}é{}", it / 3, "\0".repeat(it as usize % 3)))],
+];
+
+fn integers(numbers: &[i64], of: impl Fn(i64) -> Option<i64>) -> ArrayRef {
+    Arc::new(Int64Array::from_iter(numbers.iter().map(|&it| of(it))))
+}
+
+fn strings(numbers: &[i64], of: impl Fn(i64) -> String) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(numbers.iter().map(|&it| of(it))))
+}
+
+/// A row for each number, with `width` columns after the key. There are over 256 partitions, so both their bytes differ.
+fn rows(keys: Keys, numbers: &[i64], width: usize) -> (Layout, Sorted) {
+    let mut columns = keys(numbers);
+    let key = Vec::from_iter(0..columns.len());
+    columns.extend(vec![Arc::new(Int64Array::from_iter_values(0..numbers.len() as i64)) as ArrayRef; width]);
+    let layout = Layout::new(columns.iter().map(|column| column.data_type().clone()).collect(), &key, &[]);
+    let sorted = Sorted::new(&layout, &Changes { columns, weights: vec![1; numbers.len()].into() }, 300);
+    (layout, sorted)
+}
+
+/// A store on a bucket, with nothing in memory.
+fn start(bucket: &Bucket, folder: &Path) -> Store {
+    Store::new(bucket.clone(), Some((folder.into(), u64::MAX))).unwrap()
+}
+
+/// Stores the rows as one run, in segments of `segment_rows`.
+async fn stored(store: &Store, (layout, sorted): &(Layout, Sorted), segment_rows: usize, block_bytes: usize) -> Trace {
+    let sequence = store.bucket().list().await.unwrap().len() as u64;
+    let (object, mut bytes, mut run) =
+        (ObjectName { generation: Generation(1), writer: 0, sequence }, Vec::new(), Run::default());
+    for start in (0..sorted.len()).step_by(segment_rows) {
+        let segment =
+            Segment::pack(layout, &sorted.slice(start..sorted.len().min(start + segment_rows)), block_bytes).unwrap();
+        let (place, _) = segment.append_to(object, &mut bytes);
+        run.push(segment, place);
+    }
+    store.disk.write(object, 0, &bytes);
+    store.bucket().put(object, bytes.into()).await.unwrap();
+    Trace { layout: Arc::new(layout.clone()), runs: vec![Arc::new(run)] }
+}
+
+fn bucket() -> Bucket {
+    Bucket::new(Arc::new(object_store::memory::InMemory::new()))
+}
+
+#[tokio::test]
+async fn segments_give_the_same_rows_as_one_block_in_memory_whatever_their_keys() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    for (keys, distinct) in AWKWARD.into_iter().chain([PLAIN, URLS]).flat_map(|it| [3, 150, 50_000].map(|n| (it, n))) {
+        let store = Store::new(bucket(), None).unwrap();
+        let all = rows(keys, &Vec::from_iter((0..5_000).map(|_| rng.random_range(-distinct..distinct))), 1);
+        let trace = stored(&store, &all, 700, *[1, 100, 400].choose(rng).unwrap()).await;
+        let plain = trace.blank().with(&all.1);
+        for count in [1, 1, 1, 5, 5, 30, 3_000] {
+            let numbers = Vec::from_iter((0..count).map(|_| rng.random_range(-distinct * 6 / 5..distinct * 6 / 5)));
+            let keys = rows(keys, &numbers, 1).1.keys(&all.0);
+            let (ours, theirs) =
+                (trace.locate(&store, &keys).await.unwrap(), plain.locate(&store, &keys).await.unwrap());
+            assert_eq!((ours.rows(), ours.weights()), (theirs.rows(), theirs.weights()));
+            assert_eq!(ours.first(3).await.unwrap().changes, theirs.first(3).await.unwrap().changes);
+            assert_eq!(ours.all(None).await.unwrap().changes, theirs.all(None).await.unwrap().changes);
+        }
+        for cut in [Cut::Anywhere, Cut::BetweenKeys] {
+            let (mut range, mut seen) = (Key::everything(), 0);
+            while !range.is_empty() {
+                let page = trace.page(&store, &range, rng.random_range(1..300), cut).await.unwrap();
+                let found = match cut {
+                    Cut::Anywhere => page.sorted(None).changes().clone(),
+                    Cut::BetweenKeys => page.by_key().1.all(None).await.unwrap().changes,
+                };
+                assert_eq!(found, *all.1.slice(seen..seen + page.rows()).changes());
+                (seen, range.start) = (seen + page.rows(), page.end);
+            }
+            assert_eq!(seen, all.1.len());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_store_finds_a_wide_row_among_twenty_runs_in_three_reads_and_no_fetch() {
+    for keys in [PLAIN, URLS] {
+        let (bucket, folder, mut runs) = (bucket(), tempfile::tempdir().unwrap(), Vec::new());
+        for run in 0..20 {
+            let numbers = Vec::from_iter((0..4_000).map(|it| it * 20 + run));
+            runs.push(stored(&start(&bucket, folder.path()), &rows(keys, &numbers, 15), 2_000, 1_000).await);
+        }
+        let trace = Trace { runs: runs.iter().flat_map(|it| it.runs.clone()).collect(), ..runs[0].blank() };
+        let store = start(&bucket, folder.path());
+        for number in (0..100).map(|it| it * 797) {
+            let key = rows(keys, &[number], 15).1.keys(&trace.layout);
+            assert_eq!(trace.lookup(&store, &key).await.unwrap().keys, [0]);
+        }
+        let reads = store.reads();
+        assert!(reads.from_disk <= 300 && reads.from_bucket == 0, "{reads:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_point_read_fetches_one_segment_though_all_keys_share_a_long_prefix() {
+    let (bucket, all) = (bucket(), rows(URLS, &Vec::from_iter(0..30_000), 1));
+    let trace = stored(&Store::new(bucket.clone(), None).unwrap(), &all, 10, 500).await;
+    let store = Store::new(bucket, None).unwrap();
+    assert_eq!(trace.lookup(&store, &rows(URLS, &[777], 1).1.keys(&all.0)).await.unwrap().keys, [0]);
+    assert_eq!(store.reads().from_bucket, 1);
+}
+
+#[tokio::test]
+async fn the_first_rows_and_the_count_of_a_large_key_cost_a_few_reads() {
+    let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &[7; 100_000], 1));
+    let trace = stored(&start(&bucket, folder.path()), &all, 5_000, 200).await;
+    let store = start(&bucket, folder.path());
+    let located = trace.locate(&store, &all.1.keys(&all.0)).await.unwrap();
+    assert_eq!((located.weights(), located.first(5).await.unwrap().keys.len()), (vec![100_000], 5));
+    assert!(store.reads().from_disk <= 8, "{:?}", store.reads());
+}
+
+/// A filter whose bits meant something else, after an upgrade of its crate or of the hash, would hide stored rows.
+#[test]
+fn a_segment_is_stored_as_it_always_was() {
+    let (layout, sorted) = rows(URLS, &Vec::from_iter(0..1_000), 1);
+    let object = ObjectName { generation: Generation(1), writer: 0, sequence: 0 };
+    let (stored, _) = Segment::pack(&layout, &sorted, 10_000).unwrap().append_to(object, &mut Vec::new());
+    assert_eq!(stored.extent.checksum, 553_945_283, "the format has changed, so its version must be raised");
+}
