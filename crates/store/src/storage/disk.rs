@@ -41,8 +41,8 @@ struct Index {
 #[derive(Default)]
 struct Object {
     bytes: u64,
-    /// The ranges that this process has written, as the end of each by its start. It is only a hint for prefetching.
-    written: BTreeMap<u64, u64>,
+    /// The ranges that this process has written or found, as the end of each by its start: a hint for prefetching.
+    noted: BTreeMap<u64, u64>,
     last_use: u64,
     sweeps_unneeded: u32,
     spared: Spared,
@@ -104,18 +104,26 @@ impl DiskCache {
         let Some(path) = self.path(name) else { return };
         let file = File::options().create(true).write(true).truncate(false).open(&path);
         let is_written = file.and_then(|file| file.write_all_at(bytes, offset)).is_ok();
-        match self.index.lock().objects.get_mut(&name) {
-            Some(object) if is_written => _ = object.written.insert(offset, offset + bytes.len() as u64),
-            Some(_) => {}
+        if !self.index.lock().objects.contains_key(&name) {
             // It was evicted meanwhile, so nothing else would remove the file.
-            None => _ = fs::remove_file(path),
+            let _ = fs::remove_file(path);
+        } else if is_written {
+            self.note(name, offset, bytes.len() as u64);
         }
     }
 
-    /// Whether this process has written the extent, and not evicted it. Nothing is read.
-    pub fn has_written(&self, extent: Extent) -> bool {
+    /// Remembers that some bytes of an object are here.
+    pub fn note(&self, name: ObjectName, offset: u64, len: u64) {
+        if let Some(object) = self.index.lock().objects.get_mut(&name) {
+            let end = object.noted.entry(offset).or_default();
+            *end = (offset + len).max(*end);
+        }
+    }
+
+    /// Whether this process has written or found the extent, and not evicted it. Nothing is read.
+    pub fn is_noted(&self, extent: Extent) -> bool {
         let index = self.index.lock();
-        let last = index.objects.get(&extent.object).and_then(|it| it.written.range(..=extent.offset).next_back());
+        let last = index.objects.get(&extent.object).and_then(|it| it.noted.range(..=extent.offset).next_back());
         last.is_some_and(|(_, &end)| extent.offset + extent.len <= end)
     }
 

@@ -226,6 +226,7 @@ impl Store {
         let fetch = |(segment, wanted)| async move { self.fetch(segment).await.map(|all| (all, wanted)) };
         let mut fetches = stream::iter(Vec::from_iter(absent.into_iter().map(fetch))).buffer_unordered(at_once);
         while let Some((all, wanted)) = fetches.try_next().await? {
+            self.keep_all(&all);
             for at in wanted {
                 parts[at] = all.iter().find(|(extent, _)| *extent == addresses[at].extent).map(|(_, it)| it.clone());
             }
@@ -235,12 +236,22 @@ impl Store {
 
     /// Whether a segment is known to need no fetch. Nothing is read.
     pub(crate) fn is_local(&self, entry: &Entry) -> bool {
-        entry.segment().is_none_or(|it| self.disk.has_written(it.extent) || self.memory.contains(it.root().extent))
+        entry.segment().is_none_or(|it| self.disk.is_noted(it.extent) || self.memory.contains(it.root().extent))
     }
 
-    /// Fetches a segment, unless the disk cache has its root, and so most likely all of it.
+    /// Fetches a segment into the disk cache, unless that has its root, and so most likely all of it. The memory cache
+    /// gets it only if the disk has no room.
     pub(crate) async fn make_local(&self, entry: &Entry) -> Result<()> {
-        self.read(&Vec::from_iter(entry.segment().map(Stored::root))).await.map(drop)
+        let Some(segment) = entry.segment() else { return Ok(()) };
+        if self.disk.read(&[segment.root().extent]).await[0].is_some() {
+            self.disk.note(segment.extent.object, segment.extent.offset, segment.extent.len);
+        } else {
+            let parts = self.fetch(segment).await?;
+            if !self.disk.is_noted(segment.extent) {
+                self.keep_all(&parts);
+            }
+        }
+        Ok(())
     }
 
     /// Puts a part in the memory cache.
@@ -248,10 +259,13 @@ impl Store {
         self.memory.insert(extent, part);
     }
 
-    /// Brings a segment from the bucket into both caches.
+    fn keep_all(&self, parts: &Parts) {
+        parts.iter().for_each(|(extent, part)| self.keep(*extent, part.clone()));
+    }
+
+    /// Brings a segment from the bucket into the disk cache.
     async fn fetch(&self, segment: Stored) -> Result<Parts> {
         let parts = self.fetcher.fetch(segment, self.fetch_bytes).await?;
-        parts.iter().for_each(|(extent, part)| self.keep(*extent, part.clone()));
         let mut reads = self.reads.lock();
         reads.from_bucket += 1;
         reads.bucket_bytes += segment.extent.len;
