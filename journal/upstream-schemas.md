@@ -68,3 +68,10 @@ So rows are routed by the partition's OID, and one that no link knows makes the 
 A partition that is *created* has all its rows in the log, and one that is *attached* doesn't; yet `pg_inherits` looks the same for both. The
 difference is that `ATTACH` updates the rows of all its columns in `pg_attribute`, but not that of `ctid`. Dropping last month's partition costs a
 second copy, since nothing here says which rows were its. Evaluating the partition's bound on the stored rows would avoid reading upstream; not built.
+
+## A wider integer
+
+After `int` becomes `bigint` upstream, the same values give other answers: `sum(n) / 2` is no longer an integer division. Our first version kept
+the column an `int`, and so was wrong. Storing it as a `bigint` would rebuild every view and index on the table, whose plans and state have the old
+type. Instead newer queries read it through a cast, which filters and key lookups see through, and older views keep their meaning, also for `VERIFY`.
+The price is that a value beyond `int` is rejected. Lifting that needs `ALTER TABLE ... TYPE` for tables in general.

@@ -47,11 +47,11 @@ class Run:
         self.cluster, self.upstream, self.random = cluster, upstream, Random(seed)
         self.theirs = cluster.clients.enter_context(upstream.connect())
         self.ours = cluster.clients.enter_context(cluster.connect())
+        # A prepared statement fails once its result's type has changed, on either side.
+        self.ours.prepare_threshold = self.theirs.prepare_threshold = None
         self.tables = [Table(self.random, f"t{number}") for number in range(TABLES)]
         #: For each table, its rows after each transaction since the last check, with the log's end at that time.
         self.states = {}
-        #: For each table, its columns' types when it was first followed.
-        self.types = {}
         #: For each table, how often it has been copied again.
         self.copies = Counter()
         self.tally = Counter()
@@ -89,18 +89,11 @@ class Run:
         self.cluster.await_ready(*(f"{table.name}_view" for table in self.tables))
         for table in self.tables:
             self.apply(table, f"ALTER TABLE {table.name} ADD unused int")
-            self.types[table.name] = self.types_upstream(table)
-
-    def types_upstream(self, table):
-        query = """SELECT attname, atttypid, atttypmod, attcollation FROM pg_attribute
-            WHERE attrelid = %s::regclass AND attname = ANY(%s) ORDER BY 1"""
-        return self.theirs.execute(query, [table.name, table.followed]).fetchall()
 
     def refresh_stopped(self):
-        """With other types, a table's columns would be casts, and its answers no longer upstream's."""
         stopped = {name for [name] in self.cluster.sql("SELECT table_name FROM seamline.sources WHERE state = 'stopped'")}
         for table in self.tables:
-            if table.name in stopped and self.types_upstream(table) == self.types[table.name]:
+            if table.name in stopped:
                 with contextlib.suppress(psycopg.errors.InvalidParameterValue):
                     self.ours.execute(f"REFRESH TABLE {table.name}")
                     table.may_stop, table.may_recopy = False, True
@@ -136,10 +129,14 @@ class Run:
         excused = [UNREADABLE] * table.may_stop + [REJECTED] * table.may_reject
         for suffix in ["", "_view"]:
             ours = printed(self.ours, self.everything(table, suffix))
-            assert ours == theirs or ours in excused, (table.name, self.cluster.sql("TABLE seamline.sources"))
+            assert ours == theirs or ours in excused, (table.name, self.cluster.sql("SELECT table_name, error FROM seamline.sources WHERE error IS NOT NULL"))
         self.tally[ours if ours in excused else "equal"] += 1
         if ours == REJECTED:
             self.check_rejects_exist(table)
+        if ours == theirs:
+            query = table.showing_query()
+            assert printed(self.ours, query) == printed(self.theirs, query), query
+            assert printed(self.ours, f"VERIFY MATERIALIZED VIEW {table.name}_view") == Counter(), table.name
         for query in (table.query() for _ in range(QUERIES_A_ROUND if ours == theirs else 0)):
             ours, theirs = printed(self.ours, query), printed(self.theirs, query)
             if isinstance(ours, Counter) and isinstance(theirs, Counter):

@@ -132,10 +132,22 @@ def test_ddl_that_changes_values_behind_the_log_has_the_table_copied_again_and_v
     written = [int(line.split("changes=")[1].split()[0]) for line in cluster.logged("has been copied again")]
     assert written == [3, 2, 0, 2 * 6667]
 
+
+def test_a_widened_integer_has_its_new_type_in_new_queries_and_its_old_one_in_old_views(cluster, upstream):
+    halves = "SELECT sum(id) / 2 AS half FROM t"
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)")
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}", f"CREATE MATERIALIZED VIEW old AS {halves}")
+    upstream.sql("ALTER TABLE t ALTER id TYPE bigint")
+    agree(cluster, upstream, halves, "SELECT id * 2147483647 FROM t", "SELECT * FROM t WHERE id IN (2, 5000000000)")
+    cluster.sql(f"CREATE MATERIALIZED VIEW new AS {halves}")
+    assert cluster.sql("SELECT old.half AS old, new.half AS new FROM old, new") == [(1, 1.5)]
+    assert cluster.sql("VERIFY MATERIALIZED VIEW old") == cluster.sql("VERIFY MATERIALIZED VIEW new") == []
+    assert "look up 1 key" in str(cluster.sql("EXPLAIN SELECT * FROM t WHERE id = 2"))
+
     upstream.sql("INSERT INTO t VALUES (5000000000)")
     catch_up(cluster, upstream)
     with refused("22000", "out of range for type integer"):
-        cluster.sql("SELECT * FROM v")
+        cluster.sql("SELECT * FROM t")
 
 
 def test_a_stopped_table_is_copied_again_under_its_views_on_request(cluster, upstream):

@@ -88,6 +88,7 @@ QUERIES = [
     *(f"SELECT {call} FROM {{t}}" for call in ["{a}::text", "{a}::varchar(2)", "{a} || '.'", "{a} / 7", "{a} IS NULL"]),
     *(f"SELECT {call} FROM {{t}}" for call in ["coalesce({a}, {x})", "{a} IN ({x}, NULL)", "nullif({a}, {x})"]),
     *(f"SELECT {call} FROM {{t}}" for call in ["count(DISTINCT {a})", "max({a}::text)", "ARRAY[{a}]", "{a}[1]"]),
+    "SELECT sum({a}) / 7 FROM {t}",
     "SELECT {a} = (SELECT max({a}) FROM {t}) FROM {t}",
     "SELECT greatest({a}, {x}) = {x} FROM {t}",
     'SELECT min({a} COLLATE "C") FROM {t}',
@@ -100,6 +101,17 @@ QUERIES = [
     "SELECT {a} FROM {t} UNION ALL SELECT {b} FROM {t}",
     "SELECT {a} > ALL (SELECT {a} FROM {t} WHERE {a} <> {x}) FROM {t}",
     "SELECT {a} IN (SELECT {b} FROM {t}) FROM {t}",
+]
+
+
+#: These only show `{a}`, and so must work whatever its type is. Each has one answer, or ties only between equal rows.
+SHOWING = [
+    "SELECT count({a}) FROM (SELECT * FROM {t} ORDER BY id LIMIT 1000) first",
+    "SELECT {a}, rank() OVER (ORDER BY id) FROM {t}",
+    "SELECT count(*), count({a}) >= 0 FROM (SELECT DISTINCT ON (id) id, {a} FROM {t} ORDER BY id) one",
+    "SELECT {a}, (SELECT count(*) FROM {t} WHERE id < o.id) FROM {t} o",
+    "SELECT l.{a}, r.{a} FROM {t} l LEFT JOIN {t} r ON l.id = r.id + 1",
+    "SELECT CASE WHEN id > 3 THEN {a} END FROM {t} UNION ALL SELECT {a} FROM {t}",
 ]
 
 
@@ -270,3 +282,6 @@ class Table:
         a, b = self.random.choice(self.followed), self.random.choice([*self.followed, None])
         literals = [value for value in self.columns[a].values if value.startswith(("'", "E'"))] or ["'ok'"]
         return self.random.choice(QUERIES).format(t=self.name, a=a, b=b or a, x=self.random.choice(literals))
+
+    def showing_query(self):
+        return self.random.choice(SHOWING).format(t=self.name, a=self.random.choice(self.followed))

@@ -86,7 +86,15 @@ impl Options {
 
     pub fn into_source(self, connector: &str, settings: Secret, slot: Option<String>, owner: String) -> Box<Source> {
         let state = if slot.is_some() { SourceState::Copying } else { SourceState::Ready };
-        Box::new(Source { connector: connector.into(), options: self.shown, settings, slot, owner, state })
+        Box::new(Source {
+            connector: connector.into(),
+            options: self.shown,
+            settings,
+            slot,
+            owner,
+            state,
+            retypings: Vec::new(),
+        })
     }
 }
 

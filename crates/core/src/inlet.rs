@@ -58,6 +58,9 @@ pub trait Inlet: Send + Sync {
     /// Replaces a source's settings, and returns once that is committed.
     async fn set_settings(&self, table: RelationId, settings: Secret) -> Result<()>;
 
+    /// See [`Retyping`](crate::source::Retyping). Returns once that is committed.
+    async fn retype(&self, table: RelationId, column: usize, sql_type: String) -> Result<()>;
+
     /// Takes a slot that is gone from its database out of the catalog.
     async fn forget_slot(&self, name: &str) -> Result<()>;
 

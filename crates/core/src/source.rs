@@ -21,6 +21,20 @@ pub struct Source {
     pub owner: String,
     /// How far it has come.
     pub state: SourceState,
+    /// The changes of its columns' types upstream, oldest first.
+    pub retypings: Vec<Retyping>,
+}
+
+/// A column that has been given another integer type upstream. It is stored as before, so that existing views needn't be
+/// rebuilt, and newer queries read it through a cast.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retyping {
+    /// The index of the column.
+    pub column: usize,
+    /// Its new type, as PostgreSQL prints it.
+    pub sql_type: String,
+    /// The id of the first relation that may have been defined with the new type.
+    pub since: RelationId,
 }
 
 /// Its options, as `WITH` takes them.

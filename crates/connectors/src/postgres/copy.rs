@@ -57,6 +57,11 @@ impl TableCopy<'_> {
 
         let (offset, link) = self.take_snapshot(&mut connection, &shape.name).await?;
         job.inlet.set_settings(target.table, Vault::default().seal(&link)).await?;
+        // An earlier attempt may have retyped columns too.
+        let latest = job.inlet.snapshot().await?.catalog().get(target.table).cloned();
+        for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {
+            job.inlet.retype(target.table, column, sql_type).await?;
+        }
         job.report(target.table, None);
         self.read_rows(connection, &link.shape, &mut difference).await?;
         if let Some(difference) = difference {

@@ -25,6 +25,8 @@ pub struct Link {
     key: BTreeSet<String>,
     /// Whether all text is read in the `C` collation.
     in_c: bool,
+    /// The columns whose user gave them another type than upstream's.
+    casts: BTreeSet<String>,
 }
 
 impl Link {
@@ -47,7 +49,7 @@ impl Link {
             table.kind = Kind::Table { key: key.collect() };
         }
         let Kind::Table { key } = &table.kind else { unreachable!("a source feeds a table") };
-        let mut columns = Vec::new();
+        let (mut columns, mut casts) = (Vec::new(), BTreeSet::new());
         for (index, own) in table.columns.iter_mut().enumerate() {
             let theirs = shape.columns.iter().find(|column| column.name == own.name);
             let theirs = theirs.ok_or_else(|| format!("{name} has no column \"{}\"", own.name))?;
@@ -57,6 +59,9 @@ impl Link {
             notices
                 .extend(ty.foreign().map(|it| format!("column \"{}\" has the type {it}: {}", own.name, it.advice())));
             (own.data_type, own.sql_type, own.not_null) = (ty.data_type(), ty.to_string(), own.not_null || is_key);
+            if column_type(theirs, None, is_key, in_c).is_ok_and(|natural| !is_same_meaning(natural, ty)) {
+                casts.insert(own.name.clone());
+            }
             columns.push(theirs.clone());
         }
         if columns.is_empty() {
@@ -66,7 +71,7 @@ impl Link {
                 .push("text has the C collation here: it sorts as upstream, but only ASCII letters have a case".into());
         }
         let key = key.iter().map(|&index| table.columns[index].name.clone()).collect();
-        let link = Self { shape: shape.with_columns(columns), key, in_c };
+        let link = Self { shape: shape.with_columns(columns), key, in_c, casts };
         Ok((link.for_copy(shape)?, notices))
     }
 
@@ -90,10 +95,25 @@ impl Link {
     pub fn renewed(&self, table: &Relation, shape: &Shape) -> Result<Self, Reason> {
         let mut settled = table.clone();
         let (link, _) = Self::new(&mut settled, shape, self.in_c)?;
-        match table.columns.iter().zip(&settled.columns).find(|(own, needed)| own != needed) {
-            Some((own, needed)) => Err(format!("column \"{}\" would need the type {}", own.name, needed.sql_type)),
-            None => Ok(link),
+        for ((own, settled), theirs) in table.columns.iter().zip(&settled.columns).zip(&link.shape.columns) {
+            let is_new_cast = link.casts.contains(&own.name) && !self.casts.contains(&own.name);
+            if own != settled || is_new_cast && !behave_alike(Type::of(own), theirs.local_type(self.in_c)?) {
+                let (column, ty) = (&own.name, &theirs.base_name);
+                return Err(format!(
+                    "column \"{column}\" of {} is now {ty}, and its type here can't change",
+                    shape.name
+                ));
+            }
         }
+        Ok(Self { casts: self.casts.clone(), ..link })
+    }
+
+    /// The integer columns that `table` reads as another type than upstream now has, each with that type.
+    pub fn retypings(&self, table: &Relation) -> Vec<(usize, String)> {
+        let columns = self.shape.columns.iter().enumerate().filter(|(_, column)| !self.casts.contains(&column.name));
+        let types = columns.filter_map(|(index, column)| Some((index, column.local_type(self.in_c).ok()?)));
+        let integers = types.filter(|&(_, ty)| behave_alike(ty, Type::Int)).map(|(index, ty)| (index, ty.to_string()));
+        integers.filter(|(index, ty)| table.read_type(*index, None) != ty).collect()
     }
 
     /// Fails if rows that are right for this link may not be for the `next`, though they have followed the log.
@@ -192,10 +212,15 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
     }
 }
 
-/// Whether the types differ only in their bounds. A value beyond those of the column here is rejected.
+/// Whether a column here can go on when its type upstream changes from one to the other. A value beyond its bounds is
+/// rejected, and an integer is [retyped](Link::retypings).
 fn behave_alike(a: Type, b: Type) -> bool {
+    is_same_meaning(a, b) || [a, b].iter().all(|ty| matches!(ty, Type::SmallInt | Type::Int | Type::BigInt))
+}
+
+/// Whether every query gives the same answer for a value of either type.
+fn is_same_meaning(a: Type, b: Type) -> bool {
     match (a, b) {
-        (Type::SmallInt | Type::Int | Type::BigInt, Type::SmallInt | Type::Int | Type::BigInt) => true,
         (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
         (Type::Decimal { scale: a, .. }, Type::Decimal { scale: b, .. }) => a == b,
         _ => a == b,

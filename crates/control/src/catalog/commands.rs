@@ -42,6 +42,10 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let exists = catalog.get(id).is_some_and(|table| table.source.is_some());
             Ok((Vec::from_iter(exists.then_some(Definition::SetSourceSettings(id, settings))), Outcome::default()))
         }
+        Command::Retype(id, column, sql_type) => {
+            let exists = catalog.get(id).is_some_and(|table| table.source.is_some() && column < table.columns.len());
+            Ok((Vec::from_iter(exists.then_some(Definition::Retype(id, column, sql_type))), Outcome::default()))
+        }
         Command::Recopy(id, settings) => {
             let source = catalog.get(id).and_then(|table| table.source.as_ref());
             let is_idle =

@@ -15,7 +15,7 @@ pub use self::relation::{Column, Kind, Noun, Relation};
 pub use self::view::{Placement, Reference, Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Supply;
-use crate::source::{Secret, Slot, Source, SourceState, rejects_of};
+use crate::source::{Retyping, Secret, Slot, Source, SourceState, rejects_of};
 use crate::subscription::Retention;
 use crate::user::User;
 
@@ -54,6 +54,8 @@ pub enum Definition {
     Retain(RelationId, Retention),
     /// Replaces what a table's connector knows of its source.
     SetSourceSettings(RelationId, Secret),
+    /// Has newer queries read the column at this index of a followed table as this type.
+    Retype(RelationId, usize, String),
 }
 
 /// The users' tables and views at one epoch. The built-in tables are not listed.
@@ -213,6 +215,10 @@ impl Catalog {
                 let state = self.relations[id].source.as_ref().map(|source| source.state.clone());
                 let Some(SourceState::Detached { store, was }) = state else { panic!("{id:?} isn't detached") };
                 self.set_owner(*id, &store).state = *was;
+            }
+            Definition::Retype(id, column, sql_type) => {
+                let retyping = Retyping { column: *column, sql_type: sql_type.clone(), since: self.next_id };
+                self.relation_mut(*id).source.as_mut().expect("a table with a source").retypings.push(retyping);
             }
             Definition::SetSourceSettings(id, settings) => {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").settings = settings.clone();

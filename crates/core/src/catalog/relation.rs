@@ -181,6 +181,13 @@ impl Relation {
         matches!(&self.kind, Kind::Table { key } if key.is_empty()) && self.follows_database()
     }
 
+    /// The SQL type with which a column is read: by a new query, or by the one that defines the relation `reader`.
+    pub fn read_type(&self, column: usize, reader: Option<RelationId>) -> &str {
+        let mut retypings = self.source.iter().flat_map(|source| &source.retypings);
+        let latest = retypings.rfind(|it| it.column == column && reader.is_none_or(|reader| it.since <= reader));
+        latest.map_or(&self.columns[column].sql_type, |it| &it.sql_type)
+    }
+
     /// Whether its source is still copying its first rows, which nothing has read.
     pub fn is_in_first_copy(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.state == SourceState::Copying)

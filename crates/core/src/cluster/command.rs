@@ -35,6 +35,8 @@ pub enum Command {
     AdoptSources,
     /// Replaces what a table's connector knows of its source. One that is gone is skipped.
     SetSourceSettings(RelationId, Secret),
+    /// Has newer queries read the column at this index of a followed table as this type. One that is gone is skipped.
+    Retype(RelationId, usize, String),
     /// Has a table that is ready or stopped copied again from its database, with these settings. Any other is skipped.
     Recopy(RelationId, Secret),
     /// A connector's command, which is refused unless its generation is still the current one.
@@ -106,6 +108,7 @@ impl Command {
             | Self::DetachSource(..)
             | Self::AdoptSources
             | Self::SetSourceSettings(..)
+            | Self::Retype(..)
             | Self::Recopy(..)
             | Self::Fenced(..)
             | Self::User(..) => Role::Admin,

@@ -28,6 +28,7 @@ impl Dataflow {
             | Definition::DetachSource(..)
             | Definition::AdoptSource(_)
             | Definition::SetSourceSettings(..)
+            | Definition::Retype(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),

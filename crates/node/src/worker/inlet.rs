@@ -127,6 +127,10 @@ impl Inlet for Seated {
         self.fenced(Command::SetSourceSettings(table, settings)).await
     }
 
+    async fn retype(&self, table: RelationId, column: usize, sql_type: String) -> Result<()> {
+        self.fenced(Command::Retype(table, column, sql_type)).await
+    }
+
     async fn forget_slot(&self, name: &str) -> Result<()> {
         self.command(Command::ForgetSlot(name.to_owned())).await
     }

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::Command;
-use seamline_core::{Catalog, Epoch, Error, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
 use self::expr::coerce::Value;
 use self::expr::subquery::Subquery;
@@ -103,6 +103,8 @@ pub struct Binder<'a> {
     describing: bool,
     /// Whether the query is a view's, and so must give the same rows whenever it runs.
     in_view: bool,
+    /// The existing view whose query is being bound again, with the types that its columns had then.
+    rebound: Option<RelationId>,
     /// What `now()` is, outside views.
     now: SystemTime,
     ids: Ids,
@@ -166,6 +168,7 @@ impl<'a> Binder<'a> {
             parameters,
             describing,
             in_view: false,
+            rebound: None,
             now: context.now,
             ids,
             scopes,
@@ -286,7 +289,8 @@ impl<'a> Binder<'a> {
     /// Binds SQL that is stored as `text`. It sees nothing of the statement around it.
     fn apart<T>(&mut self, text: &str, bind: impl FnOnce(&mut Binder) -> Result<T>) -> Result<T> {
         let (ids, own) = (std::mem::take(&mut self.ids), Binder::new(self.context, text, Vec::new(), false));
-        let mut binder = Binder { ids, in_view: self.in_view, now: self.now, depth: self.depth, ..own };
+        let mut binder =
+            Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         self.ids = binder.ids;
         bound

@@ -41,12 +41,12 @@ pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
         let sql = query(relation.sql().expect("a view"), catalog);
         return format!("{start} ({}) AS\n{sql}", columns(relation, 0..relation.columns.len()));
     };
-    let lines = relation.columns.iter().map(|column| {
+    let lines = relation.columns.iter().enumerate().map(|(index, column)| {
         let default = column.default.as_ref().map(|default| format!(" DEFAULT {default}")).unwrap_or_default();
         format!(
             "{} {}{default}{}",
             quote(&column.name),
-            column.sql_type,
+            relation.read_type(index, None),
             if column.not_null { " NOT NULL" } else { "" }
         )
     });

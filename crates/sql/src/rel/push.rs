@@ -9,9 +9,13 @@ use super::order::join_all;
 use super::{JoinKind, Rel};
 use crate::scalar::{Function, Id, Node, Scalar, Var};
 
-/// Takes the tests that read only those `columns` that are mere renamings, and puts them in the input's terms.
+/// Takes the tests that read only those `columns` that are mere renamings or widenings, and puts them in the input's terms.
 fn take_renamed(tests: &mut Vec<Scalar>, columns: &[(Var, Scalar)]) -> Vec<Scalar> {
-    let renamed = columns.iter().filter(|(_, value)| value.as_var().is_some()).map(|(var, _)| var.id).collect();
+    let renamed = columns
+        .iter()
+        .filter(|(_, value)| value.as_var().or(value.as_widened()).is_some())
+        .map(|(var, _)| var.id)
+        .collect();
     let mut taken = take(tests, &renamed);
     taken.iter_mut().for_each(|test| test.inline(columns));
     taken

@@ -91,12 +91,14 @@ impl Scalar {
     /// The rows that pass all `tests`, of a relation with these columns.
     pub fn selection(tests: Vec<Self>, row: &[Var]) -> Result<Selection> {
         let mut pins: Vec<Pin> = Vec::new();
-        for (var, values) in tests.iter().filter_map(Self::as_pin) {
+        let of_columns = Vec::from_iter(tests.iter().cloned().map(Self::without_integer_casts));
+        for (var, values) in of_columns.iter().filter_map(Self::as_pin) {
             let column = position(var.id, row);
             if pins.iter().all(|pin| pin.column != column) {
                 let values: BTreeSet<_> = values.into_iter().map(Some).collect();
                 let count = values.len();
-                let values = var.ty.parse(values).map_err(|(_, error)| error)?;
+                // A value of a wider type may be beyond the column's.
+                let Ok(values) = var.ty.parse(values) else { continue };
                 pins.push(Pin { column, values: batch_of(vec![values], count) });
             }
         }
@@ -104,9 +106,15 @@ impl Scalar {
             let pin = |(var, value): (Var, _)| {
                 Some(Pin { column: row.iter().position(|own| own.id == var.id)?, values: batch_of(vec![value], 1) })
             };
-            tests.iter().filter_map(|test| pin(test.bound_by(&comparisons)?)).collect()
+            of_columns.iter().filter_map(|test| pin(test.bound_by(&comparisons)?)).collect()
         });
         Ok(Selection { filter: Self::all(tests).map(|filter| filter.encode(row)), pins, floors, ceilings })
+    }
+
+    /// A test with each column in place of its cast to a wider integer. It is only fit to be searched for pins and bounds.
+    fn without_integer_casts(mut self) -> Self {
+        self.replace(&|part| part.as_widened().map(Self::from));
+        self
     }
 
     /// A column that is stored in the order of its values, and the one that this compares it with in one of these ways.

@@ -327,6 +327,12 @@ impl Scalar {
         bound(0, *comparison).or_else(|| bound(1, comparison.flip()))
     }
 
+    /// The integer column that this casts to a wider integer, if that is all it does.
+    pub fn as_widened(&self) -> Option<Var> {
+        let Node::Call(Function::Cast, operands) = &self.node else { return None };
+        operands[0].as_var().filter(|var| var.ty.is_integer() && self.ty.is_integer() && var.ty.size() < self.ty.size())
+    }
+
     pub fn arguments(&self) -> &[Self] {
         match &self.node {
             Node::Call(_, arguments) => arguments,

@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::ast::{
     self, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
 };
-use seamline_core::catalog::Kind;
+use seamline_core::catalog::{Kind, Relation};
 use seamline_core::{Result, SqlState};
 
 use super::{Output, Table};
@@ -211,6 +211,7 @@ impl Binder<'_> {
                 }
                 let columns = relation.columns.iter().map(|column| (column.name.as_str(), Type::of(column)));
                 let table = self.scan(Source::Relation(id, relation.clone()), columns);
+                let table = self.retyped(table, relation)?;
                 if let Kind::Table { key } = &relation.kind
                     && !key.is_empty()
                 {
@@ -233,6 +234,19 @@ impl Binder<'_> {
                 Err(self.at(at, SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"))))
             }
         }
+    }
+
+    /// A scan of `relation`, with casts of the columns that have another type upstream than they are stored in.
+    fn retyped(&mut self, table: Table, relation: &Relation) -> Result<Table> {
+        if relation.source.as_ref().is_none_or(|source| source.retypings.is_empty()) {
+            return Ok(table);
+        }
+        let cast = |(index, column): (usize, Output)| {
+            let ty = Type::named(relation.read_type(index, self.rebound))?;
+            Ok((column.name, Scalar::from(column.var).cast(ty).into()))
+        };
+        let values = table.columns.into_iter().enumerate().map(cast).collect::<Result<_>>()?;
+        self.table(table.rel, values)
     }
 
     fn scan<'n>(&mut self, source: Source, columns: impl Iterator<Item = (&'n str, Type)>) -> Table {

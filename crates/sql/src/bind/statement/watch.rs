@@ -13,7 +13,7 @@ use crate::read::Query;
 use crate::rel::Ties;
 use crate::statement::Subscription;
 use crate::statement::verify::Verification;
-use crate::value::Type;
+use crate::value::{Foreign, Type};
 
 /// These, and then the relation's columns.
 fn fields<const N: usize>(first: [(&str, Type); N], relation: &Relation) -> Vec<Field> {
@@ -47,13 +47,18 @@ impl Binder<'_> {
         let Some(sql) = view.sql().filter(|_| view.noun() == Noun::MaterializedView) else {
             return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a materialized view", view.name)));
         };
+        self.rebound = Some(id);
         let query = definition::query(sql, self.context.catalog);
         let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..view.columns.len()).map(item)).join(", ");
         let names = list(&|at| format!("c{at}"));
-        // A `json` has no equality but that of its text.
-        let is_json = |at: usize| Type::of(&view.columns[at]) == Type::Json;
-        let keys = list(&|at| format!("c{at}{}", if is_json(at) { "::text" } else { "" }));
-        let values = list(&|at| format!("c{at}{}", if is_json(at) { "::json" } else { "" }));
+        // These types have no equality but that of their text.
+        let ty = |at: usize| Type::of(&view.columns[at]);
+        let keys = list(&|at| match ty(at) {
+            Type::Json | Type::Foreign(Foreign::Inet | Foreign::Other) => format!("c{at}::text"),
+            Type::Foreign(Foreign::Nondeterministic) => format!("c{at} COLLATE \"C\""),
+            _ => format!("c{at}"),
+        });
+        let values = list(&|at| format!("c{at}{}", if ty(at) == Type::Json { "::json" } else { "" }));
         let differences = format!(
             "SELECT sum(stored), sum(computed), NULL::text, {values} FROM (
                 SELECT 1, 0, {keys} FROM public.{} AS s ({names}) UNION ALL SELECT 0, 1, {keys} FROM ({query}) AS q ({names})
