@@ -18,8 +18,6 @@ pub struct Barrier {
     pub commit: bool,
     /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
     pub intake: bool,
-    /// The age of the oldest change that no commit shows, as the leader measures it.
-    pub staleness: Duration,
     /// Whether any worker holds too much that the store doesn't have yet. All streams then wait, as each feeds all workers.
     pub congested: bool,
     /// Changes to the catalog, which take effect as the epoch starts.

@@ -415,8 +415,7 @@ impl LiveGeneration {
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
-        let barrier =
-            Barrier { epoch, at: now.wall, commit, intake, staleness, congested, definitions, rejoining, allowance };
+        let barrier = Barrier { epoch, at: now.wall, commit, intake, congested, definitions, rejoining, allowance };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }
 }

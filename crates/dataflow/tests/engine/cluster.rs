@@ -330,7 +330,6 @@ impl Cluster {
             at,
             commit,
             intake: true,
-            staleness: Duration::ZERO,
             congested: false,
             definitions,
             rejoining,

@@ -2,7 +2,7 @@
 //!
 //! All that is admitted goes into one epoch: the next intake, or the very next if a statement waits. So bounding the inbox
 //! bounds the epoch, and gives clients backpressure. Much of an epoch's cost is fixed, so it asks for no intake before it
-//! is full, and it grows with the cluster's staleness: larger epochs are how a cluster that is behind catches up.
+//! is full, and it grows for as long as it is full: larger epochs are how a cluster that is behind catches up.
 //!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
@@ -12,7 +12,7 @@ use std::mem::{replace, take};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::{TryFutureExt, poll};
 use parking_lot::Mutex;
@@ -29,10 +29,11 @@ use super::reporter::Reporter;
 
 /// The most bytes of writes in one worker's epoch while the cluster keeps up, unless one write alone is larger.
 const BASE_CAPACITY_BYTES: u64 = 16 << 20;
-/// Beyond this staleness, the capacity grows in proportion to it.
-const GROWS_BEYOND: Duration = Duration::from_millis(2500);
-/// By this factor at most, since a statement has to wait for the epoch that is running.
-const MAX_GROWTH: f64 = 4.0;
+/// The capacity doubles in this time while intakes find it full, and halves as fast while they find it half empty. That is
+/// slow, as an epoch twice as long also makes every statement wait twice as long, which a short burst isn't worth.
+const DOUBLING_TIME: Duration = Duration::from_secs(20);
+/// The most that it grows to, as a multiple. A 32nd of the worker's memory bounds it too.
+const MAX_GROWTH: u64 = 4;
 
 /// What a write counts for besides its rows.
 const BYTES_PER_WRITE: usize = 1024;
@@ -66,8 +67,9 @@ struct State {
     taken: Epoch,
     commits: u64,
     next: Admitted,
-    /// The bytes by which the capacity has grown.
+    /// The bytes by which the capacity has grown, as of the intake at this time.
     grown: usize,
+    resized_at: Option<SystemTime>,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
     running: Vec<Writer>,
     run: Vec<(oneshot::Sender<Receipt>, Result<u64>)>,
@@ -91,7 +93,7 @@ impl Inbox {
             leader,
             room: Arc::new(Semaphore::new(capacity)),
             capacity,
-            max_capacity: capacity.max(memory_bytes as usize / 32),
+            max_capacity: capacity.max((memory_bytes / 32).min(MAX_GROWTH * BASE_CAPACITY_BYTES) as usize),
             congested: watch::Sender::new(false),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
         }
@@ -190,26 +192,33 @@ impl Inbox {
     pub(super) fn take(&self, barrier: &Barrier) -> Vec<Write> {
         let Some(state) = &mut *self.state.lock() else { return Vec::new() };
         let is_due = barrier.intake || state.next.is_awaited;
-        let Admitted { mut writes, writers, offsets, rooms, .. } =
+        let Admitted { mut writes, writers, offsets, rooms, is_hurried, .. } =
             if is_due { take(&mut state.next) } else { Admitted::default() };
-        self.resize(&mut state.grown, barrier.staleness, rooms);
+        if barrier.intake {
+            self.resize(state, barrier.at, is_hurried, rooms);
+        }
         (state.taken, state.running) = (barrier.epoch, writers);
         state.commits += u64::from(barrier.commit);
         writes.extend(offsets.iter().map(|((table, name), &offset)| Write::Put(offsets::put(*table, name, offset))));
         writes
     }
 
-    /// Frees `rooms`, and brings the capacity as near to what `staleness` calls for as they allow.
-    fn resize(&self, grown: &mut usize, staleness: Duration, rooms: Vec<Room>) {
-        let growth = staleness.div_duration_f64(GROWS_BEYOND).clamp(1.0, MAX_GROWTH);
-        let wanted = ((self.capacity as f64 * growth) as usize).min(self.max_capacity) - self.capacity;
-        let freed: usize = rooms.iter().map(Room::num_permits).sum();
-        rooms.into_iter().for_each(Room::forget);
-        if freed > 0 {
-            let permits = (freed + wanted).saturating_sub(*grown);
-            *grown = *grown + permits - freed;
-            self.room.add_permits(permits);
-        }
+    /// Frees the `rooms` of an intake, and changes the capacity by how full they had made the inbox.
+    fn resize(&self, state: &mut State, now: SystemTime, was_full: bool, rooms: Vec<Room>) {
+        let elapsed = state.resized_at.replace(now).and_then(|then| now.duration_since(then).ok()).unwrap_or_default();
+        let (capacity, used) = (self.capacity + state.grown, rooms.iter().map(Room::num_permits).sum::<usize>());
+        let direction = if was_full {
+            1.0
+        } else if used < capacity / 2 {
+            -1.0
+        } else {
+            0.0
+        };
+        let wanted = capacity as f64 * (direction * elapsed.div_duration_f64(DOUBLING_TIME)).exp2();
+        let wanted = (wanted as usize).clamp(self.capacity, self.max_capacity);
+        drop(rooms);
+        self.room.add_permits(wanted.saturating_sub(capacity));
+        state.grown = wanted.max(capacity) - self.room.forget_permits(capacity.saturating_sub(wanted)) - self.capacity;
     }
 
     /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that
