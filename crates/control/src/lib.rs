@@ -18,7 +18,6 @@ use std::time::{Duration, SystemTime};
 
 use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership, RelationId, RowsScanned, Trailing};
 
-pub use builds::traffic::Traffic;
 pub use catalog::indexes;
 pub use garbage::{Garbage, Holdings, Horizon, Reads};
 pub use leader::Leader;

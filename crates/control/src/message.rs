@@ -112,8 +112,6 @@ pub enum FromLeader {
     Start(Start),
     /// Run an epoch.
     Barrier(Generation, Barrier),
-    /// Stop this view's scans now. Its pause or drop follows in a barrier, and shouldn't wait for those before that.
-    Halt(Generation, RelationId),
     /// The log has taken this commit.
     Committed(Generation, Epoch),
     /// The generation is over, and all its commits have been announced.

@@ -1,11 +1,11 @@
 //! A barrier ends an epoch on every worker, and each worker answers it with a report.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Definition;
-use crate::{Epoch, Error, RelationId, WorkerIndex};
+use crate::{Epoch, Error, RelationId};
 
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,22 +38,6 @@ pub struct Allowance {
     pub is_enforced: bool,
     /// The workers that are there to take scans.
     pub scanners: Vec<Scanner>,
-    /// What their output may be.
-    pub clearance: Clearance,
-}
-
-/// What backfills may send, given the room that its receivers have.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Clearance {
-    /// From each worker to each other, in the epoch after this one.
-    pub unasked_bytes: u64,
-    /// The workers that are to send, in this epoch, what they have reported as [`EpochReport::waiting_bytes`].
-    pub senders: Vec<WorkerIndex>,
-}
-
-impl Clearance {
-    /// Nothing ever waits.
-    pub const UNLIMITED: Self = Self { unasked_bytes: u64::MAX, senders: Vec::new() };
 }
 
 /// A worker that owns no partitions and takes no part in barriers. It runs scans for those that do.
@@ -69,7 +53,7 @@ pub struct Scanner {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { share: 1.0, is_enforced: true, scanners: Vec::new(), clearance: Clearance::UNLIMITED }
+        Self { share: 1.0, is_enforced: true, scanners: Vec::new() }
     }
 }
 
@@ -86,10 +70,6 @@ pub struct EpochReport {
     pub store_free_bytes: Option<u64>,
     /// Whether its inbox was full again before this epoch ended, so that writes had to wait.
     pub pushed_back: bool,
-    /// How much more of backfills' output it could flush in time.
-    pub room_bytes: u64,
-    /// The output that it wants a [`Clearance`] for, by the worker that it is for; or nothing.
-    pub waiting_bytes: Vec<u64>,
     /// Its rows that only memory holds, as a share of what makes it push back.
     pub memory_used: f64,
 }

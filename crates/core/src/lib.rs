@@ -30,7 +30,7 @@ mod error;
 mod id;
 mod partition;
 
-pub use barrier::{Allowance, Barrier, BuildProgress, Clearance, EpochReport, Overrun, Scanner};
+pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Overrun, Scanner};
 pub use catalog::Catalog;
 pub use changes::Changes;
 pub use commit::{Addresses, Commit, Extent, Member, ObjectName, RowsScanned, Trailing, Upload};

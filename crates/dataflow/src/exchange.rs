@@ -83,6 +83,14 @@ impl Arrived {
         }
     }
 
+    /// The same rows, as blocks to be kept. They are added up into one if they unpack to `merge_bytes` at most.
+    pub fn into_blocks(mut self, layout: &Layout, merge_bytes: usize) -> Vec<Block> {
+        let is_bulk = self.blocks.len() == 1 && self.loose.is_empty() || self.unpacked_bytes() > merge_bytes;
+        let mut blocks = if is_bulk { std::mem::take(&mut self.blocks) } else { Vec::new() };
+        blocks.extend((!self.is_empty()).then(|| self.merge(layout).1));
+        blocks
+    }
+
     /// Their sum, both to be read and to be kept.
     pub fn merge(self, layout: &Layout) -> (Sorted, Block) {
         let sum = match (&self.blocks[..], &self.loose[..]) {
@@ -114,6 +122,16 @@ pub struct Frame {
     goes_on: bool,
     /// The views that the sender has stopped since its last frame.
     overruns: Vec<(RelationId, Overrun)>,
+    shipment: ShipmentStatus,
+}
+
+/// What a worker tells all others of the shipments at the end of an epoch. Added up, each is true if it is for any worker.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ShipmentStatus {
+    /// Whether the last one has yet to arrive.
+    pub is_under_way: bool,
+    /// Whether it has output that is worth another.
+    pub is_wanted: bool,
 }
 
 /// What a worker tells all others in a round of flows, or the sum of what all have told.
@@ -134,6 +152,7 @@ pub trait Peers: Send + Sync {
 }
 
 /// One worker's end of the exchange.
+#[derive(Clone)]
 pub(crate) struct Exchange {
     pub peers: Arc<dyn Peers>,
     pub me: WorkerIndex,
@@ -157,6 +176,14 @@ impl Exchange {
             all.goes_on |= frame.goes_on;
         }
         Ok((arrived, all))
+    }
+
+    /// Adds up all workers' statuses, in a round of its own.
+    pub async fn agree(&self, own: ShipmentStatus) -> Result<ShipmentStatus> {
+        let frames = self.frames().into_iter().map(|frame| Frame { shipment: own, ..frame }).collect();
+        let frames = self.peers.exchange(frames).await?;
+        let any = |is_so: fn(ShipmentStatus) -> bool| frames.iter().any(|frame| is_so(frame.shipment));
+        Ok(ShipmentStatus { is_under_way: any(|it| it.is_under_way), is_wanted: any(|it| it.is_wanted) })
     }
 
     /// Routes rows along with a vote. Every worker gets the same verdict: the first error, or else the sum.

@@ -33,7 +33,6 @@ pub use host::{Host, Tuning};
 pub use read::news::news;
 pub use read::{read, read_unchecked, storage, try_put};
 pub use request::{Caller, Request, Response, serve};
-pub use runtime::brake::Brake;
 pub use runtime::scans::Scans;
 pub use runtime::witness::Witness;
 pub use runtime::{Assignment, Dataflow, Sealed};

@@ -26,7 +26,7 @@ marks! {
     ViewCreated StageEnded ViewReady ViewQueued ViewOfConstants ViewRaisedError UnfinishedViewRefused
     RecoveredMidBackfill RecoveredAfterScanEnded RecoveredWhileScanPaused PartitionMovedMidBackfill
     DoneAndUndoneOnOneWorker DroppedMidBackfill DroppedWithoutRecovery RemoteScanRunHere
-    StaticTableScannedOnce LongBacklogCommitted ViewReplaced ReplacementCancelled RecoveredMidReplacement
+    StaticTableScannedOnce ShipmentLost PartitionMovedAmidShipment LongBacklogCommitted ViewReplaced ReplacementCancelled RecoveredMidReplacement
 
     IndexPublished BackfilledFromIndex RecoveredAmidBackfillFromIndex MovedToAnotherIndex IndexOutlivedReader IndexOutlivedName
 

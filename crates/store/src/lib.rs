@@ -41,7 +41,7 @@ pub use order::{Key, Rows, Sorting, sort};
 pub use read::lookup::{Found, Located};
 pub use read::matches::Matches;
 pub use read::page::{Cut, Page};
-pub use state::{Sizes, State};
+pub use state::{RunWriter, Sizes, State};
 pub use storage::catalogs::Catalogs;
 pub use storage::store::{Reads, Store};
 pub use storage::warmth::Warmth;

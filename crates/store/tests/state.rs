@@ -335,8 +335,7 @@ async fn flushes_that_pile_up_share_their_objects_but_not_across_a_checkpoint() 
     let (mut state, mut model) = (state_in(&store), Model::new());
     let append_and_flush = |state: &mut State, key| {
         state.append(ID, Epoch(1), Block::pack(&sorted(&[((key, 0), 1)])));
-        state.set_unfinished([ID.relation].into());
-        state.flush_early(1);
+        state.seal(true);
     };
     for key in 0..20 {
         append_and_flush(&mut state, key);
@@ -346,6 +345,27 @@ async fn flushes_that_pile_up_share_their_objects_but_not_across_a_checkpoint() 
     append_and_flush(&mut state, 20);
     let upload = upload.await.unwrap();
     assert_eq!((upload.manifest.object.sequence, committed(&store, &upload).await.unwrap()), (1, model));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_ingested_run_is_read_at_once_is_not_written_again_and_is_in_no_earlier_checkpoint() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let (mut state, rows) = (state_in(&store), [((1, 2), 1), ((3, 4), 1)]);
+    state.keep_backlogs(&[(ID, Epoch(0))].into());
+    let blocks = rows.iter().map(|row| Block::pack(&sorted(&[*row]))).collect();
+    let stored = state.run_writer().write(vec![(Arc::new(layout()), blocks)]).await.unwrap().remove(0);
+
+    let earlier = state.checkpoint(Default::default(), Vec::new());
+    state.ingest(ID, Epoch(2), stored);
+    state.seal(false);
+    for trace in [state.trace(ID), state.changes_since(ID, Epoch(1))] {
+        assert_eq!(scan(&store, &trace, 10).await.unwrap(), Model::from(rows));
+    }
+    let earlier = earlier.await.unwrap();
+    assert_eq!(committed(&store, &earlier).await.unwrap(), Model::new());
+    let later = checkpoint(&mut state).await;
+    assert_eq!(committed(&store, &later).await.unwrap(), Model::from(rows));
+    assert_eq!(later.next_sequence, earlier.next_sequence + 1, "only the manifest is new");
 }
 
 #[tokio::test(start_paused = true)]

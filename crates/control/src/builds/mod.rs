@@ -4,7 +4,6 @@
 //! a recovery has nothing to rebuild: forgetting what is remembered here could only delay a refusal.
 
 pub mod governor;
-pub mod traffic;
 
 mod admission;
 mod eta;

@@ -10,12 +10,11 @@ use std::time::Duration;
 use seamline_core::catalog::{Definition, ViewState};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
 use seamline_core::{
-    Allowance, Barrier, Catalog, Clearance, Commit, Epoch, EpochReport, Error, Member, Overrun, RelationId, Result,
-    RowsScanned, SqlState, Trailing, Upload, WorkerIndex,
+    Allowance, Barrier, Catalog, Commit, Epoch, EpochReport, Error, Member, Overrun, RelationId, Result, RowsScanned,
+    SqlState, Trailing, Upload, WorkerIndex,
 };
 
 use crate::builds::governor::Governor;
-use crate::builds::traffic::Traffic;
 use crate::builds::{self, Builds, Conditions, Steps};
 use crate::catalog::{commands, indexes};
 use crate::leader::cadence::{Cadence, DueBarrier};
@@ -87,7 +86,6 @@ pub(crate) struct LiveGeneration {
     may_settle: bool,
     cadence: Cadence,
     pub(crate) governor: Governor,
-    traffic: Traffic,
     protection: bool,
     course: Course,
     /// Those of the epoch that is running.
@@ -112,7 +110,6 @@ impl LiveGeneration {
             governor: Governor::new(&settings, now),
             last_ran_at: now,
             is_building,
-            traffic: Traffic::default(),
             protection: settings.protection,
             cadence: Cadence::new(settings, terms.epoch(), now),
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
@@ -227,13 +224,6 @@ impl LiveGeneration {
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
         let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
-            for definition in &definitions {
-                if let Definition::Drop(view) | Definition::SetRateLimit(view, Some(0)) = *definition
-                    && builds::backfilling(&self.catalog, view).is_some()
-                {
-                    out.push(Action::Send(self.links.clone(), FromLeader::Halt(self.terms.generation, view)));
-                }
-            }
             self.define(definitions);
             outcome
         });
@@ -293,10 +283,6 @@ impl LiveGeneration {
         let contents = covering.map_or(&mut self.uncommitted, |committing| &mut committing.contents);
         contents.row_count += reports.iter().map(|report| report.row_count).sum::<u64>();
         contents.slowest_epoch = contents.slowest_epoch.max(took);
-
-        if self.traffic.observe(epoch, &reports) {
-            self.ask(Need::Barrier, epoch.next());
-        }
 
         self.advance_views(now, &reports, builds);
     }
@@ -410,7 +396,6 @@ impl LiveGeneration {
             share: if self.is_stuck(now.elapsed) { 0.0 } else { share },
             is_enforced: self.protection,
             scanners: roster.scanners(),
-            clearance: if self.protection { self.traffic.clear(epoch) } else { Clearance::UNLIMITED },
         };
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
         let rejoining = take(&mut self.rejoining);

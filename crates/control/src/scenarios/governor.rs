@@ -27,20 +27,6 @@ fn held_commits_throttle_nothing() {
 }
 
 #[test]
-fn output_waits_while_its_receivers_have_no_room() {
-    let mut story = backfilling(false);
-    story.symptoms(|_, report| report.waiting_bytes = vec![10, 10]).wait(500);
-    assert_eq!((story.clearance.unasked_bytes, story.clearance.senders.len()), (0, 0));
-    story.symptoms(|_, report| report.room_bytes = 1000).wait(500);
-    assert_eq!(story.clearance.unasked_bytes, 250);
-    story.symptoms(|barrier, report| {
-        report.room_bytes = 1000;
-        report.waiting_bytes = if barrier.allowance.clearance.senders.is_empty() { vec![10, 10] } else { Vec::new() };
-    });
-    assert_eq!(story.wait(250).clearance.senders, [0, 1]);
-}
-
-#[test]
 fn after_a_join_backfills_start_small() {
     let mut story = backfilling(true);
     assert!(story.connect("c").wait(300).share < 0.5);

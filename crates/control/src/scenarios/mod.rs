@@ -17,7 +17,7 @@ use seamline_core::cluster::{Command, Status};
 use seamline_core::index::Supply;
 use seamline_core::plan::Plan;
 use seamline_core::{
-    Addresses, Barrier, BuildProgress, Clearance, EpochReport, ObjectName, Overrun, RelationId, SqlState, Upload,
+    Addresses, Barrier, BuildProgress, EpochReport, ObjectName, Overrun, RelationId, SqlState, Upload,
 };
 
 use super::message::{Dials, Need, Progress, Role};
@@ -53,12 +53,10 @@ struct Story {
     stalled: Vec<Event>,
     trace: Vec<String>,
     status: Option<Status>,
-    halted: Vec<RelationId>,
     /// Who was told to warm its cache, and with which partitions.
     warmed: Vec<(&'static str, Vec<u16>)>,
     /// Those of the last barrier.
     share: f64,
-    clearance: Clearance,
     /// The epochs that were intakes.
     intakes: Vec<u64>,
     reassured_at: Duration,
@@ -88,10 +86,8 @@ impl Story {
             stalled: Vec::new(),
             trace: Vec::new(),
             status: None,
-            halted: Vec::new(),
             warmed: Vec::new(),
             share: 1.0,
-            clearance: Clearance::UNLIMITED,
             intakes: Vec::new(),
             reassured_at: Duration::ZERO,
             is_cut: |_, _| false,
@@ -268,7 +264,6 @@ impl Story {
             }
             FromLeader::Barrier(_, barrier) => return self.run_epoch(to, &barrier),
             FromLeader::Committed(_, epoch) => self.trace.push(format!("committed {epoch}")),
-            FromLeader::Halt(_, view) => self.halted.push(view),
             FromLeader::Stop => self.trace.push("stop".into()),
             FromLeader::Outcome(_, outcome) => {
                 self.trace.push(outcome.map_or_else(|e| e.state.as_str().into(), |_| "ok".into()))
@@ -321,7 +316,6 @@ impl Story {
         self.trace.push(line);
         self.intakes.extend(barrier.intake.then_some(barrier.epoch.0));
         self.share = barrier.allowance.share;
-        self.clearance = barrier.allowance.clearance.clone();
 
         let mut news = Vec::new();
         for &link in workers {

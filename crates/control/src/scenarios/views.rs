@@ -74,9 +74,9 @@ fn a_flush_waits_for_a_command_that_it_may_have_overtaken() {
 }
 
 #[test]
-fn a_pause_and_a_drop_reach_the_workers_though_no_barrier_can() {
+fn a_pause_and_a_drop_go_with_the_very_next_barrier_though_no_commit_can() {
     let mut story = backfilling(true);
     story.stall(|event| RAN(event) || UPLOADS(event)).wait(1000).skip();
     story.command(Command::SetRateLimit("v".into(), Some(0))).drop_table("t", true).expect("");
-    assert_eq!(story.halted, [RelationId(3); 2]);
+    assert!(story.resume().trace[0].ends_with("v:Some(0) -v -t"), "{:?}", story.trace);
 }

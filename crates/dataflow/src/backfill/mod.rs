@@ -28,8 +28,9 @@
 //! A step emits an update of 25, as the view has the old row. It emits an insert of 120, which no scan will ever reach.
 //! It leaves out any change to 60, as the scan will find that row as the change has left it.
 //!
-//! A finished step's output goes out with the next epoch, and is committed in the same manifest as its positions and the
-//! backlog. A running step is not stored at all: losing one costs only its work.
+//! A step's output counts as emitted once the [shipment](crate::runtime::shipment) that carries it is ingested. Only then
+//! do the positions move, so both are committed in one manifest, with the backlog. The next steps don't wait for that,
+//! and go on from where the last left off. Whatever is not ingested is not stored: losing it costs only its work.
 //!
 //! If one partition's changes are too much for a step, a [`sweep`] takes it from V to a later epoch a range at a time.
 //!
@@ -110,13 +111,16 @@ pub(crate) type Ticket = u64;
 
 /// One flow's backfill of one worker's partitions.
 pub(crate) struct Backfill {
+    /// What has been emitted. The invariant is about this.
     progress: BTreeMap<Partition, Progress>,
+    /// What that becomes once the shipment that is under way is ingested, if it has any steps of this flow.
+    shipped: Option<BTreeMap<Partition, Progress>>,
+    /// Where the finished steps have come to, shipped or not.
+    ahead: BTreeMap<Partition, Progress>,
     /// Each step that is running, with its S and its partitions. A partition is in one at most.
     running: BTreeMap<Ticket, (Epoch, BTreeSet<Partition>)>,
-    /// The output of finished steps, which counts as emitted and goes out with the next epoch.
-    output: Vec<Piece>,
-    /// Where their partitions stood before them, and how many pairs had been formed.
-    undo: Option<(BTreeMap<Partition, Progress>, u64)>,
+    /// The output of the steps that have finished since the last shipment began, if any have.
+    output: Option<Vec<Piece>>,
     /// The size of the first input when the scan started or resumed.
     input_rows: u64,
     /// What its scans have formed since then, and what the last step advised.
@@ -153,14 +157,15 @@ impl Backfill {
     }
 
     fn new(input_rows: u64, progress: BTreeMap<Partition, Progress>) -> Self {
-        let (running, output, undo, scanners, pairs) = Default::default();
-        Self { progress, running, output, undo, input_rows, pairs, page_rows: usize::MAX, scanners }
+        let (running, output, shipped, scanners, pairs) = Default::default();
+        let ahead = progress.clone();
+        Self { progress, shipped, ahead, running, output, input_rows, pairs, page_rows: usize::MAX, scanners }
     }
 
-    /// The partitions that no step is at.
+    /// The partitions that no step is at, and where their next steps start.
     pub fn free(&self) -> impl Iterator<Item = (Partition, &Progress)> {
         let is_free = |partition| self.running.values().all(|(_, claimed)| !claimed.contains(partition));
-        self.progress.iter().filter(move |(partition, _)| is_free(*partition)).map(|(&it, progress)| (it, progress))
+        self.ahead.iter().filter(move |(partition, _)| is_free(*partition)).map(|(&it, progress)| (it, progress))
     }
 
     /// Starts a step of some free partitions to `sealed`, between two epochs.
@@ -171,10 +176,8 @@ impl Backfill {
     /// Takes a step's result. It may have stopped short, and then leaves its other partitions as they were.
     pub fn finish(&mut self, ticket: Ticket, stepped: Stepped) {
         let (sealed, _) = self.running.remove(&ticket).expect("a step that is awaited");
-        let (before, _) = self.undo.get_or_insert((BTreeMap::new(), self.pairs));
         for (partition, scanned, rows) in stepped.reached {
-            let progress = self.progress.get_mut(&partition).expect("a partition of this worker");
-            before.entry(partition).or_insert_with(|| progress.clone());
+            let progress = self.ahead.get_mut(&partition).expect("a partition of this worker");
             assert_eq!(progress.uncovered.start, scanned.start, "a range was skipped, or scanned twice");
             match stepped.scanner.clone() {
                 _ if scanned.is_empty() => None,
@@ -186,8 +189,7 @@ impl Backfill {
             progress.rows_scanned += rows;
         }
         for (partition, cursor) in stepped.swept {
-            let progress = self.progress.get_mut(&partition).expect("a partition of this worker");
-            before.entry(partition).or_insert_with(|| progress.clone());
+            let progress = self.ahead.get_mut(&partition).expect("a partition of this worker");
             let goal = progress.sweep.take().map_or(sealed, |(goal, _)| goal);
             match cursor {
                 Some(cursor) => progress.sweep = Some((goal, cursor)),
@@ -195,31 +197,50 @@ impl Backfill {
             }
         }
         (self.pairs, self.page_rows) = (self.pairs + stepped.pairs, stepped.page_rows);
-        self.output.extend(stepped.pieces);
+        self.output.get_or_insert_default().extend(stepped.pieces);
     }
 
-    /// Forgets the steps that are running, and those whose output has yet to go out. Only an epoch trims the backlogs,
-    /// so they still have what those steps caught up on.
+    /// Hands the finished steps' output to a shipment.
+    pub fn ship(&mut self) -> Vec<Piece> {
+        self.shipped = self.output.is_some().then(|| self.ahead.clone());
+        self.output.take().unwrap_or_default()
+    }
+
+    /// Counts that output as emitted, in the epoch in which all workers add it to their arrangements.
+    pub fn ingest(&mut self) {
+        if let Some(shipped) = self.shipped.take() {
+            self.progress = shipped;
+        }
+    }
+
+    /// Forgets all steps whose output has not been emitted. The backlogs still have what they caught up on.
     pub fn abandon_steps(&mut self) {
         self.running.clear();
-        self.output.clear();
-        if let Some((before, pairs)) = self.undo.take() {
-            self.progress.extend(before);
-            self.pairs = pairs;
-        }
+        (self.output, self.shipped) = (None, None);
+        self.ahead.clone_from(&self.progress);
+    }
+
+    /// Whether the shipment that is under way has any of its steps.
+    pub fn is_shipping(&self) -> bool {
+        self.shipped.is_some()
     }
 
     pub fn awaits(&self, ticket: Ticket) -> bool {
         self.running.contains_key(&ticket)
     }
 
-    pub fn take_output(&mut self) -> Vec<Piece> {
-        self.undo = None;
-        std::mem::take(&mut self.output)
+    /// The bytes that wait for a shipment, if any steps do.
+    pub fn output_bytes(&self) -> Option<u64> {
+        Some(self.output.as_ref()?.iter().map(Piece::bytes).sum())
     }
 
-    pub fn output_bytes(&self) -> u64 {
-        self.output.iter().map(Piece::bytes).sum()
+    /// Whether the finished steps, emitted or not, have covered everything and seen all changes through `epoch`.
+    pub fn has_stepped_through(&self, epoch: Epoch) -> bool {
+        self.ahead.values().all(|it| it.uncovered.is_empty() && it.sweep.is_none() && it.epoch >= epoch)
+    }
+
+    pub fn ahead(&self) -> &BTreeMap<Partition, Progress> {
+        &self.ahead
     }
 
     pub fn progress(&self) -> &BTreeMap<Partition, Progress> {
@@ -228,7 +249,7 @@ impl Backfill {
 
     /// The chosen partitions, those that trail most first.
     pub fn stretches(&self, is_chosen: impl Fn(Partition) -> bool) -> Vec<Stretch> {
-        let all: Vec<_> = self.progress.iter().map(|(&it, progress)| (is_chosen(it), it, progress)).collect();
+        let all: Vec<_> = self.ahead.iter().map(|(&it, progress)| (is_chosen(it), it, progress)).collect();
         let alike =
             all.chunk_by(|a, b| (a.0, a.2.epoch) == (b.0, b.2.epoch) && a.2.sweep.is_none() && b.2.sweep.is_none());
         let alike = alike.filter(|alike| alike[0].0);

@@ -6,7 +6,7 @@ use seamline_store::ArrangementId;
 
 use super::Dataflow;
 use super::view::{Build, View};
-use crate::backfill::{Backfill, RateLimiter};
+use crate::backfill::RateLimiter;
 use crate::graph::rows_of;
 
 impl Dataflow {
@@ -46,13 +46,9 @@ impl Dataflow {
         let limiter = self.limiter(limit);
         if let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) {
             // They were started under the old limit, and would move a paused scan.
-            build.backfills.values_mut().for_each(Backfill::abandon_steps);
+            build.abandon_steps();
             build.limiter = limiter;
         }
-    }
-
-    pub(super) fn heed_brake(&mut self) {
-        self.brake.take().into_iter().for_each(|view| self.set_rate_limit(view, Some(0)));
     }
 
     /// Brings a relation to the state that the catalog gives it.

@@ -4,21 +4,20 @@
 //! then appends everything to the arrangements. So between epochs, all arrangements and all scan positions are of one
 //! moment, and that is when backfills' steps start, flows attach and checkpoints are taken.
 
-pub mod brake;
 pub mod scans;
 pub mod witness;
 
 mod checkpoint;
 mod definitions;
-mod gate;
 mod round;
 mod scheduler;
+pub(crate) mod shipment;
 mod view;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use arrow::array::TimestampMicrosecondArray;
 use futures::FutureExt;
@@ -32,18 +31,16 @@ use seamline_core::{
 };
 use seamline_store::{Block, Milestone, Sorted, State};
 
-use crate::exchange::Exchange;
+use crate::exchange::{Exchange, ShipmentStatus};
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::budget::Budget;
 use crate::read::with_all_upstream;
 use crate::runtime::round::{Carried, Delta, Rounds};
 use crate::runtime::scheduler::Scheduler;
+use crate::runtime::shipment::Shipper;
 use crate::runtime::view::View;
 use crate::write::{ByTable, Searches, Writer, Written};
-use crate::{Brake, Caller, Host, Peers, Spending, Witness};
-
-/// How often scans that wait for a flush look again.
-const FLUSH_POLL: Duration = Duration::from_millis(5);
+use crate::{Caller, Host, Peers, Spending, Witness};
 
 /// A worker's place in a generation.
 pub struct Assignment {
@@ -81,18 +78,19 @@ pub struct Dataflow {
     searches: Searches,
     views: BTreeMap<RelationId, View>,
     failed: Option<RelationId>,
-    brake: Brake,
     scheduler: Scheduler,
+    shipper: Shipper,
     /// Whether a barrier has been asked for since the last one.
     hurried: bool,
 }
 
 impl Dataflow {
-    /// Resumes from the assignment's commit. It reads manifests, and no rows.
+    /// Resumes from the assignment's commit. It reads manifests, and no rows. Epochs and shipments each have their own
+    /// `peers`, in that order.
     pub async fn open(
         host: Host,
         assignment: Assignment,
-        peers: Arc<dyn Peers>,
+        peers: [Arc<dyn Peers>; 2],
         caller: Arc<dyn Caller>,
     ) -> Result<Self> {
         let Assignment { generation, me, workers, ownership, commit } = assignment;
@@ -100,6 +98,8 @@ impl Dataflow {
         let (name, address) = workers[next_worker(me, workers.len())].clone();
         let other = (workers.len() > 1).then_some(Scanner { name, address, threads: host.threads });
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
+        let [exchange, for_shipments] =
+            peers.map(|peers| Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() });
         let mut dataflow = Self {
             partitions: ownership.partitions_of(me).collect(),
             catalog: Catalog::default(),
@@ -108,9 +108,9 @@ impl Dataflow {
             searches: Searches::default(),
             views: BTreeMap::new(),
             failed: None,
-            brake: Brake::default(),
-            scheduler: Scheduler::new(host.clone(), caller, other, (me, workers.len()), ownership.clone(), start),
-            exchange: Exchange { peers, me, workers: workers.len(), ownership },
+            scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership, start),
+            shipper: Shipper::new(&host, for_shipments),
+            exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),
             hurried: false,
             host,
@@ -128,7 +128,6 @@ impl Dataflow {
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         let was_flushed = self.state.unflushed_bytes() == 0;
-        self.heed_brake();
         barrier.definitions.iter().for_each(|definition| self.define(definition));
         barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
 
@@ -136,11 +135,9 @@ impl Dataflow {
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
         let row_count = user_changes.flat_map(|(_, changes)| changes).map(|changes| changes.len() as u64).sum();
 
-        if let Poll::Ready(outcome) = self.scheduler.poll(&mut self.views, &mut Context::from_waker(Waker::noop())) {
-            outcome?;
-        }
-        self.scheduler.release(barrier, &mut self.views)?;
         self.run_flows(barrier, changes, row_count).await?;
+        self.scheduler.lags.seal(barrier.epoch, barrier.at);
+        self.advance_shipments(barrier).await?;
         if barrier.commit {
             self.keep_histories(barrier);
         }
@@ -156,7 +153,6 @@ impl Dataflow {
         };
 
         self.hurried = false;
-        self.heed_brake();
         self.scheduler.obey(barrier, &mut self.views, &mut self.state);
         self.scheduler.launch(&mut self.views, &self.state);
         self.state.check()?;
@@ -169,8 +165,8 @@ impl Dataflow {
     /// each epoch; or with an error that ends the generation. It is safe to cancel.
     pub async fn idle(&mut self) -> Result<()> {
         loop {
-            let waits_for_flush = self.scheduler.launch(&mut self.views, &self.state);
-            if !self.hurried && self.scheduler.wants_barrier(&self.views, &self.state) {
+            self.scheduler.launch(&mut self.views, &self.state);
+            if !self.hurried && !self.shipper.is_under_way() && self.scheduler.wants_barrier(&self.views, &self.state) {
                 self.hurried = true;
                 return Ok(());
             }
@@ -178,14 +174,9 @@ impl Dataflow {
                 biased;
                 error = self.state.failure() => return Err(error),
                 finished = poll_fn(|context| self.scheduler.poll(&mut self.views, context)) => finished?,
-                () = tokio::time::sleep(FLUSH_POLL), if waits_for_flush => {}
+                arrived = poll_fn(|context| self.shipper.poll(context)) => arrived?,
             }
         }
-    }
-
-    /// A way to stop scans while [`Self::run_epoch`] is under way.
-    pub fn brake(&self) -> Brake {
-        self.brake.clone()
     }
 
     /// After an epoch has failed: the view whose upkeep did, if any.
@@ -207,7 +198,7 @@ impl Dataflow {
 
     /// What it takes to check the backfills' invariant at this moment.
     pub fn witness(&self) -> Witness {
-        Witness::of(self.views.values(), &self.state, &self.exchange)
+        Witness::of(self.views.values(), &self.state, &self.exchange, !self.shipper.is_idle())
     }
 
     /// The changes that all workers' writes make to this one's partitions, and the outcomes of its own `writes`.
@@ -225,15 +216,16 @@ impl Dataflow {
         Ok((changes, outcomes))
     }
 
-    /// Takes the changes through the views that are in this epoch, and the finished steps' output along with them. Then
+    /// Takes the changes through the views that are in this epoch, with the last steps of those that join it. Then
     /// appends it all, but for the part of any view that was stopped, which trails from here.
     async fn run_flows(&mut self, barrier: &Barrier, changes: ByTable, row_count: u64) -> Result<()> {
         let (host, exchange, state) = (&self.host, &self.exchange, &self.state);
         let budget = &Arc::new(Budget::new(host, row_count, barrier.allowance.is_enforced));
-        let outputs = self.views.iter_mut().filter(|(_, view)| view.build.is_some()).map(|(&id, view)| {
-            let output = view.take_output(host, state, &exchange.ownership, budget);
-            output.map(move |output| output.map(|it| (id, it)).map_err(|error| (id, error)))
-        });
+        let outputs =
+            self.views.iter_mut().filter(|(_, view)| view.build.is_some() && view.is_in_epoch()).map(|(&id, view)| {
+                let output = view.take_last_step(host, state, &exchange.ownership, budget);
+                output.map(move |output| output.map(|it| (id, it)).map_err(|error| (id, error)))
+            });
         let outputs = try_join_all(outputs).await.inspect_err(|(id, _)| self.failed = Some(*id));
         let (mut carried, mut overruns) = (Carried::new(), Vec::new());
         for (id, output) in outputs.map_err(|(_, error)| error)? {
@@ -261,21 +253,30 @@ impl Dataflow {
         Ok(())
     }
 
+    /// Agrees with the other workers on whether to ingest a shipment in this epoch, and whether to begin one.
+    async fn advance_shipments(&mut self, barrier: &Barrier) -> Result<()> {
+        if self.shipper.is_idle() && self.views.values().all(|view| view.build.is_none()) {
+            return Ok(());
+        }
+        let context = || Context::from_waker(Waker::noop());
+        for news in [self.scheduler.poll(&mut self.views, &mut context()), self.shipper.poll(&mut context())] {
+            if let Poll::Ready(outcome) = news {
+                outcome?;
+            }
+        }
+        let is_wanted = self.scheduler.wants_shipment(&self.views, barrier.commit);
+        let all = self.exchange.agree(ShipmentStatus { is_under_way: self.shipper.is_under_way(), is_wanted }).await?;
+        let epochs = [barrier.epoch, self.scheduler.lags.settled()];
+        self.shipper.advance(all, epochs, &mut self.views, &mut self.state);
+        Ok(())
+    }
+
     fn report(&mut self, row_count: u64, memory_used: f64) -> EpochReport {
         let lags = &self.scheduler.lags;
         let builds: Vec<_> =
             self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
-        EpochReport {
-            row_count,
-            builds,
-            threads: self.host.threads,
-            store_free_bytes,
-            memory_used,
-            pushed_back: false,
-            room_bytes: self.scheduler.room_bytes(&self.views, &self.state),
-            waiting_bytes: self.scheduler.ask(),
-        }
+        EpochReport { row_count, builds, threads: self.host.threads, store_free_bytes, memory_used, pushed_back: false }
     }
 
     /// The write that sets the clock, if it is this worker's to make and any view reads it.

@@ -4,7 +4,7 @@
 //! is exchanged. No arrangement is touched until all rounds are over, so every operator sees its inputs as they were,
 //! beside their changes. If nothing that a flow reads has changed on any worker, the first round is the last.
 //!
-//! An unfinished or trailing view does no work here. What its steps have produced in the background is only carried along.
+//! An unfinished or trailing view does no work here.
 //!
 //! A worker that stops a view for overrunning its [`Budget`] says so in that round's frames. All workers then discard
 //! all that the view, and the views that read it, have emitted in this epoch, which leaves them as of the one before.
@@ -30,7 +30,7 @@ use crate::{Host, Spending, Tuning};
 /// The changes to each arrangement that has any.
 pub(crate) type Delta = BTreeMap<ArrangementId, Vec<Sorted>>;
 
-/// The output of backfills' steps, by the round that is to carry it. All workers have the same rounds.
+/// The output of joining views' last steps, by the round that is to carry it. All workers have the same rounds.
 pub(crate) type Carried = BTreeMap<u32, Vec<Piece>>;
 
 /// The views whose part of an epoch is discarded. All workers have the same.
@@ -125,7 +125,7 @@ impl Rounds<'_> {
         is_read: impl Fn(ArrangementId) -> bool,
         delta: &mut Delta,
     ) -> Result<Vec<(ArrangementId, Block)>> {
-        // What no flow is waiting to read needn't be unpacked. The merge of a backfill's bulk is left to the flush.
+        // What no flow is waiting to read needn't be unpacked. The merge of a large change is left to the flush.
         let (Tuning { batch_rows, batch_bytes, .. }, mut appends) = (self.host.tuning, Vec::new());
         for (&id, pieces) in &mut arrived {
             let rows: usize = pieces.blocks.iter().map(Block::rows).sum();

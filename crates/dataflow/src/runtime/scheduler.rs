@@ -1,13 +1,8 @@
 //! Which steps run, and where. Views take turns, so a small one doesn't wait behind a large one. In its turn a view
 //! catches up if that is due, and otherwise scans.
 //!
-//! The governor's share sets a *window*: the most that the unfinished views may have waiting for an epoch or for a
-//! flush, and so the most that they can put ahead of a commit. As steps run at the lowest priority, that is usually
-//! all that it takes. A small share also limits the processor time of scans.
-//!
-//! The governor hears of a slow commit only when the harm is done, so the window is also no more than the worker has
-//! lately been able to flush in a second and a half. Most of the window is also *room* for what other workers send, whose
-//! steps wait at a [`Gate`] until there is some.
+//! Steps run at the lowest priority. Two things hold them back: the governor's share, which limits the processor time of
+//! scans; and the output that waits for a [shipment](super::shipment), which is bounded.
 //!
 //! Each [`Scanner`] is kept busy first, by all owners in equal parts, and then the owner's own threads.
 
@@ -19,25 +14,22 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
-use seamline_core::{
-    Allowance, Barrier, Epoch, Ownership, Partition, RelationId, Result, Scanner, SqlState, WorkerIndex,
-};
+use seamline_core::{Allowance, Barrier, Epoch, Ownership, Partition, RelationId, Result, Scanner, SqlState};
 use seamline_store::{State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, Lags, RateLimiter, Ticket};
 use crate::host::run_on;
 use crate::request::step_at;
-use crate::runtime::gate::Gate;
 use crate::runtime::view::View;
 use crate::{Caller, Host, Spending, Tuning};
 
 type Views = BTreeMap<RelationId, View>;
 
-/// The window is this many flushes, so that one is filled while another is written.
-const FLUSHES_AHEAD: u64 = 3;
-const SECONDS_FOR_A_FLUSH: f64 = 0.5;
-/// Each stops at a sixty-fourth of the memory.
+/// A shipment is wanted once a flush's worth of output waits, so that its runs are large. Steps go on until this many
+/// wait, which gives the shipment before it time to arrive.
+const MAX_WAITING_FLUSHES: u64 = 2;
+/// The most steps that run at once, with scanners. A step buffers up to 1/64 of `--memory`, so together they use a quarter.
 const MOST_STEPS: usize = 16;
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
@@ -52,11 +44,8 @@ pub(crate) struct Scheduler {
     allowance: Allowance,
     pub lags: Lags,
     pub spending: Spending,
-    /// A third of the window.
-    flush_bytes: u64,
     processor: RateLimiter,
     running: Vec<Running>,
-    gate: Gate<(Running, Stepped)>,
     next_ticket: Ticket,
     /// The view that last had a turn.
     turn: RelationId,
@@ -86,19 +75,17 @@ impl Scheduler {
         host: Host,
         caller: Arc<dyn Caller>,
         other: Option<Scanner>,
-        (me, owners): (WorkerIndex, usize),
+        owners: usize,
         ownership: Arc<Ownership>,
         start: Epoch,
     ) -> Self {
         Self {
-            flush_bytes: host.tuning.sizes.flush_bytes,
-            gate: Gate::new(me, owners, host.tuning.sizes.flush_bytes / 64),
             host,
             caller,
             other,
             owners,
             ownership,
-            // Only a barrier says what steps may send, and whether any that wait will be cleared.
+            // Only a barrier says whether steps may start.
             allowance: Allowance { share: 0.0, ..Allowance::default() },
             lags: Lags::new(start),
             processor: RateLimiter::default(),
@@ -111,32 +98,20 @@ impl Scheduler {
 
     /// Follows the governor, at the end of an epoch.
     pub fn obey(&mut self, barrier: &Barrier, views: &mut Views, state: &mut State) {
-        self.lags.seal(barrier.epoch, barrier.at);
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
-        self.gate.renew(&barrier.allowance.clearance);
         self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < 1.0));
         self.processor.fill(barrier.at);
-        let most = self.host.tuning.sizes.flush_bytes as f64;
-        let speed = state.flush_bytes_per_second().filter(|_| self.allowance.is_enforced);
-        // Smaller flushes than this would only seem slower still, in a store that takes a while to answer.
-        let in_time = speed.map_or(most, |speed| (speed as f64 * SECONDS_FOR_A_FLUSH).max(most / 16.0));
-        self.flush_bytes = in_time.min(most).ceil() as u64;
         state.set_unfinished(unfinished(views).collect());
-        state.flush_early(self.flush_bytes);
     }
 
-    /// Starts as many steps as there is room for, between two epochs. Says whether they wait for a flush.
-    pub fn launch(&mut self, views: &mut Views, state: &State) -> bool {
+    /// Starts as many steps as it may, between two epochs.
+    pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         let unfinished: Vec<_> = unfinished(views).collect();
-        if self.allowance.share == 0.0 || unfinished.is_empty() {
-            return false;
-        }
-        if unflushed_bytes(views, state) + output_bytes(views) + self.gate.waiting_bytes()
-            >= FLUSHES_AHEAD * self.flush_bytes
-        {
-            return true;
+        let is_full = output_bytes(views) >= Some(MAX_WAITING_FLUSHES * self.host.tuning.sizes.flush_bytes);
+        if self.allowance.share == 0.0 || is_full {
+            return;
         }
         loop {
             let (scanner, has_room) = (self.idle_scanner(), self.busy(None) < 2.0 * self.threads());
@@ -146,29 +121,13 @@ impl Scheduler {
                 let catch_up = has_room.then(|| self.catch_up(&views[id], state)).flatten();
                 Some((*id, catch_up.or_else(|| may_scan.then(|| self.scan(&views[id], state))?)?))
             };
-            let Some((id, choice)) = waiting.iter().chain(had_turn).find_map(choose) else { return false };
+            let Some((id, choice)) = waiting.iter().chain(had_turn).find_map(choose) else { return };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
             self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner);
         }
     }
 
-    /// What all workers may send it. A part of the window is left for its own steps, or a hot key's owner would start none.
-    pub fn room_bytes(&self, views: &Views, state: &State) -> u64 {
-        ((FLUSHES_AHEAD - 1) * self.flush_bytes).saturating_sub(unflushed_bytes(views, state))
-    }
-
-    /// What it would like to send each worker.
-    pub fn ask(&mut self) -> Vec<u64> {
-        self.gate.ask(self.flush_bytes)
-    }
-
-    /// Hands the steps that are cleared to their backfills, before the epoch that is to carry their output.
-    pub fn release(&mut self, barrier: &Barrier, views: &mut Views) -> Result<()> {
-        let cleared = self.gate.open(&barrier.allowance.clearance);
-        cleared.into_iter().try_for_each(|(running, stepped)| running.finish(views, Ok(stepped)))
-    }
-
-    /// Hands finished steps to their backfills, or to the gate. It is ready if there were any.
+    /// Hands finished steps to their backfills. It is ready if there were any.
     pub fn poll(&mut self, views: &mut Views, context: &mut Context) -> Poll<Result<()>> {
         let mut outcome = Poll::Pending;
         for mut running in std::mem::take(&mut self.running) {
@@ -181,26 +140,30 @@ impl Scheduler {
             let own_scan = stepped.as_ref().ok().filter(is_own).filter(|_| running.is_scan);
             self.processor.spend(own_scan.map_or(0, |stepped| stepped.time.as_micros() as i64));
             if !matches!(outcome, Poll::Ready(Err(_))) {
-                outcome = Poll::Ready(match stepped {
-                    Ok(stepped) => {
-                        let bytes = self.gate.weigh(&stepped.pieces);
-                        let passed = self.gate.pass((running, stepped), bytes);
-                        passed.map_or(Ok(()), |(running, stepped)| running.finish(views, Ok(stepped)))
-                    }
-                    failed => running.finish(views, failed),
-                });
+                outcome = Poll::Ready(running.finish(views, stepped));
             }
         }
         outcome
     }
 
-    /// Whether a barrier now would end a stage, or make room for more steps.
+    /// Whether the finished steps are to be shipped now: they are enough, or no more will follow soon, or the epoch commits.
+    /// The last bounds what a crash undoes.
+    pub fn wants_shipment(&self, views: &Views, is_commit: bool) -> bool {
+        let ends_scan = |view: &View| {
+            view.backfills().any(|(_, it)| it.output_bytes().is_some())
+                && view.backfills().all(|(_, it)| it.has_stepped_through(Epoch::default()))
+        };
+        let is_enough = |bytes| bytes >= self.host.tuning.sizes.flush_bytes || is_commit || self.running.is_empty();
+        output_bytes(views).is_some_and(is_enough) || views.values().any(ends_scan)
+    }
+
+    /// Whether a barrier now would bring the end of a stage nearer, or begin a full shipment.
     pub fn wants_barrier(&self, views: &Views, state: &State) -> bool {
         let ends_stage = |view: &View| {
-            view.build.as_ref().is_some_and(|build| !build.was_done && build.is_scanned())
-                && view.has_seen(state, if view.is_built() { self.lags.sealed() } else { self.lags.stale() })
+            let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
+            view.build.as_ref().is_some_and(|build| !build.was_done) && view.has_stepped_through(state, due)
         };
-        views.values().any(ends_stage) || output_bytes(views) >= self.flush_bytes || self.gate.has_news()
+        views.values().any(ends_stage) || output_bytes(views) >= Some(self.host.tuning.sizes.flush_bytes)
     }
 
     /// The threads' worth of time that scans may take. Twice as many steps run, as none is started during an epoch.
@@ -219,11 +182,17 @@ impl Scheduler {
         self.allowance.scanners.iter().find(has_room).filter(|_| self.running.len() < MOST_STEPS).cloned()
     }
 
-    /// The partitions that trail most, if they have to catch up. With nothing left to scan, any change is reason enough.
+    /// The partitions that trail most, if they have to catch up. With nothing left to scan, any change is reason enough;
+    /// but not while the last catch-up is being shipped, as output would pile up, and one step later on costs less than many.
     fn catch_up(&self, view: &View, state: &State) -> Option<Choice> {
         let build = view.build.as_ref().filter(|build| build.hopeless.is_none())?;
         let is_scanning = build.backfills.values().flat_map(Backfill::free).any(|(_, it)| !it.uncovered.is_empty());
-        let due = if is_scanning { self.lags.ripe() } else { self.lags.sealed() };
+        let awaits_shipment = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
+        let due = match (is_scanning, awaits_shipment) {
+            (true, _) => self.lags.ripe(),
+            (false, true) => self.lags.stale(),
+            (false, false) => self.lags.sealed(),
+        };
         let behind = build.backfills.iter().filter_map(|(&index, backfill)| {
             let needed = view.graph.flows[index].needed_epoch(state, due);
             let behind = backfill.free().filter(|(_, progress)| progress.epoch < needed);
@@ -238,7 +207,7 @@ impl Scheduler {
         let (_, _, flow, rows, behind) = behind.min()?;
         let (backfill, mut behind) = (&build.backfills[&flow], behind.into_iter().map(|(_, it)| it).peekable());
         // A partition that is being swept has a step to itself.
-        let is_swept = |partition: &Partition| backfill.progress()[partition].sweep.is_some();
+        let is_swept = |partition: &Partition| backfill.ahead()[partition].sweep.is_some();
         let partitions = match behind.next_if(is_swept) {
             Some(swept) => [swept].into(),
             None => behind
@@ -328,10 +297,7 @@ fn unfinished(views: &Views) -> impl Iterator<Item = RelationId> {
     views.iter().filter(|(_, view)| view.build.is_some()).map(|(id, _)| *id)
 }
 
-fn unflushed_bytes(views: &Views, state: &State) -> u64 {
-    unfinished(views).map(|view| state.unflushed_bytes_of(view)).sum()
-}
-
-fn output_bytes(views: &Views) -> u64 {
-    views.values().flat_map(View::backfills).map(|(_, backfill)| backfill.output_bytes()).sum()
+/// The bytes that wait for a shipment, if any steps do.
+fn output_bytes(views: &Views) -> Option<u64> {
+    views.values().flat_map(View::backfills).filter_map(|(_, it)| it.output_bytes()).reduce(|sum, bytes| sum + bytes)
 }

@@ -43,6 +43,10 @@ pub(crate) struct Build {
     pub overrun: Option<Overrun>,
     /// Whether the last report said that the stage is done.
     pub was_done: bool,
+    /// While the shipment that is under way is to be ingested for it: whether its steps had caught up as that began.
+    pub shipped: Option<bool>,
+    /// The same, of the last shipment that was ingested.
+    was_caught_up: bool,
     /// Whether it is to try the coming epoch.
     pub is_joining: bool,
     pub hopeless: Option<Error>,
@@ -51,6 +55,18 @@ pub(crate) struct Build {
 impl Build {
     pub fn new(limiter: RateLimiter, placement: Placement) -> Self {
         Self { limiter, placement, ..Self::default() }
+    }
+
+    /// Counts the shipment that was under way as emitted.
+    pub fn ingest(&mut self) {
+        self.was_caught_up = self.shipped.take().unwrap_or_default();
+        self.backfills.values_mut().for_each(Backfill::ingest);
+    }
+
+    /// Goes back to what has been emitted. Every worker must do so in the same epoch, as it recalls a shipment.
+    pub fn abandon_steps(&mut self) {
+        (self.shipped, self.was_caught_up) = (None, false);
+        self.backfills.values_mut().for_each(Backfill::abandon_steps);
     }
 
     pub fn is_scanned(&self) -> bool {
@@ -104,7 +120,7 @@ impl View {
 
     /// Whether all that it lacks is the latest changes. Only then need it catch up closely.
     pub fn is_built(&self) -> bool {
-        self.build.as_ref().is_some_and(|build| build.is_scanned() && build.stage + 1 == self.stages())
+        self.is_at_last_stage() && self.build.as_ref().is_some_and(Build::is_scanned)
     }
 
     /// Whether its attached flows have seen all changes through `epoch`.
@@ -114,11 +130,28 @@ impl View {
         })
     }
 
-    /// What its steps have produced since the last epoch, by the round that is to carry it.
+    /// Whether its finished steps, emitted or not, have ended the stage, and lack only the changes after `epoch`.
+    pub fn has_stepped_through(&self, state: &State, epoch: Epoch) -> bool {
+        self.backfills().all(|(flow, backfill)| backfill.has_stepped_through(flow.needed_epoch(state, epoch)))
+    }
+
+    /// Whether the present stage is its last.
+    pub fn is_at_last_stage(&self) -> bool {
+        self.build.as_ref().is_some_and(|build| build.stage + 1 == self.stages())
+    }
+
+    /// Hands its finished steps' output to a shipment. Epochs after `settled` are too recent to count as lag.
+    pub fn ship(&mut self, state: &State, settled: Epoch) -> Vec<Piece> {
+        let is_caught_up = self.is_at_last_stage() && self.has_stepped_through(state, settled);
+        let Some(build) = &mut self.build else { return Vec::new() };
+        build.shipped = Some(is_caught_up);
+        build.backfills.values_mut().flat_map(Backfill::ship).collect()
+    }
+
+    /// Takes the last step of a view that is joining, in the foreground. Returns its output by the round that is to carry it.
     ///
-    /// A view that is joining takes a last step first, in the foreground. Each of its flows is then at the epoch before
-    /// this one, and its output is among the changes that the next flows get in this.
-    pub async fn take_output(
+    /// Each of its flows is then at the epoch before this one, and its output is among the changes that the next flows get.
+    pub async fn take_last_step(
         &mut self,
         host: &Host,
         state: &State,
@@ -126,11 +159,8 @@ impl View {
         budget: &Arc<Budget>,
     ) -> Budgeted<Vec<(u32, Vec<Piece>)>> {
         let Some(build) = &mut self.build else { return Ok(Ok(Vec::new())) };
-        if !build.is_joining {
-            return Ok(Ok(vec![(0, build.backfills.values_mut().flat_map(Backfill::take_output).collect())]));
-        }
         // With no output pending, there is nothing to undo if the view is stopped.
-        build.backfills.values_mut().for_each(Backfill::abandon_steps);
+        build.abandon_steps();
         if build.backfills.values().any(Backfill::is_sweeping) {
             return Ok(Err(build.overrun.unwrap_or(Overrun::Time)));
         }
@@ -152,7 +182,9 @@ impl View {
     /// The report of the epoch that has just run.
     pub fn report(&mut self, view: RelationId, state: &State, lags: &Lags) -> Option<BuildProgress> {
         let is_scanned = self.build.as_ref()?.is_scanned();
-        let is_behind = !self.has_seen(state, if self.is_built() { lags.settled() } else { lags.stale() });
+        // Behind long epochs, what is emitted always lags by the time that a shipment takes.
+        let must_be_close = self.is_built() && !self.build.as_ref()?.was_caught_up;
+        let is_behind = !self.has_seen(state, if must_be_close { lags.settled() } else { lags.stale() });
         self.build.as_mut()?.was_done = is_scanned && !is_behind;
         let build = self.build.as_ref()?;
         let (stages, overrun, hopeless) = (self.stages(), build.overrun, build.hopeless.clone());

@@ -27,6 +27,8 @@ pub struct Witness {
     pub workers: usize,
     /// How many partitions are being swept, and how many of those are in the middle of a row.
     pub sweeps: (usize, usize),
+    /// Whether a shipment has begun and is not yet ingested.
+    pub is_shipping: bool,
     /// What their arrangements hold.
     pub held: BTreeMap<ArrangementId, Trace>,
     flows: Vec<(Arc<Flow>, Vec<Standing>)>,
@@ -61,7 +63,12 @@ fn parts(partition: Partition, progress: &Progress) -> Vec<(Range<Key>, Range<Ke
 }
 
 impl Witness {
-    pub(crate) fn of<'a>(views: impl Iterator<Item = &'a View>, state: &State, exchange: &Exchange) -> Self {
+    pub(crate) fn of<'a>(
+        views: impl Iterator<Item = &'a View>,
+        state: &State,
+        exchange: &Exchange,
+        is_shipping: bool,
+    ) -> Self {
         let (mut held, mut flows, mut sweeps) = (BTreeMap::new(), Vec::new(), (0, 0));
         for view in views.filter(|view| view.build.is_some()) {
             for flow in &view.graph.flows {
@@ -81,7 +88,7 @@ impl Witness {
                 flows.push((flow.clone(), standings.collect()));
             }
         }
-        Self { workers: exchange.workers, sweeps, held, flows, ownership: exchange.ownership.clone() }
+        Self { workers: exchange.workers, sweeps, is_shipping, held, flows, ownership: exchange.ownership.clone() }
     }
 
     /// The attached flows' output over this worker's covered rows, each as of its partition's epoch, computed afresh.

@@ -211,7 +211,7 @@ fn a_view_of_a_one_row_view_follows_it_from_an_empty_table() {
 }
 
 #[test]
-fn the_brake_stops_a_scan_before_any_barrier_says_so() {
+fn a_pause_stops_a_scan_at_its_barrier_whatever_is_being_shipped() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = loaded(seed, 2, 4).await;
         let view = cluster.create_view(totals(table), Some(20), Placement::Owner);
@@ -219,7 +219,7 @@ fn the_brake_stops_a_scan_before_any_barrier_says_so() {
             cluster.epoch().await;
         }
         let before = cluster.rows_scanned[&view];
-        cluster.workers.iter().for_each(|worker| worker.brake().halt(view));
+        cluster.define(Definition::SetRateLimit(view, Some(0)));
         for _ in 0..8 {
             cluster.epoch().await;
         }
@@ -269,6 +269,33 @@ fn a_backfill_resumes_without_protection_however_late_the_first_barrier_is() {
         for worker in &mut cluster.workers {
             let _ = timeout(BARRIER_INTERVAL, worker.idle()).await;
         }
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn no_commit_waits_for_the_upload_of_a_backfills_output() {
+    for_seeds(5, |seed| async move {
+        let (mut cluster, table) = loaded(seed, 2, 4).await;
+        (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows) = (1_000, 100);
+        cluster.restart(2).await;
+        let view = cluster.create_view(Plan::Scan { relation: table, columns: vec![1, 0] }, None, Placement::Owner);
+        cluster.slow_writes(Duration::from_secs(3_600));
+        for _ in 0..10 {
+            cluster.epoch().await;
+            sleep(Duration::from_millis(1)).await;
+        }
+        // The second attempts of slow requests are made meanwhile, and are as slow.
+        sleep(Duration::from_secs(60)).await;
+        cluster.slow_writes(Duration::ZERO);
+        let start = Instant::now();
+        for key in 0..10 {
+            write(&mut cluster, table, key..key + 1, Some(key));
+            cluster.commit().await;
+        }
+        assert!(start.elapsed() <= 10 * BARRIER_INTERVAL, "the commits took {:?}", start.elapsed());
+        assert_eq!(cluster.rows_scanned[&view], 0, "its first shipment is still under way");
+        sleep(Duration::from_secs(3_600)).await;
         cluster.finish_backfills().await;
     });
 }

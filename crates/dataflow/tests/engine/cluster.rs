@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rand::prelude::*;
-use seamline_control::{Traffic, indexes};
+use seamline_control::indexes;
 use seamline_core::catalog::{Column, Definition, Kind, Placement, Relation, View, ViewState};
 use seamline_core::cluster::{PartitionScan, Read};
 use seamline_core::expr::Selection;
@@ -44,8 +44,6 @@ pub struct Cluster {
     pub scans: Vec<PartitionScan>,
     pub network: Arc<Network>,
     pub allowance: Allowance,
-    /// Without it, backfills may send what they like.
-    pub traffic: Option<Traffic>,
     objects: Arc<ThrottledStore<InMemory>>,
     /// It applies from the next restart.
     pub tuning: Tuning,
@@ -94,7 +92,6 @@ impl Cluster {
             scans: Vec::new(),
             network: Arc::default(),
             allowance: Allowance::default(),
-            traffic: None,
             objects,
             tuning,
             partition_count,
@@ -123,14 +120,8 @@ impl Cluster {
         self.ownership = Ownership::new((0..self.partition_count).map(|_| self.rng.random_range(0..workers)).collect());
         self.network = Arc::new(Network { hosts: (0..workers).map(|_| self.host()).collect(), ..Network::default() });
 
-        let (senders, receivers): (Vec<Vec<_>>, Vec<Vec<_>>) =
-            (0..workers).map(|_| (0..workers).map(|_| mpsc::unbounded_channel()).unzip()).unzip();
-        for (me, from) in receivers.into_iter().enumerate() {
-            let link = Link {
-                network: self.network.clone(),
-                to: senders.iter().map(|to| to[me].clone()).collect(),
-                from: Mutex::new(from),
-            };
+        let [for_epochs, for_shipments] = [(); 2].map(|()| Link::mesh(&self.network, workers));
+        for (me, links) in for_epochs.into_iter().zip(for_shipments).enumerate() {
             let assignment = Assignment {
                 generation: self.generation,
                 me,
@@ -139,7 +130,7 @@ impl Cluster {
                 commit: self.committed.as_ref().map(|(commit, ..)| commit.clone()),
             };
             let host = self.network.hosts[me].clone();
-            self.workers.push(Dataflow::open(host, assignment, Arc::new(link), self.network.clone()).await.unwrap());
+            self.workers.push(Dataflow::open(host, assignment, links.into(), self.network.clone()).await.unwrap());
         }
         self.look_at_scans();
     }
@@ -147,6 +138,11 @@ impl Cluster {
     /// Makes every read of the bucket take this long.
     pub fn slow_reads(&self, latency: Duration) {
         self.objects.config_mut(|config| config.wait_get_per_call = latency);
+    }
+
+    /// The same for every write that begins from now on.
+    pub fn slow_writes(&self, latency: Duration) {
+        self.objects.config_mut(|config| config.wait_put_per_call = latency);
     }
 
     pub fn create_table(&mut self, width: usize, key: &[usize]) -> RelationId {
@@ -319,9 +315,6 @@ impl Cluster {
         self.start_queued_views();
         self.epoch = self.epoch.next();
         let at = SystemTime::UNIX_EPOCH + BARRIER_INTERVAL * self.epoch.0 as u32;
-        if let Some(traffic) = &mut self.traffic {
-            self.allowance.clearance = traffic.clear(self.epoch);
-        }
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
         let rejoining = std::mem::take(&mut self.rejoining);
@@ -341,7 +334,6 @@ impl Cluster {
         let mut sealed = try_join_all(running).await.unwrap();
         self.look_at_scans();
         let reports = Vec::from_iter(sealed.iter().map(|sealed| sealed.report.clone()));
-        self.traffic.as_mut().map(|traffic| traffic.observe(self.epoch, &reports));
         self.trailing = reports[0].builds.iter().filter_map(|it| Some((it.view, it.overrun?))).collect();
         if commit {
             let last = self.committed.as_ref();
@@ -409,6 +401,18 @@ struct Link {
     network: Arc<Network>,
     to: Vec<mpsc::UnboundedSender<Frame>>,
     from: Mutex<Vec<mpsc::UnboundedReceiver<Frame>>>,
+}
+
+impl Link {
+    fn mesh(network: &Arc<Network>, workers: usize) -> Vec<Arc<dyn Peers>> {
+        let (senders, receivers): (Vec<Vec<_>>, Vec<Vec<_>>) =
+            (0..workers).map(|_| (0..workers).map(|_| mpsc::unbounded_channel()).unzip()).unzip();
+        let link = |(me, from): (usize, _)| {
+            let to = senders.iter().map(|to| to[me].clone()).collect();
+            Arc::new(Self { network: network.clone(), to, from: Mutex::new(from) }) as _
+        };
+        receivers.into_iter().enumerate().map(link).collect()
+    }
 }
 
 #[async_trait]

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use seamline_control::Traffic;
 use seamline_core::catalog::{Definition, Placement, ViewState};
 use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan};
 use seamline_core::{Overrun, RelationId};
@@ -300,14 +299,14 @@ fn no_scan_starts_while_the_leader_forbids_it() {
 }
 
 /// Returns the most that was sent to one of 16 workers in a round, as they built eight views of one key.
-async fn burst(seed: u64, traffic: Option<Traffic>) -> u64 {
+async fn burst(seed: u64, output_bytes: u64) -> u64 {
     let mut cluster = Cluster::start(seed, 16, 64).await;
     (cluster.tuning.sizes.flush_bytes, cluster.tuning.step_rows, cluster.tuning.batch_rows) = (2_000, 100, 100);
+    cluster.tuning.output_bytes = output_bytes;
     cluster.restart(16).await;
     let relation = cluster.create_table(2, &[0]);
     cluster.put(relation, (0..4_000).map(|key| (vec![Some(key), Some(7)], false)).collect());
     cluster.commit().await;
-    cluster.traffic = traffic;
     cluster.network.most_received.store(0, Ordering::Relaxed);
     for _ in 0..8 {
         let input = Box::new(Plan::Scan { relation, columns: vec![0, 1] });
@@ -319,9 +318,9 @@ async fn burst(seed: u64, traffic: Option<Traffic>) -> u64 {
 }
 
 #[test]
-fn the_owner_of_a_hot_key_is_sent_no_more_than_it_has_room_for() {
+fn the_owner_of_a_hot_key_is_sent_a_bounded_part_in_each_round() {
     for_seeds(2, |seed| async move {
-        let (cleared, unlimited) = (burst(seed, Some(Traffic::default())).await, burst(seed, None).await);
-        assert!(cleared < 15_000 && unlimited > 30_000, "{cleared} bytes, and {unlimited} without a limit");
+        let (bounded, unlimited) = (burst(seed, 64 * 2_000).await, burst(seed, 1 << 30).await);
+        assert!(bounded < 15_000 && unlimited > 30_000, "{bounded} bytes, and {unlimited} without a limit");
     });
 }

@@ -54,7 +54,7 @@ pub(crate) enum Purpose {
     /// To follow this leader.
     Follow(Incumbent, Introduction),
     /// To exchange frames with this member.
-    Exchange(Generation, WorkerIndex),
+    Exchange(Generation, WorkerIndex, Lane),
     /// To send a producer's batches to its home.
     Produce(Generation, RelationId, String),
     /// To make calls, one at a time.
@@ -63,6 +63,13 @@ pub(crate) enum Purpose {
     Locate,
     /// To learn whether a worker can dial this address.
     DialBack(String),
+}
+
+/// What frames are exchanged for. Each has links of its own, so that an epoch's frame never waits behind a shipment's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    Epochs,
+    Shipments,
 }
 
 impl Environment {

@@ -1,5 +1,5 @@
-//! The links on which the members of one generation exchange frames: one for each pair of neighbours in the
-//! [`Grid`], whatever the number of views. A relay passes frames on as bytes, and never looks into them.
+//! The links on which the members of one generation exchange frames: one for each [`Lane`] and pair of neighbours
+//! in the [`Grid`], whatever the number of views. A relay passes frames on as bytes, and never looks into them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::grid::Grid;
 use super::{Seat, recovering};
 use crate::Environment;
-use crate::network::{Link, Purpose};
+use crate::network::{Lane, Link, Purpose};
 
 /// Up to so many workers send each other their frames directly.
 const ONE_ROW: usize = 16;
@@ -32,9 +32,9 @@ pub(super) struct Arrivals(mpsc::UnboundedSender<(WorkerIndex, Link)>);
 pub(super) type Arriving = mpsc::UnboundedReceiver<(WorkerIndex, Link)>;
 
 impl Arrivals {
-    pub(super) fn new() -> (Self, Arriving) {
-        let (arrivals, arriving) = mpsc::unbounded_channel();
-        (Self(arrivals), arriving)
+    pub(super) fn for_both_lanes() -> ([Self; 2], [Arriving; 2]) {
+        let [first, second] = [(); 2].map(|()| mpsc::unbounded_channel());
+        ([Self(first.0), Self(second.0)], [first.1, second.1])
     }
 
     pub(super) fn deliver(&self, from: WorkerIndex, link: Link) {
@@ -51,10 +51,15 @@ pub(super) struct Mesh {
 
 impl Mesh {
     /// Dials the neighbours after this one, and waits for those before it. If one of those fails, the leader will know.
-    pub(super) async fn connect(seat: &Seat, environment: &Environment, mut arriving: Arriving) -> Result<Self> {
+    pub(super) async fn connect(
+        seat: &Seat,
+        environment: &Environment,
+        lane: Lane,
+        mut arriving: Arriving,
+    ) -> Result<Self> {
         let (me, grid) = (seat.me, grid_of(seat, environment));
         let (before, after): (Vec<_>, Vec<_>) = grid.neighbours_of(me).into_iter().partition(|&other| other < me);
-        let dial = |&member| seat.dial(environment, member, Purpose::Exchange(seat.terms.generation, me));
+        let dial = |&member| seat.dial(environment, member, Purpose::Exchange(seat.terms.generation, me, lane));
         // All dials run to their end, so that the leader hears of each failure, and sees whom they have in common.
         let dialed: Vec<_> = join_all(after.iter().map(dial)).await.into_iter().collect::<Result<_>>()?;
         let mut links: Vec<_> = after.into_iter().zip(dialed).collect();

@@ -182,9 +182,6 @@ impl Shared {
                     seat.queue(barrier);
                 }
             }
-            FromLeader::Halt(generation, view) => {
-                seat_in(generation).iter().filter_map(|seat| seat.brake.get()).for_each(|brake| brake.halt(view));
-            }
             FromLeader::Committed(generation, epoch) => {
                 *line.heard_of.lock() = epoch;
                 self.announced.notify_waiters();

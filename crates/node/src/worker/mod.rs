@@ -196,7 +196,9 @@ impl Shared {
     /// Whatever goes wrong here closes the link, which is how the peer hears of it.
     async fn serve(self: Arc<Self>, purpose: Purpose, link: Link) -> Result<()> {
         match purpose {
-            Purpose::Exchange(generation, from) => self.seat_in(generation).await?.arrivals.deliver(from, link),
+            Purpose::Exchange(generation, from, lane) => {
+                self.seat_in(generation).await?.arrivals[lane as usize].deliver(from, link)
+            }
             Purpose::Produce(generation, table, name) => self.host_producer(generation, (table, name), link).await?,
             Purpose::Call => self.answer_calls(link).await?,
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,

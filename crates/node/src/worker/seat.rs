@@ -10,7 +10,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress, Start};
 use seamline_core::{Barrier, Epoch, Result, SqlState, WorkerIndex};
-use seamline_dataflow::{Assignment, Brake, Dataflow, Host, Scans, Spending};
+use seamline_dataflow::{Assignment, Dataflow, Host, Scans, Spending};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -20,7 +20,7 @@ use super::inbox::Inbox;
 use super::producers::Producers;
 use super::reporter::Reporter;
 use super::{Calls, Shared};
-use crate::network::{Link, Purpose, Sender};
+use crate::network::{Lane, Link, Purpose, Sender};
 use crate::{Environment, Hooks};
 
 pub(super) struct Seat {
@@ -29,11 +29,11 @@ pub(super) struct Seat {
     pub(super) leader: Reporter,
     pub(super) inbox: Inbox,
     pub(super) producers: Producers,
-    pub(super) arrivals: Arrivals,
+    /// For each [`Lane`].
+    pub(super) arrivals: [Arrivals; 2],
     /// As of the last epoch, once there has been one.
     pub(super) scans: Mutex<Option<Scans>>,
     /// Once the dataflow is open.
-    pub(super) brake: OnceLock<Brake>,
     pub(super) spending: OnceLock<Spending>,
     /// Bounded by the leader, which has one epoch in flight at most.
     barriers: mpsc::UnboundedSender<Barrier>,
@@ -48,7 +48,7 @@ impl Seat {
         let leader = Reporter(terms.generation, leader);
         let me = terms.workers.iter().position(|(name, _)| *name == worker.me.name).expect("only members are told");
         let (barriers, to_run) = mpsc::unbounded_channel();
-        let (arrivals, arriving) = Arrivals::new();
+        let (arrivals, arriving) = Arrivals::for_both_lanes();
         let seat = Arc::new(Self {
             inbox: Inbox::new(terms.epoch(), worker.host.memory_bytes, leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
@@ -59,7 +59,6 @@ impl Seat {
             producers: Producers::default(),
             arrivals,
             scans: Mutex::default(),
-            brake: OnceLock::new(),
             spending: OnceLock::new(),
             barriers,
             ended: CancellationToken::new(),
@@ -121,11 +120,21 @@ impl Seat {
         }));
     }
 
-    async fn open(&self, host: &Host, world: &Environment, calls: Arc<Calls>, arriving: Arriving) -> Result<Dataflow> {
-        let mesh = Mesh::connect(self, world, arriving).await?;
+    async fn open(
+        &self,
+        host: &Host,
+        world: &Environment,
+        calls: Arc<Calls>,
+        arriving: [Arriving; 2],
+    ) -> Result<Dataflow> {
+        let [epochs, shipments] = arriving;
+        let (epochs, shipments) = futures::try_join!(
+            Mesh::connect(self, world, Lane::Epochs, epochs),
+            Mesh::connect(self, world, Lane::Shipments, shipments)
+        )?;
         let Start { generation, workers, ownership, commit, .. } = self.terms.clone();
         let assignment = Assignment { generation, me: self.me, workers, ownership, commit };
-        Dataflow::open(host.clone(), assignment, Arc::new(mesh), calls).await
+        Dataflow::open(host.clone(), assignment, [Arc::new(epochs), Arc::new(shipments)], calls).await
     }
 
     async fn run(
@@ -135,7 +144,6 @@ impl Seat {
         mut dataflow: Dataflow,
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
     ) -> Result<Infallible> {
-        self.brake.get_or_init(|| dataflow.brake());
         let mut last = self.terms.epoch();
         loop {
             self.inbox.row_sizes.set(dataflow.row_sizes());

@@ -16,6 +16,8 @@ use crate::names::SCANNER;
 pub(super) struct Steps {
     /// The epochs that only some workers have ended: how many have, and their accounts.
     open: BTreeMap<(Generation, Epoch), (usize, Accounts)>,
+    /// If a shipment was under way at the end of the last epoch: its generation, and how many workers that has.
+    shipping: Option<(Generation, usize)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
 }
@@ -44,6 +46,12 @@ impl Audit {
         let witness = dataflow.witness();
         Mark::PartitionSwept.hit_if(witness.sweeps.0 > 0);
         Mark::RowSwept.hit_if(witness.sweeps.1 > 0);
+        if !is_deposed {
+            let present = witness.is_shipping.then_some((generation, witness.workers));
+            let lost = std::mem::replace(&mut self.steps.shipping, present).filter(|(last, _)| *last < generation);
+            Mark::ShipmentLost.hit_if(lost.is_some());
+            Mark::PartitionMovedAmidShipment.hit_if(lost.is_some_and(|(_, workers)| workers != witness.workers));
+        }
         let (mut workers, mut accounts) = self.steps.open.remove(&(generation, epoch)).unwrap_or_default();
         if let Err(error) = self.enter(&witness, &mut accounts) {
             return assert!(is_deposed, "a backfill needs what has been deleted: {error}");

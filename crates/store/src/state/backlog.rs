@@ -69,7 +69,9 @@ impl Backlog {
 
     /// Those that the next flush is to store.
     pub fn freeze(&mut self) -> Vec<Slot> {
-        let fresh = self.epochs.range(self.flushed.next()..).map(|(_, slot)| slot.clone()).collect();
+        let is_ingested = |slot: &Slot| slot.lock().runs.iter().all(|run| !run.objects.is_empty());
+        let fresh = self.epochs.range(self.flushed.next()..).map(|(_, slot)| slot.clone());
+        let fresh = fresh.filter(|slot| !is_ingested(slot)).collect();
         self.flushed = self.epochs.last_key_value().map_or(self.flushed, |(&last, _)| last);
         fresh
     }

@@ -1,6 +1,6 @@
 //! Moves runs from memory to the bucket, and writes manifests.
 //!
-//! Flushes are done one at a time and in order, and nothing else makes rows stored. So when a checkpoint's flush ends,
+//! Flushes are done one at a time and in order, and runs that are [ingested](super::ingest) meanwhile wait apart. So when a checkpoint's flush ends,
 //! the stored runs add up to just its epoch, however far the worker has run ahead.
 
 use std::collections::BTreeMap;
@@ -78,14 +78,6 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
             runs.flushing -= flushed.len();
             runs.stored.extend(stored);
             shared.unflushed_bytes.fetch_sub(flushed.iter().map(|run| run.packed_bytes()).sum(), Ordering::Relaxed);
-        }
-        if all_bytes >= shared.objects.sizes.flush_bytes / 64 {
-            let speed = (all_bytes as f64 / began.elapsed().as_secs_f64().max(1e-6)) as u64;
-            // A slower flush is believed at once.
-            let last = shared.flush_speed.load(Ordering::Relaxed);
-            shared
-                .flush_speed
-                .store(if last == 0 { speed } else { speed.min(last.saturating_mul(2)) }, Ordering::Relaxed);
         }
         tracing::debug!(bytes = all_bytes, took = ?began.elapsed(), "flushed");
         if let Some(checkpoint) = checkpoint {

@@ -7,6 +7,7 @@
 mod backlog;
 mod compaction;
 mod flush;
+mod ingest;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ use tokio::task::JoinSet;
 use self::backlog::{Backlog, Slot};
 use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
+pub use self::ingest::RunWriter;
 use self::writer::Objects;
 use crate::trace::run::Run;
 use crate::{ArrangementId, Block, Chapter, History, Layout, Manifest, Milestone, Store, Trace, joined};
@@ -75,6 +77,8 @@ pub struct State {
     seen: BTreeMap<ArrangementId, Epoch>,
     /// Its length is bounded by the push-back on [`State::unflushed_bytes`].
     flushes: mpsc::UnboundedSender<Flush>,
+    /// The arrangements that have [`Runs::ingested`].
+    ingesting: Vec<Arc<Arrangement>>,
     fresh_bytes: u64,
     fresh_epochs: u32,
     tasks: JoinSet<Result<()>>,
@@ -86,8 +90,6 @@ struct Shared {
     /// The views whose arrangements no epoch reads yet.
     unfinished: Mutex<BTreeSet<RelationId>>,
     unflushed_bytes: AtomicU64,
-    /// See [`State::flush_bytes_per_second`]; 0 until it is known.
-    flush_speed: AtomicU64,
     /// Touched by each flush and each compaction, as either may make a compaction due.
     stored: watch::Sender<()>,
 }
@@ -102,6 +104,8 @@ struct Runs {
     stored: Vec<Arc<Run>>,
     /// Those of `stored` that a compaction is merging, or has found damaged.
     merging: Vec<Arc<Run>>,
+    /// Stored too, but later than the checkpoint that is under way.
+    ingested: Vec<Arc<Run>>,
     /// In memory, oldest first. The first `flushing` are with the flush task.
     memory: Vec<Arc<Run>>,
     flushing: usize,
@@ -155,7 +159,6 @@ impl State {
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
-            flush_speed: AtomicU64::new(0),
             stored: watch::Sender::new(()),
         });
         let (flushes, queue) = mpsc::unbounded_channel();
@@ -170,6 +173,7 @@ impl State {
             histories: BTreeMap::new(),
             seen: BTreeMap::new(),
             flushes,
+            ingesting: Vec::new(),
             fresh_bytes: 0,
             fresh_epochs: 0,
             tasks,
@@ -232,7 +236,7 @@ impl State {
     pub fn trace(&self, id: ArrangementId) -> Trace {
         let arrangement = self.arrangement(id);
         let runs = arrangement.runs.lock();
-        arrangement.trace([&runs.stored[..], &runs.memory].concat())
+        arrangement.trace([&runs.stored[..], &runs.ingested, &runs.memory].concat())
     }
 
     /// Adds some of an epoch's changes to an arrangement.
@@ -319,11 +323,6 @@ impl State {
         self.of(relation).iter().map(|arrangement| bytes(&arrangement.runs.lock().memory)).sum()
     }
 
-    /// How fast flushes have gone of late, once any was large enough to tell.
-    pub fn flush_bytes_per_second(&self) -> Option<u64> {
-        Some(self.shared.flush_speed.load(Ordering::Relaxed)).filter(|&speed| speed > 0)
-    }
-
     /// Says which views are unfinished.
     pub fn set_unfinished(&mut self, views: BTreeSet<RelationId>) {
         *self.shared.unfinished.lock() = views;
@@ -331,7 +330,7 @@ impl State {
 
     /// The relations whose arrangement of this index has any runs.
     pub fn with_runs_in(&self, index: u32) -> Vec<RelationId> {
-        let has_runs = |runs: &Runs| !runs.stored.is_empty() || !runs.memory.is_empty();
+        let has_runs = |runs: &Runs| [&runs.stored, &runs.ingested, &runs.memory].iter().any(|it| !it.is_empty());
         let arrangements = self.shared.arrangements.lock();
         let found = arrangements.iter().filter(|(id, it)| id.index == index && has_runs(&it.runs.lock()));
         found.map(|(id, _)| id.relation).collect()
@@ -344,19 +343,9 @@ impl State {
         counted.map(|(_, arrangement)| arrangement.runs.lock().stored.len()).max().unwrap_or(0)
     }
 
-    /// Flushes the unfinished views ahead of the others, if that comes to `at_least_bytes`.
-    pub fn flush_early(&mut self, at_least_bytes: u64) {
-        let unfinished = self.shared.unfinished.lock().clone();
-        let arrangements: Vec<_> = unfinished.into_iter().flat_map(|view| self.of(view)).collect();
-        let fresh_bytes: u64 = arrangements.iter().map(|arrangement| arrangement.fresh_bytes()).sum();
-        if fresh_bytes >= at_least_bytes.max(1) {
-            self.fresh_bytes -= fresh_bytes;
-            self.send(&arrangements, Vec::new(), None);
-        }
-    }
-
     /// Ends an epoch that is not to be committed. Its runs may be stored all the same, unseen by any manifest.
     pub fn seal(&mut self, is_short_of_memory: bool) {
+        self.settle_ingested();
         self.fresh_epochs += 1;
         let due =
             self.fresh_bytes >= self.shared.objects.sizes.flush_bytes || self.fresh_epochs >= MAX_EPOCHS_IN_MEMORY;
@@ -367,6 +356,7 @@ impl State {
 
     /// Ends an epoch that is to be committed. Resolves once a manifest of just this moment is durable.
     pub fn checkpoint(&mut self, scans: Bytes, failing: Vec<RelationId>) -> BoxFuture<'static, Result<Upload>> {
+        self.settle_ingested();
         let (done, upload) = oneshot::channel();
         let arrangements = self.shared.arrangements.lock().clone();
         self.shared.objects.is_committing.send_replace(true);
