@@ -41,6 +41,17 @@ Chosen: check the catalog *before* each batch is admitted, in a snapshot that se
 is visible.) The `xmin` of catalog rows serves as their version, so a change that was undone again still shows. A conversion is a new file
 *together with* a new version of the column, so the last shape that was seen is committed with the table.
 
+A check is one prepared query for a digest, at most every 50 ms or 2 MiB, and the full description is read only when that changes. With tables of
+20 columns, on a busy machine (the best of 30 runs for the digest, of 3 for the description, and one run with JIT):
+
+| tables | digest | description | the same with PostgreSQL's default `jit = on` |
+| --- | --- | --- | --- |
+| 1 | 0.3 ms | 9 ms | 13 ms |
+| 10 | 0.6 ms | 43 ms | 226 ms |
+| 100 | 5 ms | 388 ms | 1,865 ms |
+
+So 100 tables cost a busy upstream up to a tenth of a core. The tests' server has JIT off, which hid the last column; our connections now turn it off.
+
 What can still pass unseen, all between two checks: two *new* enum labels that swap names, and a column that borrows the name of its unfollowed
 neighbour of the same type and gives it back.
 
@@ -59,6 +70,10 @@ Chosen: a grace hash join of the stored rows with the copied ones, in the connec
 *committed*, so a crash in the middle needs no repair: the next attempt finds a smaller difference. The table's state says whether its offset is
 the old copy's or the new one's. Since a state can now go back, a connector's commands carry their generation; a replaced one could otherwise
 have declared a half-copied table ready.
+
+A copy that starts by itself does so in the middle of somebody's migration, and its lock would stall the next `ALTER`, with the application queued
+behind that. So a copy watches for anyone that it blocks, and starts over. The price: it never ends on a table that is truncated more often than it
+takes to read.
 
 ## Partitions
 

@@ -1,4 +1,4 @@
-"""Random types, DDL and DML in followed tables: every read gives PostgreSQL's answer, or an error that has a cause.
+"""Random types, DDL and DML in followed tables, with pauses and crashes: every read gives PostgreSQL's answer, or an error that has a cause.
 
 Each seed follows 16 tables. For 100 fresh seeds: `CDC_FUZZ=100 pytest tests/test_cdc_fuzz.py -n 4`. To repeat some:
 `CDC_FUZZ=17..20`.
@@ -46,15 +46,20 @@ class Run:
     def __init__(self, cluster, upstream, seed):
         self.cluster, self.upstream, self.random = cluster, upstream, Random(seed)
         self.theirs = cluster.clients.enter_context(upstream.connect())
-        self.ours = cluster.clients.enter_context(cluster.connect())
         # A prepared statement fails once its result's type has changed, on either side.
-        self.ours.prepare_threshold = self.theirs.prepare_threshold = None
+        self.theirs.prepare_threshold = None
+        self.connect()
         self.tables = [Table(self.random, f"t{number}") for number in range(TABLES)]
         #: For each table, its rows after each transaction since the last check, with the log's end at that time.
         self.states = {}
         #: For each table, how often it has been copied again.
         self.copies = Counter()
         self.tally = Counter()
+
+    def connect(self):
+        self.ours = self.cluster.clients.enter_context(self.cluster.connect())
+        self.ours.prepare_threshold = None
+        self.ours.execute("SET background_ddl = true")
 
     def apply(self, table, transaction):
         try:
@@ -73,7 +78,6 @@ class Run:
 
     def follow(self):
         self.theirs.execute(SHARED_TYPES)
-        self.ours.execute("SET background_ddl = true")
         for table in self.tables:
             self.apply(table, table.create())
             for _ in range(8):
@@ -162,6 +166,11 @@ class Run:
                         table.takes_odd = table.may_reject = False
                         self.apply(table, f"DELETE FROM {table.name}")
                     self.change(table, not is_paused and self.random.random() < 0.3)
+            if self.random.random() < 0.15:
+                self.cluster.pass_commits(self.random.randrange(8))
+                self.cluster.kill()
+                self.cluster.start()
+                self.connect()
             catch_up(self.cluster, self.upstream)
             for table in self.tables:
                 patiently(self.check, table)

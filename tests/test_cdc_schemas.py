@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 import psycopg
 import pytest
 
-from harness import Upstream, patiently, refused, until
+from harness import PATIENCE_S, Upstream, patiently, refused, until
 from harness.following import agree, await_error, catch_up
 
 #: Too large and too random to be stored inline, so the log omits it from an update that keeps it.
@@ -235,6 +235,30 @@ def test_ddl_that_changes_no_value_stops_nothing(cluster, upstream):
     ]:
         upstream.sql(change)
         agree(cluster, upstream, "SELECT id, v, m, n FROM t")
+
+
+def test_a_copy_gives_way_to_ddl_upstream(cluster, upstream):
+    upstream.sql("CREATE TABLE first (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    follow(cluster, upstream, "first")
+    with upstream.connect() as laggard:
+        # The copy waits for this transaction, and then, with its lock, for a commit.
+        laggard.execute("BEGIN; SELECT txid_current()")
+        cluster.sql("SET background_ddl = true", f"CREATE TABLE t {upstream.source('t')}")
+        until(lambda: upstream.sql("SELECT 1 FROM pg_replication_slots WHERE temporary"), "the copy has begun")
+        cluster.sql("ALTER SYSTEM SET hold_commits = on")
+    until(lambda: upstream.sql("SELECT 1 FROM pg_locks WHERE relation = 't'::regclass"), "the copy has its lock")
+    upstream.sql(f"SET lock_timeout = '{PATIENCE_S}s'; ALTER TABLE t ALTER id TYPE int USING id + 1")
+    cluster.sql("ALTER SYSTEM SET hold_commits = off")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
+def test_the_databases_own_collation_counts_for_its_columns(cluster, upstream):
+    upstream.administer("DROP DATABASE app", "CREATE DATABASE app OWNER app TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE en")
+    upstream.sql("CREATE TABLE t (word text PRIMARY KEY); INSERT INTO t VALUES ('a'), ('B')")
+    follow(cluster, upstream, "t")
+    agree(cluster, upstream, "SELECT * FROM t WHERE word = 'a'")
+    with refused("0A000", "collation = 'C'"):
+        cluster.sql("SELECT min(word) FROM t")
 
 
 def test_a_table_whose_updates_would_fail_is_never_published(cluster, upstream):

@@ -25,7 +25,9 @@ const MICROS_BEFORE_2000: i64 = 946_684_800_000_000;
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 
 /// They make every value print exactly, and in the one way that is read here, whatever the server's defaults are.
-const SETTINGS: [(&str, &str); 12] = [
+const SETTINGS: [(&str, &str); 13] = [
+    // The planner overrates the query of the catalog, and would take seconds to compile it.
+    ("jit", "off"),
     ("application_name", "seamline"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),

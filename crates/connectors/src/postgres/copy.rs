@@ -5,13 +5,15 @@
 //! A later one has views on the table, and so writes only its [`Difference`] from the rows that are committed.
 
 use std::path::Path;
+use std::time::Duration;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use seamline_core::inlet::Batch;
 use seamline_core::source::SourceState;
 use seamline_core::write::Write;
-use seamline_core::{Changes, Result};
+use seamline_core::{Changes, Error, Result};
 use seamline_sql::Target;
+use tokio::time::sleep;
 
 use super::connection::{Connection, Purpose};
 use super::difference::Difference;
@@ -25,7 +27,10 @@ use super::wire::{self, Lsn, Value, violation};
 use crate::job::{DOWN, Job};
 use crate::vault::Vault;
 
+/// The bytes of rows that are decoded and admitted at once.
 const BATCH_BYTES: usize = 4 << 20;
+/// How often a copy asks whether its lock holds anyone up, and so about the longest that it does.
+const BLOCKING_POLL: Duration = Duration::from_millis(250);
 
 /// One table's copy.
 pub struct TableCopy<'a> {
@@ -55,15 +60,11 @@ impl TableCopy<'_> {
             None => None,
         };
 
-        let (offset, link) = self.take_snapshot(&mut connection, &shape.name).await?;
-        job.inlet.set_settings(target.table, Vault::default().seal(&link)).await?;
-        // An earlier attempt may have retyped columns too.
-        let latest = job.inlet.snapshot().await?.catalog().get(target.table).cloned();
-        for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {
-            job.inlet.retype(target.table, column, sql_type).await?;
-        }
-        job.report(target.table, None);
-        self.read_rows(connection, &link.shape, &mut difference).await?;
+        let backend = connection.column("SELECT pg_backend_pid()").await?.pop().ok_or_else(violation)?;
+        let offset = tokio::select! {
+            offset = self.read_table(connection, &shape.name, &mut difference) => offset?,
+            blocked = self.until_blocking(&backend) => return Err(blocked?),
+        };
         if let Some(difference) = difference {
             let changes = difference.apply(job).await?;
             tracing::info!(table = target.table.0, changes, "a table has been copied again");
@@ -74,6 +75,38 @@ impl TableCopy<'_> {
             job.inlet.set_state(target.table, SourceState::Recopying { reason: reason.into(), has_copy: true }).await?;
         }
         Ok(Ok(()))
+    }
+
+    /// Reads the table in one transaction, and returns that transaction's place in the log.
+    async fn read_table(
+        &self,
+        mut connection: Connection,
+        name: &str,
+        difference: &mut Option<Difference>,
+    ) -> Result<Lsn> {
+        let (job, table) = (self.job, self.target.table);
+        let (offset, link) = self.take_snapshot(&mut connection, name).await?;
+        job.inlet.set_settings(table, Vault::default().seal(&link)).await?;
+        // An earlier attempt may have retyped columns too.
+        let latest = job.inlet.snapshot().await?.catalog().get(table).cloned();
+        for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {
+            job.inlet.retype(table, column, sql_type).await?;
+        }
+        job.report(table, None);
+        self.read_rows(connection, &link.shape, difference).await.map(|()| offset)
+    }
+
+    /// Waits until the copy's lock, which this `backend` holds, keeps DDL upstream waiting. The application's own queries
+    /// queue up behind that DDL, so the copy must then give way, for the reason that this returns.
+    async fn until_blocking(&self, backend: &str) -> Result<Error> {
+        let mut connection = Connection::open(self.database, Purpose::Sql).await?;
+        let blocked = format!(
+            "SELECT pid FROM pg_locks WHERE locktype = 'relation' AND NOT granted AND {backend} = ANY(pg_blocking_pids(pid))"
+        );
+        while connection.query(&blocked).await?.is_empty() {
+            sleep(BLOCKING_POLL).await;
+        }
+        Ok(DOWN.error(format!("the copy of {} gave way to DDL upstream, and starts over", self.link.shape.name)))
     }
 
     async fn shape(&self, connection: &mut Connection) -> Result<Option<Shape>> {
