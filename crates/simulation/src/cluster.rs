@@ -51,6 +51,7 @@ impl Shape {
             object_bytes: dice::pick(&[3_000, 100_000]),
             flush_bytes: dice::pick(&[1_000, 1 << 20]),
             small_merge_rows: 30,
+            slice_bytes: 300,
             ..Sizes::default()
         };
         let (step_rows, batch_rows) = (dice::pick(&[3, 10, 100]), dice::pick(&[2, 7, 100]));

@@ -37,6 +37,7 @@ fn worker_in(store: &Store, generation: Generation, worker: usize) -> State {
         object_bytes: 5_000,
         flush_bytes: 5_000,
         small_merge_rows: 500,
+        slice_bytes: 30_000,
         chapter_commits: 3,
     };
     let mut state = State::new(store.clone(), (generation, worker), sizes, &Handle::current(), &Handle::current());
@@ -244,6 +245,81 @@ async fn runs_do_not_pile_up_without_idle_time_unless_their_view_is_unfinished()
         assert!(if is_unfinished { state.most_runs() == 50 } else { state.most_runs() < 6 });
     }
     never_driven.shutdown_background();
+}
+
+/// A runtime that never runs anything: a machine without idle time.
+fn never_idle() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().build().unwrap()
+}
+
+/// All merges are large, and take many slices.
+fn without_idle_time(store: &Store, generation: u64, background: &Handle) -> State {
+    let sizes = Sizes { block_bytes: 1_000, small_merge_rows: 1, slice_bytes: 10_000, ..Sizes::default() };
+    let mut state = State::new(store.clone(), (Generation(generation), 0), sizes, &Handle::current(), background);
+    state.create(ID, Arc::new(layout()));
+    state
+}
+
+fn append_range(state: &mut State, keys: std::ops::Range<i64>, weight: i64) {
+    state.append(ID, Epoch::default(), Block::pack(&sorted(&Vec::from_iter(keys.map(|key| ((key, 0), weight))))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_retention_compaction_keeps_up_without_idle_time_even_if_generations_are_short() {
+    let (background, all) = (never_idle(), (0..PARTITIONS as Partition).collect());
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let (mut state, mut most_rows) = (without_idle_time(&store, 0, background.handle()), 0);
+    append_range(&mut state, 0..10_000, 1);
+    for step in 0..400 {
+        append_range(&mut state, step * 20..step * 20 + 20, -1);
+        append_range(&mut state, 10_000 + step * 20..10_020 + step * 20, 1);
+        let upload = checkpoint(&mut state).await;
+        // The fuel of so few commits is a fraction of what a merge of the whole needs.
+        if step % 8 == 7 {
+            state = without_idle_time(&store, step as u64, background.handle());
+            state.adopt(&store.manifest(upload.manifest).await.unwrap(), &all, &all);
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        most_rows = most_rows.max(state.trace(ID).stored_rows());
+    }
+    assert!(most_rows < 16_000 && state.most_runs() < 20, "{most_rows} rows, {} layers", state.most_runs());
+    assert_eq!(scan(&store, &state.trace(ID), 100).await.unwrap(), (8_000..18_000).map(|key| ((key, 0), 1)).collect());
+    background.shutdown_background();
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_idle_time_a_merge_goes_only_as_far_as_writes_have_paid_for() {
+    let (background, store) = (never_idle(), Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap());
+    let mut state = without_idle_time(&store, 0, background.handle());
+    for (keys, weight) in [(0..10_000, 1), (0..10_000, -1)] {
+        append_range(&mut state, keys, weight);
+        checkpoint(&mut state).await;
+    }
+    let mut rows = Vec::new();
+    for step in 1..=100 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        rows.push(state.trace(ID).stored_rows());
+        append_range(&mut state, -20 * step..-20 * step + 20, 1);
+        checkpoint(&mut state).await;
+    }
+    assert!(rows[0] > 18_000 && (5_000..16_000).contains(&rows[40]) && rows[99] < 8_000, "{rows:?}");
+    background.shutdown_background();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_workers_commit_is_one_object() {
+    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+    let (mut state, mut sequences) = (state_in(&store), Vec::new());
+    for key in 0..3 {
+        append_range(&mut state, key..key + 1, 1);
+        let upload = checkpoint(&mut state).await;
+        assert_eq!(
+            committed(&Store::new(store.bucket().clone(), None).unwrap(), &upload).await.unwrap().len(),
+            key as usize + 1
+        );
+        sequences.push(upload.next_sequence);
+    }
+    assert_eq!(sequences, [2, 3, 4]);
 }
 
 #[tokio::test(start_paused = true)]

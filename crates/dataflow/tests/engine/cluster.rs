@@ -73,6 +73,7 @@ impl Cluster {
             object_bytes: pick(&[2_000, 100_000]),
             flush_bytes: pick(&[1_000, 1 << 20]) as u64,
             small_merge_rows: 50,
+            slice_bytes: 300,
             ..Sizes::default()
         };
         let tuning = Tuning {

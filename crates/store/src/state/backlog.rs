@@ -76,7 +76,12 @@ impl Backlog {
         fresh
     }
 
-    pub fn traces(&self) -> Vec<(Epoch, Trace)> {
-        self.epochs.iter().map(|(&epoch, slot)| (epoch, slot.lock().clone())).collect()
+    /// Each epoch's changes, as `stored_as` says if a flush that is under way has them.
+    pub fn traces(&self, stored_as: impl Fn(&Slot) -> Option<Vec<Arc<Run>>>) -> Vec<(Epoch, Trace)> {
+        let trace = |slot: &Slot| {
+            let runs = stored_as(slot).unwrap_or_else(|| slot.lock().runs.clone());
+            Trace { layout: self.layout.clone(), runs }
+        };
+        self.epochs.iter().map(|(&epoch, slot)| (epoch, trace(slot))).collect()
     }
 }

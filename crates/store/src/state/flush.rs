@@ -1,24 +1,26 @@
 //! Moves runs from memory to the bucket, and writes manifests.
 //!
-//! Flushes are done one at a time and in order, and runs that are [ingested](super::ingest) meanwhile wait apart. So when a checkpoint's flush ends,
-//! the stored runs add up to just its epoch, however far the worker has run ahead.
+//! Flushes are done one at a time and in order, and nothing else makes rows stored. So the runs that are stored when a
+//! checkpoint's flush begins, and those that it writes, add up to just its epoch, however far the worker has run ahead.
+//! Its manifest lists both, and is uploaded together with the rows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use foldhash::HashMap;
+use futures::future::{try_join, try_join_all};
 use seamline_core::{ObjectName, RelationId, Result, Upload};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::backlog::{self, Backlog, Slot};
-use super::writer::Errand;
+use super::writer::{Errand, Writer};
 use super::{Arrangement, Shared};
-use crate::trace::manifest::Scribe;
+use crate::trace::manifest::ManifestWriter;
 use crate::trace::run::Run;
-use crate::{ArrangementId, History, Manifest, persevere};
+use crate::{ArrangementId, History, Key, Manifest, Trace, persevere};
 
 pub(super) struct Flush {
     pub runs: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
@@ -54,7 +56,7 @@ impl Flush {
 }
 
 pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Flush>) -> Result<()> {
-    let mut scribe = Scribe::default();
+    let mut manifests = ManifestWriter::default();
     while let Some(mut flush) = queue.recv().await {
         // Each costs a round trip to the bucket, so those that have piled up go together; but none with an earlier commit.
         while flush.checkpoint.is_none()
@@ -62,53 +64,117 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
         {
             flush.extend(next);
         }
-        let Flush { runs, backlogs, checkpoint } = flush;
-        let (began, all_bytes) = (Instant::now(), runs.iter().map(|(_, runs)| super::bytes(runs)).sum::<u64>());
-        let traces = runs.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone()));
-        let parts = Vec::from_iter(backlogs.iter().map(|slot| backlog::parts(slot, shared.objects.sizes.block_bytes)));
-        let traces = traces.chain(parts.iter().flatten().cloned()).collect();
-        let mut written = shared.objects.write(traces, Errand::Flush).await?;
-        let mut stored = written.split_off(runs.len()).into_iter();
-        for (slot, parts) in backlogs.into_iter().zip(parts) {
-            slot.lock().runs = stored.by_ref().take(parts.len()).flatten().collect();
-        }
-        for ((arrangement, flushed), stored) in runs.into_iter().zip(written) {
-            let mut runs = arrangement.runs.lock();
-            runs.memory.drain(..flushed.len());
-            runs.flushing -= flushed.len();
-            runs.stored.extend(stored);
-            shared.unflushed_bytes.fetch_sub(flushed.iter().map(|run| run.packed_bytes()).sum(), Ordering::Relaxed);
-        }
+        let (began, all_bytes) = (Instant::now(), flush.runs.iter().map(|(_, runs)| super::bytes(runs)).sum::<u64>());
+        store(&shared, &mut manifests, flush).await?;
         tracing::debug!(bytes = all_bytes, took = ?began.elapsed(), "flushed");
-        if let Some(checkpoint) = checkpoint {
-            write_manifest(&shared, &mut scribe, checkpoint).await?;
-            tracing::debug!(took = ?began.elapsed(), "and wrote a manifest");
-        }
         shared.stored.send_replace(());
     }
     Ok(())
 }
 
-async fn write_manifest(shared: &Shared, scribe: &mut Scribe, checkpoint: Checkpoint) -> Result<()> {
-    let Checkpoint { arrangements, backlogs, histories, chapters, scans, failing, done } = checkpoint;
-    let store = &shared.objects.store;
-    try_join_all(chapters.iter().map(|(name, bytes)| persevere(|| store.bucket().put(*name, bytes.clone())))).await?;
-    let chapters = histories.values().flat_map(|history| &history.chapters).map(|it| it.manifest).collect();
+async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) -> Result<()> {
+    let (Flush { runs, backlogs, checkpoint }, objects) = (flush, &shared.objects);
+    // The collector counts on a manifest's object being named after all that it lists. So merges that end from here on
+    // are left to the next manifest.
+    let arrangements = checkpoint.iter().flat_map(|checkpoint| checkpoint.arrangements.values());
+    let before = Vec::from_iter(arrangements.map(|arrangement| arrangement.runs.lock().stored.clone()));
 
-    let stored = arrangements.iter().filter_map(|(&id, arrangement)| Some(arrangement.stored()?.map(|it| (id, it))));
-    let (traces, unheld): (Vec<_>, Vec<_>) = stored.map(|[held, unheld]| (held, unheld)).unzip();
-    let (traces, unheld) = (BTreeMap::from_iter(traces), BTreeMap::from_iter(unheld));
-    let backlogs = backlogs.iter().map(|(id, it)| (*id, it.traces())).collect();
-    let manifest = Manifest { traces, backlogs, histories, scans, base: None };
+    let mut writer = objects.writer(Errand::Flush);
+    let written = Written::by(&mut writer, shared, runs, backlogs).await?;
+    let Some(checkpoint) = checkpoint else {
+        return writer.finish().await.map(|()| written.install(shared));
+    };
+    let (manifest, unheld) = written.manifest(&checkpoint, before);
+    let listing = ManifestWriter::list(&manifest, || objects.next_name());
+    let (abridged, is_base) = manifests.abridge(&manifest, writer.has_open_object());
+    if is_base || listing.is_some() {
+        writer.close_object().await?;
+    }
+    let (extent, hold) = writer.append_document(&abridged);
+    if is_base {
+        manifests.set_base(&manifest, extent, hold.clone());
+    }
+    let documents = Vec::from_iter(checkpoint.chapters.into_iter().chain(listing));
+    let uploads = documents.iter().map(|(name, bytes)| persevere(|| objects.store.bucket().put(*name, bytes.clone())));
+    try_join(writer.finish(), try_join_all(uploads)).await?;
+    written.install(shared);
 
-    let extent = scribe.write(&manifest, store.bucket(), || shared.objects.next_name()).await?;
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
-    let (mut held, next_sequence) = shared.objects.held();
-    held.insert(extent.object);
-    shared.objects.is_committing.send_replace(false);
-    store.keep_own(extent, Manifest { traces: unheld, ..manifest });
-    let _ =
-        done.send(Upload { manifest: extent, failing, held: held.iter().copied().collect(), chapters, next_sequence });
-    store.sweep(&held);
+    let (held, next_sequence) = objects.held();
+    let chapters = manifest.histories.values().flat_map(|history| &history.chapters).map(|it| it.manifest).collect();
+    objects.is_committing.send_replace(false);
+    objects.store.keep_own(extent, Manifest { traces: unheld, ..manifest });
+    let failing = checkpoint.failing;
+    let upload = Upload { manifest: extent, failing, held: held.iter().copied().collect(), chapters, next_sequence };
+    let _ = checkpoint.done.send(upload);
+    objects.store.sweep(&held);
     Ok(())
+}
+
+type Traces = BTreeMap<ArrangementId, Arc<Trace>>;
+
+/// The runs that a flush has written, which may not be durable yet.
+struct Written {
+    /// Each arrangement with its runs in memory.
+    flushed: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
+    /// For each of those, their sum.
+    stored: Vec<Option<Arc<Run>>>,
+    backlogs: Vec<(Slot, Vec<Arc<Run>>)>,
+}
+
+impl Written {
+    async fn by(
+        writer: &mut Writer<'_>,
+        shared: &Shared,
+        flushed: Vec<(Arc<Arrangement>, Vec<Arc<Run>>)>,
+        backlogs: Vec<Slot>,
+    ) -> Result<Self> {
+        let parts = Vec::from_iter(backlogs.iter().map(|slot| backlog::parts(slot, shared.objects.sizes.block_bytes)));
+        let traces = flushed.iter().map(|(arrangement, runs)| arrangement.trace(runs.clone()));
+        let traces = traces.chain(parts.iter().flatten().cloned()).map(|trace| (trace, Key::everything())).collect();
+        let mut runs = writer.write(&shared.objects.store, traces).await?.into_iter().map(|run| run.map(Arc::new));
+        let stored = runs.by_ref().take(flushed.len()).collect();
+        let of_slots = parts.iter().map(|parts| runs.by_ref().take(parts.len()).flatten().collect());
+        Ok(Self { backlogs: backlogs.into_iter().zip(of_slots).collect(), flushed, stored })
+    }
+
+    /// The manifest of these runs and of those that each arrangement had `before`; and its traces again, holding no objects.
+    fn manifest(&self, checkpoint: &Checkpoint, before: Vec<Vec<Arc<Run>>>) -> (Manifest, Traces) {
+        let added = HashMap::from_iter(self.flushed.iter().map(|(it, _)| Arc::as_ptr(it)).zip(&self.stored));
+        let (mut traces, mut unheld, mut merges) = (Vec::new(), Vec::new(), Vec::new());
+        for ((&id, arrangement), mut runs) in checkpoint.arrangements.iter().zip(before) {
+            runs.extend(added.get(&Arc::as_ptr(arrangement)).and_then(|&run| run.clone()));
+            if let Some([trace, copy]) = arrangement.listed(runs) {
+                traces.push((id, trace));
+                unheld.push((id, copy));
+            }
+            merges.extend(arrangement.runs.lock().merges.iter().filter(|it| !it.is_small).map(|it| (id, it.clone())));
+        }
+        let slots = HashMap::from_iter(self.backlogs.iter().map(|(slot, runs)| (Arc::as_ptr(slot), runs)));
+        let stored_as = |slot: &Slot| slots.get(&Arc::as_ptr(slot)).map(|runs| runs.to_vec());
+        let manifest = Manifest {
+            traces: traces.into_iter().collect(),
+            backlogs: checkpoint.backlogs.iter().map(|(id, backlog)| (*id, backlog.traces(stored_as))).collect(),
+            histories: checkpoint.histories.clone(),
+            merges,
+            scans: checkpoint.scans.clone(),
+            base: None,
+        };
+        (manifest, unheld.into_iter().collect())
+    }
+
+    /// Swaps the runs in memory for the stored ones, which must be durable.
+    fn install(self, shared: &Shared) {
+        self.backlogs.into_iter().for_each(|(slot, runs)| slot.lock().runs = runs);
+        let mut unpacked_bytes = 0;
+        for ((arrangement, flushed), stored) in self.flushed.into_iter().zip(self.stored) {
+            let mut runs = arrangement.runs.lock();
+            runs.memory.drain(..flushed.len());
+            runs.flushing -= flushed.len();
+            unpacked_bytes += stored.as_ref().map_or(0, |run| run.size.unpacked_bytes);
+            runs.stored.extend(stored);
+            shared.unflushed_bytes.fetch_sub(super::bytes(&flushed), Ordering::Relaxed);
+        }
+        shared.objects.fuel.earn(unpacked_bytes);
+    }
 }

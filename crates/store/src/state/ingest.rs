@@ -10,7 +10,7 @@ use seamline_core::{Epoch, Result};
 use super::writer::Errand;
 use super::{Shared, State};
 use crate::trace::run::Run;
-use crate::{ArrangementId, Block, Layout, Trace};
+use crate::{ArrangementId, Block, Key, Layout, Trace};
 
 /// Stores runs that are not yet part of any arrangement. Their objects are spared for as long as their traces live.
 #[derive(Clone)]
@@ -25,12 +25,10 @@ impl RunWriter {
         };
         let traces = Vec::from_iter(sums.into_iter().map(in_memory));
         let layouts = Vec::from_iter(traces.iter().map(|trace| trace.layout.clone()));
-        let written = self.0.objects.write(traces, Errand::Flush).await?;
-        Ok(layouts
-            .into_iter()
-            .zip(written)
-            .map(|(layout, runs)| Trace { layout, runs: Vec::from_iter(runs) })
-            .collect())
+        let (objects, parts) = (&self.0.objects, traces.into_iter().map(|trace| (trace, Key::everything())).collect());
+        let written = objects.write_ranges(&objects.store, parts, Errand::Flush).await?;
+        let trace = |(layout, run): (_, Option<Run>)| Trace { layout, runs: Vec::from_iter(run.map(Arc::new)) };
+        Ok(layouts.into_iter().zip(written).map(trace).collect())
     }
 }
 

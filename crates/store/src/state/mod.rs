@@ -7,6 +7,7 @@
 mod backlog;
 mod compaction;
 mod flush;
+mod fuel;
 mod ingest;
 mod writer;
 
@@ -32,7 +33,7 @@ use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
 pub use self::ingest::RunWriter;
 use self::writer::Objects;
-use crate::trace::run::Run;
+use crate::trace::run::{Layer, Merge, Run};
 use crate::{ArrangementId, Block, Chapter, History, Layout, Manifest, Milestone, Store, Trace, joined};
 
 /// How large stored things are. Tests shrink these, so that a few rows take every path.
@@ -48,6 +49,8 @@ pub struct Sizes {
     pub flush_bytes: u64,
     /// Merges of fewer rows have a lane of their own, so that they never wait for a large one.
     pub small_merge_rows: u64,
+    /// A large merge is installed each time that it has read this many bytes of unpacked rows.
+    pub slice_bytes: u64,
     /// The commits in a [`Chapter`].
     pub chapter_commits: usize,
 }
@@ -60,6 +63,7 @@ impl Default for Sizes {
             object_bytes: 16 << 20,
             flush_bytes: 32 << 20,
             small_merge_rows: 1 << 19,
+            slice_bytes: 256 << 20,
             chapter_commits: 256,
         }
     }
@@ -102,14 +106,16 @@ struct Arrangement {
 #[derive(Default)]
 struct Runs {
     stored: Vec<Arc<Run>>,
-    /// Those of `stored` that a compaction is merging, or has found damaged.
-    merging: Vec<Arc<Run>>,
+    /// Those that are under way. No layer is in two.
+    merges: Vec<Merge>,
+    /// The layers that a merge could not read.
+    damaged: Vec<Layer>,
     /// Stored too, but later than the checkpoint that is under way.
     ingested: Vec<Arc<Run>>,
     /// In memory, oldest first. The first `flushing` are with the flush task.
     memory: Vec<Arc<Run>>,
     flushing: usize,
-    /// What [`Arrangement::stored`] last gave.
+    /// What [`Arrangement::listed`] last gave.
     listed: Option<[Arc<Trace>; 2]>,
 }
 
@@ -118,10 +124,10 @@ impl Arrangement {
         Trace { layout: self.layout.clone(), runs }
     }
 
-    /// Its stored runs, if it has any; and the same again, but holding no objects. While they stay the same, so do the
-    /// pointers, and a commit costs an idle arrangement next to nothing.
-    fn stored(&self) -> Option<[Arc<Trace>; 2]> {
-        let Runs { stored, listed, .. } = &mut *self.runs.lock();
+    /// The trace of some stored runs for a manifest, if there are any; and the same again, but holding no objects. While
+    /// the runs stay the same, so do the pointers, and a commit costs an idle arrangement next to nothing.
+    fn listed(&self, stored: Vec<Arc<Run>>) -> Option<[Arc<Trace>; 2]> {
+        let listed = &mut self.runs.lock().listed;
         let last = listed.iter().flat_map(|[held, _]| &held.runs);
         if !last.map(Arc::as_ptr).eq(stored.iter().map(Arc::as_ptr)) {
             let both = [stored.clone(), stored.iter().map(|run| run.unheld()).collect()];
@@ -146,7 +152,7 @@ fn bytes(runs: &[Arc<Run>]) -> u64 {
 }
 
 impl State {
-    /// No arrangements yet. Flushes and the merges that can't wait run on `prompt`, and large merges on `background`.
+    /// No arrangements yet. Flushes and the merges that are paid for run on `prompt`, and other merges on `background`.
     pub fn new(
         store: Store,
         (generation, worker): (Generation, WorkerIndex),
@@ -155,7 +161,7 @@ impl State {
         background: &Handle,
     ) -> Self {
         let shared = Arc::new(Shared {
-            objects: Objects::new(store, generation, worker, sizes),
+            objects: Objects::new(store, generation, worker, sizes, background),
             arrangements: Mutex::default(),
             unfinished: Mutex::default(),
             unflushed_bytes: AtomicU64::new(0),
@@ -165,8 +171,8 @@ impl State {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(flush::run(shared.clone(), queue), prompt);
         tasks.spawn_on(compaction::run(shared.clone(), Lane::Small), prompt);
-        tasks.spawn_on(compaction::run(shared.clone(), Lane::Medium), prompt);
-        tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), background);
+        tasks.spawn_on(compaction::run(shared.clone(), Lane::Large), prompt);
+        tasks.spawn_on(compaction::run(shared.clone(), Lane::Unfinished), background);
         Self {
             shared,
             backlogs: BTreeMap::new(),
@@ -198,6 +204,9 @@ impl State {
             let arrangement = self.arrangement(id);
             assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
             arrangement.runs.lock().stored.extend(runs(trace));
+        }
+        for (id, merge) in &manifest.merges {
+            compaction::merge::resume(&mut self.arrangement(*id).runs.lock(), merge);
         }
         for (&id, history) in &manifest.histories {
             self.histories.entry(id).or_default().join(history, kept.first() == had.first());
@@ -336,11 +345,12 @@ impl State {
         found.map(|(id, _)| id.relation).collect()
     }
 
-    /// The most stored runs in any one arrangement, but for unfinished views'.
+    /// The most layers of stored runs in any one arrangement, but for unfinished views'.
     pub fn most_runs(&self) -> usize {
         let (arrangements, unfinished) = (self.shared.arrangements.lock(), self.shared.unfinished.lock().clone());
         let counted = arrangements.iter().filter(|(id, _)| !unfinished.contains(&id.relation));
-        counted.map(|(_, arrangement)| arrangement.runs.lock().stored.len()).max().unwrap_or(0)
+        let layers = |runs: &Runs| BTreeSet::from_iter(runs.stored.iter().map(|run| run.layer())).len();
+        counted.map(|(_, arrangement)| layers(&arrangement.runs.lock())).max().unwrap_or(0)
     }
 
     /// Ends an epoch that is not to be committed. Its runs may be stored all the same, unseen by any manifest.

@@ -5,21 +5,24 @@
 //! bucket's queues together, a merge uploads one object at a time, and none while a commit waits for its worker.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
+use seamline_core::{Extent, Generation, ObjectName, Result, WorkerIndex};
+use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Sizes;
+use super::fuel::Fuel;
 use crate::bucket::FORMAT;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
-use crate::{Cut, Key, Store, Trace, joined, persevere};
+use crate::{Bucket, Cut, Key, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
 
@@ -27,7 +30,10 @@ const UPLOADS_AT_ONCE: usize = 4;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Errand {
     Flush,
+    /// It runs as fast as its caller's threads allow.
     Merge,
+    /// Its pages need [`Fuel`] or idle time.
+    FueledMerge,
 }
 
 /// The objects of one worker in one generation: their names, and which are still needed.
@@ -36,6 +42,7 @@ pub(super) struct Objects {
     pub sizes: Sizes,
     /// From a checkpoint until its manifest is stored.
     pub is_committing: watch::Sender<bool>,
+    pub fuel: Arc<Fuel>,
     names: Mutex<Names>,
 }
 
@@ -53,12 +60,13 @@ impl Names {
 }
 
 impl Objects {
-    pub fn new(store: Store, generation: Generation, worker: WorkerIndex, sizes: Sizes) -> Self {
+    pub fn new(store: Store, generation: Generation, worker: WorkerIndex, sizes: Sizes, background: &Handle) -> Self {
         let next = ObjectName { generation, writer: worker as u32, sequence: 0 };
         Self {
             store,
             sizes,
             is_committing: watch::Sender::new(false),
+            fuel: Arc::new(Fuel::new(sizes.slice_bytes, background.clone())),
             names: Mutex::new(Names { next, holds: Vec::new() }),
         }
     }
@@ -82,53 +90,29 @@ impl Objects {
         (names.holds.iter().filter_map(|hold| Some(*hold.upgrade()?)).collect(), names.next.sequence)
     }
 
-    /// Stores the sum of each trace as one run, or as none if it comes to nothing. Pages are found in order, and then
-    /// merged on all the threads of the caller's pool.
-    pub async fn write(&self, traces: Vec<Trace>, errand: Errand) -> Result<Vec<Option<Arc<Run>>>> {
-        let mut writer =
-            Writer { objects: self, errand, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() };
-        let (mut runs, mut merging) = (vec![Run::default(); traces.len()], VecDeque::new());
-        let (threads, block_bytes) = (Handle::current().metrics().num_workers(), self.sizes.packed_block_bytes);
-        for (index, trace) in traces.iter().enumerate() {
-            let (segment_rows, mut range) = (trace.rows_in(self.sizes.block_bytes), Key::everything());
-            if let Some(block) = trace.as_block().filter(|block| block.bytes().len() <= 2 * block_bytes) {
-                Segment::of_block(&trace.layout, block.clone())
-                    .into_iter()
-                    .for_each(|it| writer.append(it, &mut runs[index]));
-                writer.close_object_if_full().await?;
-                writer.wait_for_uploads(UPLOADS_AT_ONCE).await?;
-                continue;
-            }
-            while !range.is_empty() {
-                let page = persevere(|| trace.page(&self.store, &range, segment_rows, Cut::Anywhere)).await?;
-                range.start = page.end.clone();
-                let layout = trace.layout.clone();
-                let merge = async move { Ok(Segment::pack(&layout, &page.sorted(None), block_bytes)) };
-                merging.push_back((index, AbortOnDropHandle::new(tokio::spawn(merge))));
-                if merging.len() >= 3 * threads {
-                    writer.append_next(&mut merging, &mut runs).await?;
-                }
-                // Flushes and merges share these threads.
-                tokio::task::yield_now().await;
-            }
-        }
-        while !merging.is_empty() {
-            writer.append_next(&mut merging, &mut runs).await?;
-        }
-        writer.close_object().await?;
-        writer.wait_for_uploads(0).await?;
-        let finish = |mut run: Run| {
-            run.objects = run.holds.iter().map(|name| (**name, writer.lengths[&**name])).collect();
-            (!run.entries.is_empty()).then(|| Arc::new(run))
-        };
-        Ok(runs.into_iter().map(finish).collect())
+    /// Stores the sum of each trace's rows in a range as one run, or as none if it comes to nothing.
+    pub async fn write_ranges(
+        &self,
+        store: &Store,
+        parts: Vec<(Trace, Range<Key>)>,
+        errand: Errand,
+    ) -> Result<Vec<Option<Run>>> {
+        let mut writer = self.writer(errand);
+        let runs = writer.write(store, parts).await?;
+        writer.finish().await.map(|()| runs)
+    }
+
+    pub fn writer(&self, errand: Errand) -> Writer<'_> {
+        Writer { objects: self, errand, open: None, lengths: BTreeMap::new(), uploads: JoinSet::new() }
     }
 }
 
-struct Writer<'a> {
+/// Fills objects, and uploads them. Nothing that it has written may be read before [`Self::finish`].
+pub(super) struct Writer<'a> {
     objects: &'a Objects,
     errand: Errand,
     open: Option<(Hold, Vec<u8>)>,
+    /// The bytes of the blocks in each object.
     lengths: BTreeMap<ObjectName, u64>,
     uploads: JoinSet<Result<()>>,
 }
@@ -137,6 +121,66 @@ struct Writer<'a> {
 type Merging = VecDeque<(usize, AbortOnDropHandle<Result<Option<Segment>>>)>;
 
 impl Writer<'_> {
+    /// See [`Objects::write_ranges`]. Pages are found in order, and then merged on all the threads of the caller's pool.
+    pub async fn write(&mut self, store: &Store, parts: Vec<(Trace, Range<Key>)>) -> Result<Vec<Option<Run>>> {
+        let (mut runs, mut merging) = (vec![Run::default(); parts.len()], VecDeque::new());
+        let (threads, block_bytes) = (Handle::current().metrics().num_workers(), self.objects.sizes.packed_block_bytes);
+        for (index, (trace, mut range)) in parts.into_iter().enumerate() {
+            let segment_rows = trace.rows_in(self.objects.sizes.block_bytes);
+            let lone = trace.as_block().filter(|it| it.bytes().len() <= 2 * block_bytes && range == Key::everything());
+            if let Some(block) = lone {
+                let segment = Segment::of_block(&trace.layout, block.clone());
+                segment.into_iter().for_each(|segment| self.append(segment, &mut runs[index]));
+                self.close_object_if_full().await?;
+                continue;
+            }
+            while !range.is_empty() {
+                let page = Arc::new(persevere(|| trace.page(store, &range, segment_rows, Cut::Anywhere)).await?);
+                range.start = page.end.clone();
+                let (layout, bytes) = (trace.layout.clone(), page.bytes());
+                let merge = move || Segment::pack(&layout, &page.sorted(None), block_bytes);
+                let fuel = (self.errand == Errand::FueledMerge).then(|| self.objects.fuel.clone());
+                let merge =
+                    async move { if let Some(fuel) = fuel { fuel.burn(bytes, merge).await } else { Ok(merge()) } };
+                merging.push_back((index, AbortOnDropHandle::new(tokio::spawn(merge))));
+                if merging.len() >= 3 * threads {
+                    self.append_next(&mut merging, &mut runs).await?;
+                }
+                // Flushes and merges share these threads.
+                tokio::task::yield_now().await;
+            }
+        }
+        while !merging.is_empty() {
+            self.append_next(&mut merging, &mut runs).await?;
+        }
+        let finish = |mut run: Run| {
+            run.objects = run.holds.iter().map(|name| (**name, self.lengths[&**name])).collect();
+            run.last_row = None;
+            (!run.entries.is_empty()).then_some(run)
+        };
+        Ok(runs.into_iter().map(finish).collect())
+    }
+
+    /// Whether the last blocks are in an object that has yet to be uploaded.
+    pub fn has_open_object(&self) -> bool {
+        self.open.is_some()
+    }
+
+    /// Adds a document to that object, or else to a new one. [`Bucket::get_document`] reads it.
+    pub fn append_document(&mut self, document: &impl Serialize) -> (Extent, Hold) {
+        let (object, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), Vec::new()));
+        let (extent, document) = Bucket::document(**object, document);
+        let offset = bytes.len() as u64;
+        bytes.extend_from_slice(&document);
+        (Extent { offset, ..extent }, object.clone())
+    }
+
+    /// Waits until all that it has written is durable.
+    pub async fn finish(mut self) -> Result<()> {
+        self.close_object().await?;
+        self.wait_for_uploads(0).await
+    }
+
     async fn append_next(&mut self, merging: &mut Merging, runs: &mut [Run]) -> Result<()> {
         let (index, merged) = merging.pop_front().expect("a page being merged");
         if let Some(merged) = joined(merged.await)? {
@@ -154,23 +198,25 @@ impl Writer<'_> {
         let (object, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), FORMAT.to_vec()));
         let (stored, parts) = segment.append_to(**object, bytes);
         parts.into_iter().for_each(|(extent, part)| self.objects.store.keep(extent, part));
+        self.lengths.insert(**object, bytes.len() as u64);
         run.push(segment, stored);
         if run.holds.last() != Some(object) {
             run.holds.push(object.clone());
         }
     }
 
-    async fn close_object(&mut self) -> Result<()> {
+    /// Starts to upload the open object, if there is one.
+    pub async fn close_object(&mut self) -> Result<()> {
         let Some((name, bytes)) = self.open.take() else { return Ok(()) };
-        if self.errand == Errand::Merge {
+        if self.errand != Errand::Flush {
             self.wait_for_uploads(0).await?;
             let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
         }
         let (store, name, bytes) = (self.objects.store.clone(), *name, Bytes::from(bytes));
-        self.lengths.insert(name, bytes.len() as u64);
+        let has_blocks = self.lengths.contains_key(&name);
         self.uploads.spawn(async move {
             let upload = persevere(|| store.bucket().put(name, bytes.clone()));
-            let keep = async { store.disk.write(name, 0, &bytes) };
+            let keep = async { has_blocks.then(|| store.disk.write(name, 0, &bytes)) };
             futures::join!(upload, keep).0
         });
         self.wait_for_uploads(UPLOADS_AT_ONCE).await

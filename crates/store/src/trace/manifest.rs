@@ -6,6 +6,9 @@
 //!
 //! Nor must a commit that changes one view cost what all views do. If few arrangements have changed since the last whole
 //! manifest, only those are written, with a pointer to it.
+//!
+//! A manifest follows its commit's rows in their object, so that a commit takes one request of each worker. But one that
+//! later manifests may point to has an object of its own: losing it would lose more than one commit's rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -16,8 +19,8 @@ use seamline_core::{Epoch, Extent, ObjectName, RelationId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::trace::history::History;
-use crate::trace::run::{FETCHES_AT_ONCE, Hold, Listed, Run};
-use crate::{Bucket, Trace, persevere};
+use crate::trace::run::{FETCHES_AT_ONCE, Hold, Listed, Merge, Run};
+use crate::{Bucket, Trace};
 
 /// The most blocks of a run that is spelt out.
 const FEW_BLOCKS: usize = 8;
@@ -34,7 +37,7 @@ pub struct ArrangementId {
 }
 
 /// Lists the stored runs of each of a worker's arrangements, all as of one epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Manifest {
     /// The arrangements that have any runs.
     pub traces: BTreeMap<ArrangementId, Arc<Trace>>,
@@ -42,6 +45,8 @@ pub struct Manifest {
     pub backlogs: BTreeMap<ArrangementId, Vec<(Epoch, Trace)>>,
     /// For those that have subscribers, the commits that their backlogs fall into.
     pub histories: BTreeMap<ArrangementId, History>,
+    /// The large merges that are under way, for the next owner to go on with.
+    pub(crate) merges: Vec<(ArrangementId, Merge)>,
     /// The worker's scan positions. They are stored here so that they can't commit apart from what they describe.
     pub scans: Bytes,
     /// The whole one that it was read on top of, if it was.
@@ -51,7 +56,7 @@ pub struct Manifest {
 
 /// A manifest as it is stored.
 #[derive(Serialize, Deserialize)]
-struct Abridged {
+pub(crate) struct Abridged {
     /// Without its long runs, and without what the base has.
     short: Manifest,
     long: Vec<(ArrangementId, Listed)>,
@@ -59,71 +64,72 @@ struct Abridged {
     base: Option<(Extent, BTreeSet<ArrangementId>)>,
 }
 
-/// Writes one worker's manifests.
+/// Some arrangements' traces, which are only told apart here, and not kept from the collector.
 #[derive(Default)]
-pub(crate) struct Scribe {
-    last_whole: Option<(Extent, Hold)>,
-    /// The traces of that. They are only told apart here, and not kept from the collector.
-    traces: Vec<(ArrangementId, Weak<Trace>)>,
-}
+struct Versions(Vec<(ArrangementId, Weak<Trace>)>);
 
-impl Scribe {
-    /// The last object that it takes a name for is the manifest's own.
-    pub async fn write(
-        &mut self,
-        manifest: &Manifest,
-        bucket: &Bucket,
-        next_name: impl Fn() -> Hold,
-    ) -> Result<Extent> {
-        let changed = self.changed(manifest);
-        let base = self.last_whole.as_ref().filter(|_| changed.len() * FEW_CHANGED <= manifest.traces.len());
-        let written = manifest.traces.iter().filter(|(id, _)| base.is_none() || changed.contains(id));
-        let (mut traces, mut long): (BTreeMap<_, _>, _) =
-            (written.map(|(id, it)| (*id, it.clone())).collect(), Vec::new());
-        for (id, trace) in &mut traces {
-            let runs = &mut Arc::make_mut(trace).runs;
-            long.extend(runs.extract_if(.., |run| run.entries.len() > FEW_BLOCKS).map(|run| (*id, run)));
-        }
-
-        let unlisted: Vec<_> = long.iter().map(|(_, run)| run).filter(|run| run.listed.get().is_none()).collect();
-        if !unlisted.is_empty() {
-            let name = next_name();
-            let listing = persevere(|| bucket.put_document(*name, &unlisted)).await?;
-            for (index, run) in unlisted.iter().enumerate() {
-                run.listed.get_or_init(|| (Listed { listing, index }, name.clone()));
-            }
-        }
-        let abridged = Abridged {
-            short: Manifest {
-                traces,
-                backlogs: manifest.backlogs.clone(),
-                histories: manifest.histories.clone(),
-                scans: manifest.scans.clone(),
-                base: None,
-            },
-            long: long.iter().map(|(id, run)| (*id, run.listed.get().expect("just listed").0)).collect(),
-            base: base.map(|(extent, _)| (*extent, changed)),
-        };
-        let name = next_name();
-        let extent = persevere(|| bucket.put_document(*name, &abridged)).await?;
-        if abridged.base.is_none() {
-            let traces = manifest.traces.iter().map(|(id, trace)| (*id, Arc::downgrade(trace))).collect();
-            *self = Self { last_whole: Some((extent, name)), traces };
-        }
-        Ok(extent)
+impl Versions {
+    fn of(manifest: &Manifest) -> Self {
+        Self(manifest.traces.iter().map(|(id, trace)| (*id, Arc::downgrade(trace))).collect())
     }
 
-    /// The arrangements that have come, changed or gone since the last whole manifest.
-    fn changed(&self, manifest: &Manifest) -> BTreeSet<ArrangementId> {
-        let (mut then, mut changed) = (self.traces.iter().peekable(), BTreeSet::new());
+    /// The arrangements that have come, changed or gone since, if they are few.
+    fn few_changes(&self, manifest: &Manifest) -> Option<BTreeSet<ArrangementId>> {
+        let (mut then, mut changed) = (self.0.iter().peekable(), Vec::new());
         for (id, now) in &manifest.traces {
             changed.extend(std::iter::from_fn(|| then.next_if(|(gone, _)| gone < id)).map(|(gone, _)| gone));
             if then.next_if(|(same, _)| same == id).is_none_or(|(_, then)| then.as_ptr() != Arc::as_ptr(now)) {
-                changed.insert(*id);
+                changed.push(*id);
             }
         }
         changed.extend(then.map(|(gone, _)| gone));
-        changed
+        (changed.len() * FEW_CHANGED <= manifest.traces.len()).then(|| changed.into_iter().collect())
+    }
+}
+
+/// Decides what each of one worker's manifests spells out.
+#[derive(Default)]
+pub(crate) struct ManifestWriter {
+    /// The whole manifest that later ones may point to.
+    base: Option<(Extent, Hold, Versions)>,
+    last: Option<Versions>,
+}
+
+impl ManifestWriter {
+    /// The listing of a manifest's long runs that have none, if there are any. It must be stored with the manifest.
+    pub fn list(manifest: &Manifest, next_name: impl FnOnce() -> Hold) -> Option<(ObjectName, Bytes)> {
+        let runs = manifest.traces.values().flat_map(|trace| &trace.runs);
+        let unlisted = Vec::from_iter(runs.filter(|run| run.entries.len() > FEW_BLOCKS && run.listed.get().is_none()));
+        let name = (!unlisted.is_empty()).then(next_name)?;
+        let (listing, bytes) = Bucket::document(*name, &unlisted);
+        for (index, run) in unlisted.iter().enumerate() {
+            run.listed.get_or_init(|| (Listed { listing, index }, name.clone()));
+        }
+        Some((*name, bytes))
+    }
+
+    /// What to store for `manifest`, and whether that is to be [the base](Self::set_base) of the next ones.
+    pub fn abridge(&mut self, manifest: &Manifest, has_rows: bool) -> (Abridged, bool) {
+        let base = self.base.as_ref().and_then(|(extent, _, then)| Some((*extent, then.few_changes(manifest)?)));
+        let last = self.last.replace(Versions::of(manifest));
+        // While most arrangements change in every commit, no manifest would be pointed to.
+        let is_base = base.is_none() && (!has_rows || last.is_none_or(|last| last.few_changes(manifest).is_some()));
+        self.base.take_if(|_| base.is_none());
+
+        let written = manifest.traces.iter().filter(|(id, _)| base.as_ref().is_none_or(|(_, it)| it.contains(id)));
+        let (mut traces, mut long) = (BTreeMap::from_iter(written.map(|(id, it)| (*id, it.clone()))), Vec::new());
+        for (id, trace) in traces.iter_mut().filter(|(_, it)| it.runs.iter().any(|run| run.listed.get().is_some())) {
+            let listed = Arc::make_mut(trace).runs.extract_if(.., |run| run.listed.get().is_some());
+            long.extend(listed.filter_map(|run| Some((*id, run.listed.get()?.0))));
+        }
+        let Manifest { backlogs, histories, merges, scans, .. } = manifest;
+        let (backlogs, histories, merges, scans) = (backlogs.clone(), histories.clone(), merges.clone(), scans.clone());
+        (Abridged { short: Manifest { traces, backlogs, histories, merges, scans, base: None }, long, base }, is_base)
+    }
+
+    /// Says where a whole manifest is stored.
+    pub fn set_base(&mut self, manifest: &Manifest, extent: Extent, hold: Hold) {
+        self.base = Some((extent, hold, Versions::of(manifest)));
     }
 }
 
@@ -136,7 +142,7 @@ impl Manifest {
         backlog: Vec<(Epoch, Trace)>,
     ) -> (Extent, Bytes) {
         let (backlogs, histories) = ([(id, backlog)].into(), [(id, history)].into());
-        let short = Self { traces: BTreeMap::new(), backlogs, histories, scans: Bytes::new(), base: None };
+        let short = Self { backlogs, histories, ..Self::default() };
         Bucket::document(name, &Abridged { short, long: Vec::new(), base: None })
     }
 

@@ -26,7 +26,9 @@ pub(crate) struct Run {
     pub size: Size,
     /// No key is higher, partitions aside. It is kept only for stored runs, where finding it would need a read.
     pub highest: Option<Key>,
-    /// The objects that the blocks lie in, with their whole sizes.
+    /// Its layer, unless that is named after its own first block.
+    pub layer: Option<Layer>,
+    /// The objects that the blocks lie in, with the bytes of all blocks in each.
     pub objects: Vec<(ObjectName, u64)>,
     #[serde(skip)]
     pub holds: Vec<Hold>,
@@ -39,6 +41,41 @@ pub(crate) struct Run {
     /// While it is being written, the place of its last row.
     #[serde(skip)]
     pub last_row: Option<Key>,
+}
+
+/// Names the runs that were written as one sorted sequence, by the object and the offset of the first block.
+///
+/// A large merge writes a run for each slice of the keys, so that no run's list of blocks grows with the state. A lookup
+/// visits one run of each layer, so layers are what compaction counts and merges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Layer(ObjectName, u64);
+
+/// A merge of some layers that is under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Merge {
+    /// One at least. Their runs are what is left to do.
+    pub inputs: Vec<Layer>,
+    /// The layer that it is writing, once it has written any rows.
+    pub output: Option<Layer>,
+    pub is_small: bool,
+    /// Whether a task is working on a slice of it.
+    #[serde(skip)]
+    pub is_claimed: bool,
+}
+
+impl Merge {
+    /// Tells it from the arrangement's other merges.
+    pub fn id(&self) -> Layer {
+        self.inputs[0]
+    }
+
+    pub fn involves(&self, layer: Layer) -> bool {
+        self.inputs.contains(&layer) || self.output == Some(layer)
+    }
+
+    pub fn rows_left(&self, runs: &[Arc<Run>]) -> u64 {
+        runs.iter().filter(|run| self.inputs.contains(&run.layer())).map(|run| run.size.rows).sum()
+    }
 }
 
 /// A run's place in a *listing*, which is an object that holds a list of runs.
@@ -104,15 +141,34 @@ impl Run {
 
     /// A copy that keeps no objects from the collector.
     pub fn unheld(&self) -> Arc<Self> {
-        let Self { entries, size, highest, objects, .. } = self;
+        let Self { entries, size, highest, layer, objects, .. } = self;
         let copy = || Self {
             entries: entries.clone(),
             size: *size,
             highest: highest.clone(),
+            layer: *layer,
             objects: objects.clone(),
             ..Self::default()
         };
         self.unheld.get_or_init(|| Arc::new(copy())).clone()
+    }
+
+    /// The layer of a stored run.
+    pub fn layer(&self) -> Layer {
+        let first = || self.entries[0].extent().map(|it| Layer(it.object, it.offset)).expect("a stored run");
+        self.layer.unwrap_or_else(first)
+    }
+
+    /// Some adjacent blocks of a stored run, unless there are none.
+    pub fn slice(self: &Arc<Self>, blocks: Range<usize>) -> Option<Arc<Self>> {
+        if blocks.len() == self.entries.len() {
+            return Some(self.clone());
+        }
+        let (entries, mut size) = (self.entries[blocks].to_vec(), Size::default());
+        entries.iter().for_each(|entry| size += entry.size);
+        // Less than all, if partitions have gone.
+        let share = self.size.rows as f64 / self.entries.iter().map(|entry| entry.size.rows).sum::<u64>() as f64;
+        self.with_entries(entries, size, share).map(Arc::new)
     }
 
     pub fn packed_bytes(&self) -> u64 {
@@ -151,17 +207,28 @@ impl Run {
             let is_needed = kept.range(span).any(|partition| !gone.contains(partition));
             is_needed.then(|| Entry { gone, ..entry.clone() })
         };
-        let entries: Vec<_> = self.entries.iter().filter_map(restrict).collect();
+        let entries = self.entries.iter().filter_map(restrict).collect();
+        self.with_entries(entries, self.size, kept.len() as f64 / had.len() as f64)
+    }
+
+    /// A run of the same layer with only some of the blocks, if there are any, and about this `share` of `size`.
+    fn with_entries(&self, entries: Vec<Entry>, size: Size, share: f64) -> Option<Self> {
         let used: BTreeSet<_> = entries.iter().filter_map(Entry::extent).map(|extent| extent.object).collect();
-        let objects = self.objects.iter().copied().filter(|(name, _)| used.contains(name)).collect();
-        let share = kept.len() as f64 / had.len() as f64;
         let scaled = |count: u64| (count as f64 * share).ceil() as u64;
-        let size = Size {
-            rows: scaled(self.size.rows),
-            unpacked_bytes: scaled(self.size.unpacked_bytes),
-            net_rows: (self.size.net_rows as f64 * share).round() as i64,
-            retractions: scaled(self.size.retractions),
-        };
-        (!entries.is_empty()).then(|| Self { entries, size, highest: self.highest.clone(), objects, ..Self::default() })
+        let keeps_name = entries.first()?.extent() == self.entries[0].extent();
+        Some(Self {
+            size: Size {
+                rows: scaled(size.rows),
+                unpacked_bytes: scaled(size.unpacked_bytes),
+                net_rows: (size.net_rows as f64 * share).round() as i64,
+                retractions: scaled(size.retractions),
+            },
+            highest: self.highest.clone(),
+            layer: if keeps_name { self.layer } else { Some(self.layer()) },
+            objects: self.objects.iter().copied().filter(|(name, _)| used.contains(name)).collect(),
+            holds: self.holds.iter().filter(|hold| used.contains(hold)).cloned().collect(),
+            entries,
+            ..Self::default()
+        })
     }
 }

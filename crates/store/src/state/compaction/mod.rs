@@ -1,0 +1,130 @@
+//! Compaction: merges stored runs, so that reads visit few of them and the store's size follows the live rows.
+//!
+//! The [`policy`] says which merges are due. A [`merge`] is done a slice of keys at a time, and each slice is installed
+//! by itself, so no merge holds up another for long and a new generation loses one slice at most. Large merges are paid
+//! for by the writes that make them due: see [`fuel`](super::fuel).
+//!
+//! A run that turns out to be damaged is never merged again, and harms only those who need its rows.
+
+pub mod merge;
+
+mod policy;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use seamline_core::Result;
+
+use self::merge::Slice;
+use self::policy::Census;
+use super::writer::Errand;
+use super::{Arrangement, Runs, Shared};
+use crate::trace::run::{FETCHES_AT_ONCE, Run};
+use crate::{ArrangementId, Cut, Key, Store, Trace};
+
+/// How long a lane waits after a look at all arrangements, for each of them. That bounds what looking costs, and has the
+/// small merges of a few commits share one object.
+const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(500);
+/// Each commit adds a run meanwhile, which every lookup has to visit.
+const MAX_PAUSE: Duration = Duration::from_secs(3);
+/// How much of a run is checked for damage at a time.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// Which merges a task takes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lane {
+    /// All the small ones that are due, together and at once.
+    Small,
+    /// A slice at a time of the large one that has least left, as far as fuel or idle time allow.
+    Large,
+    /// The same for unfinished views, in idle time alone: no epoch reads their runs.
+    Unfinished,
+}
+
+pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
+    let (mut stored, store) = (shared.stored.subscribe(), &shared.objects.store);
+    let store = if lane == Lane::Unfinished { &store.in_background() } else { store };
+    let errand = if lane == Lane::Large { Errand::FueledMerge } else { Errand::Merge };
+    while stored.changed().await.is_ok() {
+        let (arrangements, slices): (Vec<_>, Vec<_>) = claim(&shared, lane).into_iter().unzip();
+        let is_idle = slices.is_empty();
+        if !is_idle {
+            let traces = Vec::from_iter(arrangements.iter().zip(&slices).map(|(it, slice)| it.trace(slice.runs())));
+            prefetch(store, &traces).await;
+            let parts =
+                traces.into_iter().zip(&slices).flat_map(|(it, slice)| slice.ranges().map(|to| (it.clone(), to)));
+            match shared.objects.write_ranges(store, Vec::from_iter(parts), errand).await {
+                Err(error) if error.is_damage() => set_damaged_aside(store, arrangements, slices).await,
+                written => {
+                    for ((arrangement, slice), written) in arrangements.iter().zip(slices).zip(written?.as_chunks().0) {
+                        slice.install(&mut arrangement.runs.lock(), written.clone());
+                    }
+                }
+            }
+            shared.stored.send_replace(());
+        }
+        if is_idle || lane == Lane::Small {
+            let arrangements = shared.arrangements.lock().len() as u32;
+            tokio::time::sleep(MAX_PAUSE.min(PAUSE_PER_ARRANGEMENT * arrangements)).await;
+        }
+    }
+    Ok(())
+}
+
+/// Begins the merges that are due for a lane, and takes the next slice of those that it is to work on.
+fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Slice)> {
+    let (sizes, unfinished) = (&shared.objects.sizes, shared.unfinished.lock().clone());
+    let is_ours =
+        |id: &ArrangementId| lane == Lane::Small || unfinished.contains(&id.relation) == (lane == Lane::Unfinished);
+    let arrangements = shared.arrangements.lock();
+    let ours = Vec::from_iter(arrangements.iter().filter(|(id, _)| is_ours(id)).map(|(_, it)| it.clone()));
+    drop(arrangements);
+
+    let (is_small, mut census, mut waiting) = (lane == Lane::Small, Census::default(), Vec::new());
+    ours.iter().filter(|_| is_small).for_each(|arrangement| census.count(&arrangement.runs.lock(), sizes));
+    for arrangement in &ours {
+        let runs = &mut *arrangement.runs.lock();
+        policy::begin_merges(runs, is_small, &census, sizes);
+        let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
+        waiting.extend(merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id())));
+    }
+    waiting.sort_by_key(|(rows_left, ..)| *rows_left);
+    let slices = waiting.into_iter().filter_map(|(_, arrangement, id)| {
+        Some((arrangement.clone(), Slice::claim(&mut arrangement.runs.lock(), id, sizes.slice_bytes)?))
+    });
+    slices.take(if is_small { usize::MAX } else { 1 }).collect()
+}
+
+/// After partitions have moved, thousands of small runs are not in the cache. A merge would fetch them one by one, for
+/// minutes, while new runs piled up. It is left to the merge to fail.
+async fn prefetch(store: &Store, traces: &[Trace]) {
+    let everything = Key::everything();
+    let fetches = Vec::from_iter(traces.iter().map(|it| it.prefetch(store, &everything, it.stored_rows() as usize)));
+    stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).count().await;
+}
+
+/// Ends the merges of these slices, and finds the runs that can't be read.
+async fn set_damaged_aside(store: &Store, arrangements: Vec<Arc<Arrangement>>, slices: Vec<Slice>) {
+    for (arrangement, slice) in arrangements.into_iter().zip(slices) {
+        for run in slice.runs() {
+            if let Err(error) = read_through(store, &arrangement, &run).await
+                && error.is_damage()
+            {
+                tracing::error!(%error, "a run is left out of compactions");
+                arrangement.runs.lock().damaged.push(run.layer());
+            }
+        }
+        let Runs { merges, .. } = &mut *arrangement.runs.lock();
+        merges.retain(|merge| merge.id() != slice.merge);
+    }
+}
+
+async fn read_through(store: &Store, arrangement: &Arrangement, run: &Arc<Run>) -> Result<()> {
+    let (trace, mut range) = (arrangement.trace(vec![run.clone()]), Key::everything());
+    while !range.is_empty() {
+        range.start = trace.page(store, &range, trace.rows_in(PAGE_BYTES), Cut::Anywhere).await?.end;
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}

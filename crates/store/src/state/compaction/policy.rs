@@ -1,0 +1,93 @@
+//! Which merges are due. The policy is size-tiered, over [layers](crate::trace::run::Layer).
+//!
+//! 1. **Tiers.** Each tier's layers are four times the size of the last one's, and four of a tier are merged: a row is
+//!    rewritten once for each tier. Among large layers, where a merge costs most, it is eight.
+//! 2. **Dead rows.** Tiers alone would leave deleted rows in the largest layer for ever. So all layers are merged once
+//!    enough of their rows are retractions.
+//! 3. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten.
+//!
+//! It looks at runs, and at the blocks of small ones only, so its cost doesn't follow the size of the state.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use seamline_core::ObjectName;
+
+use crate::Sizes;
+use crate::block::Size;
+use crate::state::Runs;
+use crate::trace::run::{Entry, Layer, Merge, Run};
+
+const SMALL_FAN_IN: u64 = 4;
+const LARGE_FAN_IN: u64 = 8;
+/// Layers of this many rows have the large fan-in.
+const LARGE_ROWS: u64 = 1 << 21;
+/// Layers of fewer rows than this are all in the first tier.
+const FIRST_TIER_ROWS: u64 = 256;
+
+/// A small arrangement is merged whole once one row in this many is a retraction. The row that it cancels is dead too,
+/// so that is when half of its rows are.
+const SMALL_ROWS_PER_RETRACTION: u64 = 4;
+/// The same for a large one, whose size matters: it stays within 4/3 of its live rows.
+const LARGE_ROWS_PER_RETRACTION: u64 = 8;
+
+/// The bytes that small runs have in each object. A large run shares few objects, so it needn't be counted.
+#[derive(Default)]
+pub(super) struct Census(HashMap<ObjectName, u64>);
+
+impl Census {
+    pub fn count(&mut self, runs: &Runs, sizes: &Sizes) {
+        let small = runs.stored.iter().filter(|run| run.size.rows < sizes.small_merge_rows);
+        for extent in small.flat_map(|run| &run.entries).filter_map(Entry::extent) {
+            *self.0.entry(extent.object).or_default() += extent.len;
+        }
+    }
+
+    /// Whether three quarters of an object that the run lies in are dead.
+    fn is_stranded(&self, run: &Run) -> bool {
+        let is_mostly_dead = |name, bytes: u64| self.0.get(name).is_some_and(|live| live * 4 < bytes);
+        run.objects.iter().any(|(name, bytes)| is_mostly_dead(name, *bytes) && run.packed_bytes() < *bytes)
+    }
+}
+
+/// Begins the small merges that are due in an arrangement, or else the large ones.
+pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, census: &Census, sizes: &Sizes) {
+    let all_rows: u64 = runs.stored.iter().map(|run| run.size.rows).sum();
+    if !is_small && all_rows < sizes.small_merge_rows {
+        return;
+    }
+    let is_free = |layer: &Layer| !runs.damaged.contains(layer) && runs.merges.iter().all(|it| !it.involves(*layer));
+    let mut free = BTreeMap::<Layer, Size>::new();
+    for run in runs.stored.iter().filter(|run| is_free(&run.layer())) {
+        *free.entry(run.layer()).or_default() += run.size;
+    }
+    let alone = runs.stored.iter().filter(|run| run.layer.is_none() && run.size.rows < sizes.small_merge_rows);
+    let stranded = Vec::from_iter(alone.filter(|run| census.is_stranded(run)).map(|run| vec![run.layer()]));
+
+    let whole = has_many_dead_rows(&free, all_rows, sizes).then(|| free.keys().copied().collect());
+    for inputs in whole.into_iter().chain(full_tiers(&free)).chain(stranded) {
+        let rows: Option<u64> = inputs.iter().map(|layer| Some(free.get(layer)?.rows)).sum();
+        if rows.is_some_and(|rows| (rows < sizes.small_merge_rows) == is_small) {
+            inputs.iter().for_each(|layer| _ = free.remove(layer));
+            runs.merges.push(Merge { inputs, output: None, is_small, is_claimed: false });
+        }
+    }
+}
+
+/// Whether it pays to merge all `free` layers. They must be nearly all rows, or the retractions might cancel nothing.
+fn has_many_dead_rows(free: &BTreeMap<Layer, Size>, all_rows: u64, sizes: &Sizes) -> bool {
+    let (rows, retractions) = free.values().fold((0, 0), |sum, it| (sum.0 + it.rows, sum.1 + it.retractions));
+    let limit = if rows < sizes.small_merge_rows { SMALL_ROWS_PER_RETRACTION } else { LARGE_ROWS_PER_RETRACTION };
+    free.len() > 1 && retractions * limit >= rows && (all_rows - rows) * 2 * limit <= rows
+}
+
+/// The tiers that have their fan-in, the smallest first.
+fn full_tiers(layers: &BTreeMap<Layer, Size>) -> Vec<Vec<Layer>> {
+    let mut tiers = BTreeMap::<_, Vec<_>>::new();
+    for (layer, size) in layers.iter().filter(|_| layers.len() as u64 >= SMALL_FAN_IN) {
+        let fan_in = if size.rows < LARGE_ROWS { SMALL_FAN_IN } else { LARGE_FAN_IN };
+        tiers.entry((fan_in, size.rows.max(FIRST_TIER_ROWS).ilog(fan_in))).or_default().push(*layer);
+    }
+    let full = tiers.into_iter().filter(|((fan_in, _), tier)| tier.len() as u64 >= *fan_in);
+    full.map(|(_, tier)| tier).collect()
+}
