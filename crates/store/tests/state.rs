@@ -307,19 +307,13 @@ async fn without_idle_time_a_merge_goes_only_as_far_as_writes_have_paid_for() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_workers_commit_is_one_object() {
-    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
-    let (mut state, mut sequences) = (state_in(&store), Vec::new());
-    for key in 0..3 {
-        append_range(&mut state, key..key + 1, 1);
-        let upload = checkpoint(&mut state).await;
-        assert_eq!(
-            committed(&Store::new(store.bucket().clone(), None).unwrap(), &upload).await.unwrap().len(),
-            key as usize + 1
-        );
-        sequences.push(upload.next_sequence);
-    }
-    assert_eq!(sequences, [2, 3, 4]);
+async fn a_commit_waits_for_one_round_trip_to_the_bucket() {
+    let mut state = state_in(&Store::new(Bucket::new(Arc::new(InMemory::new())).slowed(), None).unwrap());
+    checkpoint(&mut state).await;
+    append_range(&mut state, 0..10, 1);
+    let began = tokio::time::Instant::now();
+    checkpoint(&mut state).await;
+    assert!(began.elapsed() < Duration::from_millis(150), "{:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,8 @@
 //! Moves runs from memory to the bucket, and writes manifests.
 //!
-//! Flushes are done one at a time and in order, and nothing else makes rows stored. So the runs that are stored when a
-//! checkpoint's flush begins, and those that it writes, add up to just its epoch, however far the worker has run ahead.
-//! Its manifest lists both, and is uploaded together with the rows.
+//! Flushes are done one at a time and in order, and nothing else makes rows stored. So the stored runs, and those
+//! that a checkpoint's flush writes, add up to just its epoch, however far the worker has run ahead.
+//! Its manifest lists both, and is uploaded at the same time as the rows: nothing points to it until both are durable.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -74,28 +74,17 @@ pub(super) async fn run(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<
 
 async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) -> Result<()> {
     let (Flush { runs, backlogs, checkpoint }, objects) = (flush, &shared.objects);
-    // The collector counts on a manifest's object being named after all that it lists. So merges that end from here on
-    // are left to the next manifest.
-    let arrangements = checkpoint.iter().flat_map(|checkpoint| checkpoint.arrangements.values());
-    let before = Vec::from_iter(arrangements.map(|arrangement| arrangement.runs.lock().stored.clone()));
-
     let mut writer = objects.writer(Errand::Flush);
     let written = Written::by(&mut writer, shared, runs, backlogs).await?;
     let Some(checkpoint) = checkpoint else {
         return writer.finish().await.map(|()| written.install(shared));
     };
-    let (manifest, unheld) = written.manifest(&checkpoint, before);
-    let listing = ManifestWriter::list(&manifest, || objects.next_name());
-    let (abridged, is_base) = manifests.abridge(&manifest, writer.has_open_object());
-    if is_base || listing.is_some() {
-        writer.close_object().await?;
-    }
-    let (extent, hold) = writer.append_document(&abridged);
-    if is_base {
-        manifests.set_base(&manifest, extent, hold.clone());
-    }
-    let documents = Vec::from_iter(checkpoint.chapters.into_iter().chain(listing));
-    let uploads = documents.iter().map(|(name, bytes)| persevere(|| objects.store.bucket().put(*name, bytes.clone())));
+    let (manifest, unheld) = written.manifest(&checkpoint);
+    let (extent, documents) = manifests.write(&manifest, || objects.next_name());
+    let all = documents.iter().map(|(name, bytes)| (**name, bytes.clone())).chain(checkpoint.chapters);
+    let put =
+        async |(name, bytes): (ObjectName, Bytes)| persevere(|| objects.store.bucket().put(name, bytes.clone())).await;
+    let uploads = Vec::from_iter(all.map(put));
     try_join(writer.finish(), try_join_all(uploads)).await?;
     written.install(shared);
 
@@ -138,11 +127,12 @@ impl Written {
         Ok(Self { backlogs: backlogs.into_iter().zip(of_slots).collect(), flushed, stored })
     }
 
-    /// The manifest of these runs and of those that each arrangement had `before`; and its traces again, holding no objects.
-    fn manifest(&self, checkpoint: &Checkpoint, before: Vec<Vec<Arc<Run>>>) -> (Manifest, Traces) {
+    /// The manifest of these runs and of those that are stored; and its traces again, holding no objects.
+    fn manifest(&self, checkpoint: &Checkpoint) -> (Manifest, Traces) {
         let added = HashMap::from_iter(self.flushed.iter().map(|(it, _)| Arc::as_ptr(it)).zip(&self.stored));
         let (mut traces, mut unheld, mut merges) = (Vec::new(), Vec::new(), Vec::new());
-        for ((&id, arrangement), mut runs) in checkpoint.arrangements.iter().zip(before) {
+        for (&id, arrangement) in &checkpoint.arrangements {
+            let mut runs = arrangement.runs.lock().stored.clone();
             runs.extend(added.get(&Arc::as_ptr(arrangement)).and_then(|&run| run.clone()));
             if let Some([trace, copy]) = arrangement.listed(runs) {
                 traces.push((id, trace));

@@ -11,7 +11,6 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use seamline_core::{Extent, Generation, ObjectName, Result, WorkerIndex};
-use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -22,7 +21,7 @@ use super::fuel::Fuel;
 use crate::bucket::FORMAT;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
-use crate::{Bucket, Cut, Key, Store, Trace, joined, persevere};
+use crate::{Cut, Key, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
 
@@ -112,7 +111,6 @@ pub(super) struct Writer<'a> {
     objects: &'a Objects,
     errand: Errand,
     open: Option<(Hold, Vec<u8>)>,
-    /// The bytes of the blocks in each object.
     lengths: BTreeMap<ObjectName, u64>,
     uploads: JoinSet<Result<()>>,
 }
@@ -161,20 +159,6 @@ impl Writer<'_> {
         Ok(runs.into_iter().map(finish).collect())
     }
 
-    /// Whether the last blocks are in an object that has yet to be uploaded.
-    pub fn has_open_object(&self) -> bool {
-        self.open.is_some()
-    }
-
-    /// Adds a document to that object, or else to a new one. [`Bucket::get_document`] reads it.
-    pub fn append_document(&mut self, document: &impl Serialize) -> (Extent, Hold) {
-        let (object, bytes) = self.open.get_or_insert_with(|| (self.objects.next_name(), Vec::new()));
-        let (extent, document) = Bucket::document(**object, document);
-        let offset = bytes.len() as u64;
-        bytes.extend_from_slice(&document);
-        (Extent { offset, ..extent }, object.clone())
-    }
-
     /// Waits until all that it has written is durable.
     pub async fn finish(mut self) -> Result<()> {
         self.close_object().await?;
@@ -205,18 +189,16 @@ impl Writer<'_> {
         }
     }
 
-    /// Starts to upload the open object, if there is one.
-    pub async fn close_object(&mut self) -> Result<()> {
+    async fn close_object(&mut self) -> Result<()> {
         let Some((name, bytes)) = self.open.take() else { return Ok(()) };
         if self.errand != Errand::Flush {
             self.wait_for_uploads(0).await?;
             let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
         }
         let (store, name, bytes) = (self.objects.store.clone(), *name, Bytes::from(bytes));
-        let has_blocks = self.lengths.contains_key(&name);
         self.uploads.spawn(async move {
             let upload = persevere(|| store.bucket().put(name, bytes.clone()));
-            let keep = async { has_blocks.then(|| store.disk.write(name, 0, &bytes)) };
+            let keep = async { store.disk.write(name, 0, &bytes) };
             futures::join!(upload, keep).0
         });
         self.wait_for_uploads(UPLOADS_AT_ONCE).await

@@ -7,8 +7,8 @@
 //! Nor must a commit that changes one view cost what all views do. If few arrangements have changed since the last whole
 //! manifest, only those are written, with a pointer to it.
 //!
-//! A manifest follows its commit's rows in their object, so that a commit takes one request of each worker. But one that
-//! later manifests may point to has an object of its own: losing it would lose more than one commit's rows.
+//! A manifest has an object of its own. In that of its commit's rows it would save a request, but losing those rows would
+//! then lose the way to all others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -56,7 +56,7 @@ pub struct Manifest {
 
 /// A manifest as it is stored.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Abridged {
+struct Abridged {
     /// Without its long runs, and without what the base has.
     short: Manifest,
     long: Vec<(ArrangementId, Listed)>,
@@ -64,72 +64,64 @@ pub(crate) struct Abridged {
     base: Option<(Extent, BTreeSet<ArrangementId>)>,
 }
 
-/// Some arrangements' traces, which are only told apart here, and not kept from the collector.
-#[derive(Default)]
-struct Versions(Vec<(ArrangementId, Weak<Trace>)>);
-
-impl Versions {
-    fn of(manifest: &Manifest) -> Self {
-        Self(manifest.traces.iter().map(|(id, trace)| (*id, Arc::downgrade(trace))).collect())
-    }
-
-    /// The arrangements that have come, changed or gone since, if they are few.
-    fn few_changes(&self, manifest: &Manifest) -> Option<BTreeSet<ArrangementId>> {
-        let (mut then, mut changed) = (self.0.iter().peekable(), Vec::new());
-        for (id, now) in &manifest.traces {
-            changed.extend(std::iter::from_fn(|| then.next_if(|(gone, _)| gone < id)).map(|(gone, _)| gone));
-            if then.next_if(|(same, _)| same == id).is_none_or(|(_, then)| then.as_ptr() != Arc::as_ptr(now)) {
-                changed.push(*id);
-            }
-        }
-        changed.extend(then.map(|(gone, _)| gone));
-        (changed.len() * FEW_CHANGED <= manifest.traces.len()).then(|| changed.into_iter().collect())
-    }
-}
-
-/// Decides what each of one worker's manifests spells out.
+/// Writes one worker's manifests.
 #[derive(Default)]
 pub(crate) struct ManifestWriter {
-    /// The whole manifest that later ones may point to.
-    base: Option<(Extent, Hold, Versions)>,
-    last: Option<Versions>,
+    last_whole: Option<(Extent, Hold)>,
+    /// The traces of that. They are only told apart here, and not kept from the collector.
+    traces: Vec<(ArrangementId, Weak<Trace>)>,
 }
 
 impl ManifestWriter {
-    /// The listing of a manifest's long runs that have none, if there are any. It must be stored with the manifest.
-    pub fn list(manifest: &Manifest, next_name: impl FnOnce() -> Hold) -> Option<(ObjectName, Bytes)> {
-        let runs = manifest.traces.values().flat_map(|trace| &trace.runs);
-        let unlisted = Vec::from_iter(runs.filter(|run| run.entries.len() > FEW_BLOCKS && run.listed.get().is_none()));
-        let name = (!unlisted.is_empty()).then(next_name)?;
-        let (listing, bytes) = Bucket::document(*name, &unlisted);
-        for (index, run) in unlisted.iter().enumerate() {
-            run.listed.get_or_init(|| (Listed { listing, index }, name.clone()));
-        }
-        Some((*name, bytes))
-    }
-
-    /// What to store for `manifest`, and whether that is to be [the base](Self::set_base) of the next ones.
-    pub fn abridge(&mut self, manifest: &Manifest, has_rows: bool) -> (Abridged, bool) {
-        let base = self.base.as_ref().and_then(|(extent, _, then)| Some((*extent, then.few_changes(manifest)?)));
-        let last = self.last.replace(Versions::of(manifest));
-        // While most arrangements change in every commit, no manifest would be pointed to.
-        let is_base = base.is_none() && (!has_rows || last.is_none_or(|last| last.few_changes(manifest).is_some()));
-        self.base.take_if(|_| base.is_none());
-
-        let written = manifest.traces.iter().filter(|(id, _)| base.as_ref().is_none_or(|(_, it)| it.contains(id)));
+    /// Where `manifest` will lie, and the objects to store for that. The last that it takes a name for is the manifest's own.
+    pub fn write(&mut self, manifest: &Manifest, next_name: impl Fn() -> Hold) -> (Extent, Vec<(Hold, Bytes)>) {
+        let changed = self.changed(manifest);
+        let base = self.last_whole.as_ref().filter(|_| changed.len() * FEW_CHANGED <= manifest.traces.len());
+        let written = manifest.traces.iter().filter(|(id, _)| base.is_none() || changed.contains(id));
         let (mut traces, mut long) = (BTreeMap::from_iter(written.map(|(id, it)| (*id, it.clone()))), Vec::new());
-        for (id, trace) in traces.iter_mut().filter(|(_, it)| it.runs.iter().any(|run| run.listed.get().is_some())) {
-            let listed = Arc::make_mut(trace).runs.extract_if(.., |run| run.listed.get().is_some());
-            long.extend(listed.filter_map(|run| Some((*id, run.listed.get()?.0))));
+        let is_long = |run: &Run| run.entries.len() > FEW_BLOCKS;
+        for (id, trace) in traces.iter_mut().filter(|(_, trace)| trace.runs.iter().any(|run| is_long(run))) {
+            long.extend(Arc::make_mut(trace).runs.extract_if(.., |run| is_long(run)).map(|run| (*id, run)));
+        }
+
+        let mut objects = Vec::new();
+        let unlisted: Vec<_> = long.iter().map(|(_, run)| run).filter(|run| run.listed.get().is_none()).collect();
+        if !unlisted.is_empty() {
+            let name = next_name();
+            let (listing, bytes) = Bucket::document(*name, &unlisted);
+            for (index, run) in unlisted.iter().enumerate() {
+                run.listed.get_or_init(|| (Listed { listing, index }, name.clone()));
+            }
+            objects.push((name, bytes));
         }
         let Manifest { backlogs, histories, merges, scans, .. } = manifest;
         let (backlogs, histories, merges, scans) = (backlogs.clone(), histories.clone(), merges.clone(), scans.clone());
-        (Abridged { short: Manifest { traces, backlogs, histories, merges, scans, base: None }, long, base }, is_base)
+        let abridged = Abridged {
+            short: Manifest { traces, backlogs, histories, merges, scans, base: None },
+            long: long.iter().map(|(id, run)| (*id, run.listed.get().expect("just listed").0)).collect(),
+            base: base.map(|(extent, _)| (*extent, changed)),
+        };
+        let name = next_name();
+        let (extent, bytes) = Bucket::document(*name, &abridged);
+        if abridged.base.is_none() {
+            let traces = manifest.traces.iter().map(|(id, trace)| (*id, Arc::downgrade(trace))).collect();
+            *self = Self { last_whole: Some((extent, name.clone())), traces };
+        }
+        objects.push((name, bytes));
+        (extent, objects)
     }
 
-    /// Says where a whole manifest is stored.
-    pub fn set_base(&mut self, manifest: &Manifest, extent: Extent, hold: Hold) {
-        self.base = Some((extent, hold, Versions::of(manifest)));
+    /// The arrangements that have come, changed or gone since the last whole manifest.
+    fn changed(&self, manifest: &Manifest) -> BTreeSet<ArrangementId> {
+        let (mut then, mut changed) = (self.traces.iter().peekable(), BTreeSet::new());
+        for (id, now) in &manifest.traces {
+            changed.extend(std::iter::from_fn(|| then.next_if(|(gone, _)| gone < id)).map(|(gone, _)| gone));
+            if then.next_if(|(same, _)| same == id).is_none_or(|(_, then)| then.as_ptr() != Arc::as_ptr(now)) {
+                changed.insert(*id);
+            }
+        }
+        changed.extend(then.map(|(gone, _)| gone));
+        changed
     }
 }
 

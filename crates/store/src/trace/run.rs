@@ -28,7 +28,7 @@ pub(crate) struct Run {
     pub highest: Option<Key>,
     /// Its layer, unless that is named after its own first block.
     pub layer: Option<Layer>,
-    /// The objects that the blocks lie in, with the bytes of all blocks in each.
+    /// The objects that the blocks lie in, with their whole sizes.
     pub objects: Vec<(ObjectName, u64)>,
     #[serde(skip)]
     pub holds: Vec<Hold>,
