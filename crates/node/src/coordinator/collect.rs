@@ -1,4 +1,7 @@
 //! The shell around [`Garbage`]: it lists the bucket after commits, and deletes as reads move on.
+//!
+//! A large bucket has millions of objects. So the collector is a task of its own, which no barrier waits for, and it lists
+//! at a fixed rate of objects.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,22 +12,31 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_control::{Garbage, Holdings, Reads};
 use seamline_core::{Commit, Epoch, Extent, ObjectName, Result};
-use seamline_store::{Manifest, log};
+use seamline_store::{Bucket, Manifest, log};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::Coordinator;
+use crate::Environment;
 
 /// A commit, and the objects that its workers hold.
 pub(super) type Published = (Commit, Holdings);
 
 const PAUSE: Duration = Duration::from_secs(1);
 const TRIM_MIRROR_EVERY: Duration = Duration::from_secs(10);
+/// The time from one listing to the next, for each object in it. S3 lists a thousand in a request, so that is one a second.
+const PAUSE_PER_OBJECT: Duration = Duration::from_millis(1);
 const DELETES_AT_ONCE: usize = 64;
 
-impl Coordinator {
-    pub(super) async fn collect(
-        &self,
+pub(super) struct Collector {
+    pub me: log::Incumbent,
+    pub bucket: Bucket,
+    pub environment: Environment,
+}
+
+impl Collector {
+    pub(super) async fn run(
+        self,
         mut published: watch::Receiver<Option<Arc<Published>>>,
         reads: watch::Receiver<Reads>,
     ) -> Infallible {
@@ -37,28 +49,15 @@ impl Coordinator {
                 if started >= next_listing && published.has_changed().unwrap_or(false) {
                     let latest = published.borrow_and_update().clone().expect("a commit has been published");
                     let objects = self.objects_outside(latest.1.chapters(), &mut chapters).await?;
+                    next_listing = started + PAUSE_PER_OBJECT * objects.len() as u32;
                     garbage.condemn(&latest.0, &latest.1, objects);
                     judged_by = latest.0.epoch;
-                    // However large the bucket, listing it takes a fraction of the time.
-                    next_listing = started + started.elapsed().min(10 * PAUSE) * 5;
                 }
                 let reads = reads.borrow().clone();
                 self.delete(&mut garbage, &reads, judged_by).await
             };
             if let Err(error) = round.await {
                 tracing::warn!("garbage will be collected later: {error}");
-            }
-        }
-    }
-
-    /// Deletes old copies of the log's entries. The newest are never touched, so even a deposed leader may do this.
-    pub(super) async fn trim_mirror(&self) -> Infallible {
-        loop {
-            sleep(TRIM_MIRROR_EVERY).await;
-            if let Ok(Some(latest)) = self.environment.log.latest().await
-                && let Err(error) = self.mirror.trim(latest.number).await
-            {
-                tracing::warn!("old copies of the commit log will be deleted later: {error}");
             }
         }
     }
@@ -89,5 +88,19 @@ impl Coordinator {
             return Ok(());
         }
         stream::iter(objects).map(Ok).try_for_each_concurrent(DELETES_AT_ONCE, |name| self.bucket.delete(name)).await
+    }
+}
+
+impl Coordinator {
+    /// Deletes old copies of the log's entries. The newest are never touched, so even a deposed leader may do this.
+    pub(super) async fn trim_mirror(&self) -> Infallible {
+        loop {
+            sleep(TRIM_MIRROR_EVERY).await;
+            if let Ok(Some(latest)) = self.environment.log.latest().await
+                && let Err(error) = self.mirror.trim(latest.number).await
+            {
+                tracing::warn!("old copies of the commit log will be deleted later: {error}");
+            }
+        }
     }
 }

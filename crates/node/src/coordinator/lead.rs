@@ -13,9 +13,10 @@ use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Coordinator;
-use super::collect::Published;
+use super::collect::{Collector, Published};
 use crate::Environment;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
 
@@ -41,6 +42,9 @@ impl Coordinator {
         let (events, inputs) = mpsc::channel(self.environment.hooks.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
+        let collector =
+            Collector { me: self.me.clone(), bucket: self.bucket.clone(), environment: self.environment.clone() };
+        let collecting = AbortOnDropHandle::new(tokio::spawn(collector.run(published.subscribe(), reads.subscribe())));
         tokio::select! {
             biased;
             () = self.record(entry, catalogs, records, &events, &published) => {}
@@ -49,7 +53,7 @@ impl Coordinator {
             never = self.keep_reserve(&events) => match never {},
             never = self.trim_mirror() => match never {},
             never = self.welcome(&events) => match never {},
-            never = self.collect(published.subscribe(), reads.subscribe()) => match never {},
+            never = collecting => match never.expect("the collector doesn't panic") {},
         }
     }
 
