@@ -4,13 +4,16 @@
 //! empty or not, and waits for one from each. The frame is the barrier: it carries all views' rows for that peer, so the
 //! number of messages doesn't depend on the number of views.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use seamline_core::write::Edit;
-use seamline_core::{Changes, Overrun, Ownership, RelationId, Result, SqlState, WorkerIndex};
+use seamline_core::{Changes, Overrun, Ownership, Partition, RelationId, Result, SqlState, WorkerIndex};
 use seamline_store::{ArrangementId, Block, Layout, Loose, Sorted};
 use serde::{Deserialize, Serialize};
+
+use crate::shard;
 
 /// With fewer rows than this for each owner, blocks would cost more than their rows.
 const FEW_ROWS: usize = 48;
@@ -64,6 +67,8 @@ impl Piece {
 pub(crate) struct Arrived {
     pub blocks: Vec<Block>,
     loose: Vec<Loose>,
+    /// The partitions that count, if it is one shard of what has come.
+    shard: Option<Range<Partition>>,
 }
 
 impl Arrived {
@@ -91,13 +96,32 @@ impl Arrived {
         blocks
     }
 
+    /// How many rows its blocks have. The others are few.
+    pub fn rows(&self) -> usize {
+        self.blocks.iter().map(Block::rows).sum()
+    }
+
+    /// Cuts it into `count` [shards](shard) or fewer, in order.
+    pub fn split(mut self, layout: &Layout, count: usize) -> Vec<Self> {
+        if count == 1 {
+            return vec![self];
+        }
+        self.blocks.extend((!self.loose.is_empty()).then(|| Block::pack(&Loose::merge(layout, &self.loose))));
+        let sizes = self.blocks.iter().flat_map(Block::partitions).map(|(partition, rows)| (partition, rows.len()));
+        let shard = |range| Self { blocks: self.blocks.clone(), loose: Vec::new(), shard: Some(range) };
+        shard::ranges(sizes, count).into_iter().map(shard).collect()
+    }
+
     /// Their sum, both to be read and to be kept.
     pub fn merge(self, layout: &Layout) -> (Sorted, Block) {
-        let sum = match (&self.blocks[..], &self.loose[..]) {
-            ([only], []) => return (Block::merge(layout, &self.blocks), only.clone()),
-            (blocks, []) => Block::merge(layout, blocks),
-            ([], loose) => Loose::merge(layout, loose),
-            (blocks, loose) => Sorted::merge(layout, &[Block::merge(layout, blocks), Loose::merge(layout, loose)]),
+        let sum = match (&self.blocks[..], &self.loose[..], self.shard) {
+            (blocks, _, Some(shard)) => Block::merge_within(layout, blocks, shard),
+            ([only], [], None) => return (Block::merge(layout, &self.blocks), only.clone()),
+            (blocks, [], None) => Block::merge(layout, blocks),
+            ([], loose, None) => Loose::merge(layout, loose),
+            (blocks, loose, None) => {
+                Sorted::merge(layout, &[Block::merge(layout, blocks), Loose::merge(layout, loose)])
+            }
         };
         let block = Block::pack(&sum);
         (sum, block)

@@ -22,6 +22,7 @@ mod request;
 mod runtime;
 mod scalar;
 mod selection;
+mod shard;
 mod write;
 
 pub use exchange::{Frame, Peers};

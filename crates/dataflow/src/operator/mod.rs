@@ -30,6 +30,7 @@ pub(crate) use self::region::Region;
 pub(crate) use self::top_n::TopN;
 pub(crate) use self::window::Window;
 use crate::output::Output;
+use crate::shard;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Operator {
@@ -49,6 +50,27 @@ pub(crate) struct Update {
     /// For each input, all its changes in one or more epochs after that.
     pub changes: Vec<Vec<Sorted>>,
     pub region: Region,
+}
+
+impl Update {
+    /// How many changes it has.
+    pub fn rows(&self) -> usize {
+        self.changes.iter().flatten().map(Sorted::len).sum()
+    }
+
+    /// Cuts an epoch's update into `count` [shards](shard) or fewer, whose outputs add up to its own.
+    pub fn split(self, count: usize) -> Vec<Self> {
+        if count == 1 {
+            return vec![self];
+        }
+        let sizes = self.changes.iter().flatten().flat_map(Sorted::by_partition);
+        let shard = |range| {
+            let within = |parts: &Vec<Sorted>| parts.iter().map(|part| part.within(&range)).collect();
+            let changes = self.changes.iter().map(within).collect();
+            Self { before: self.before.clone(), changes, region: self.region.clone() }
+        };
+        shard::ranges(sizes.map(|(partition, rows)| (partition, rows.len())), count).into_iter().map(shard).collect()
+    }
 }
 
 /// How far one call of [`Operator::scan`] came.

@@ -6,6 +6,7 @@ use arrow::array::{BooleanArray, BooleanBufferBuilder};
 use seamline_store::{Key, Layout, Rows, Sorted};
 
 /// All that lies inside some ranges, or all that lies outside them.
+#[derive(Clone)]
 pub(crate) struct Region {
     /// They rise, and don't overlap.
     ranges: Vec<Range<Key>>,

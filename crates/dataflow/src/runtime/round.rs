@@ -25,7 +25,7 @@ use crate::host::run_on;
 use crate::operator::{Region, Update};
 use crate::output::Output;
 use crate::runtime::view::View;
-use crate::{Host, Spending, Tuning};
+use crate::{Host, Spending, Tuning, shard};
 
 /// The changes to each arrangement that has any.
 pub(crate) type Delta = BTreeMap<ArrangementId, Vec<Sorted>>;
@@ -60,8 +60,12 @@ impl Rounds<'_> {
         let rounds: BTreeSet<_> = flows.iter().map(|flow| flow.round).chain(carried.keys().copied()).collect();
         let read = LazyLock::new(|| BTreeSet::from_iter(flows.iter().flat_map(|flow| &flow.inputs).copied()));
         let mut packing = Vec::new();
-        for (id, changes) in delta.iter().flat_map(|(id, parts)| parts.iter().map(|part| (*id, part.clone()))) {
-            packing.push(run_on(&self.host.foreground, async move { Ok((id, Block::pack(&changes))) }));
+        for (&id, part) in delta.iter().flat_map(|(id, parts)| parts.iter().map(move |part| (id, part))) {
+            // Several blocks have to be merged by the flush, so only one that would outlast the rounds is cut.
+            let count = part.len().div_ceil(self.host.tuning.batch_rows).min(self.host.threads).max(1);
+            for rows in (0..count).map(|at| part.slice(part.len() * at / count..part.len() * (at + 1) / count)) {
+                packing.push(run_on(&self.host.foreground, async move { Ok((id, Block::pack(&rows))) }));
+            }
         }
         let (mut appends, mut stopped) = (Vec::new(), Stopped::new());
         if self.views.values().any(|view| view.overrun().is_some()) {
@@ -70,8 +74,13 @@ impl Rounds<'_> {
         for round in rounds {
             let mut emitted = carried.remove(&round).unwrap_or_default();
             let due = flows.iter().filter(|flow| flow.round == round && !stopped.contains_key(&flow.view()));
-            for (view, update) in Vec::from_iter(due.filter_map(|flow| Some((flow.view(), self.update(flow, &delta)?))))
-            {
+            let updates = Vec::from_iter(due.filter_map(|&flow| Some((flow, self.update(flow, &delta)?))));
+            let (all_rows, mut tasks) = (updates.iter().map(|(_, update)| update.rows()).sum(), Vec::new());
+            for (flow, update) in updates {
+                let count = shard::count(self.host, update.rows(), all_rows);
+                tasks.extend(update.split(count).into_iter().map(|shard| (flow.view(), self.start(flow, shard))));
+            }
+            for (view, update) in tasks {
                 match update.await.inspect_err(|_| *self.failed = Some(view))? {
                     Ok(pieces) => emitted.extend(pieces),
                     Err(overrun) => self.overruns.push((view, overrun)),
@@ -128,20 +137,20 @@ impl Rounds<'_> {
         // What no flow is waiting to read needn't be unpacked. The merge of a large change is left to the flush.
         let (Tuning { batch_rows, batch_bytes, .. }, mut appends) = (self.host.tuning, Vec::new());
         for (&id, pieces) in &mut arrived {
-            let rows: usize = pieces.blocks.iter().map(Block::rows).sum();
-            let is_bulk = rows > batch_rows || pieces.unpacked_bytes() > batch_bytes;
+            let is_bulk = pieces.rows() > batch_rows || pieces.unpacked_bytes() > batch_bytes;
             if !is_read(id) && (pieces.blocks.len() == 1 || is_bulk) {
                 appends.extend(pieces.blocks.drain(..).map(|block| (id, block)));
             }
         }
         arrived.retain(|_, pieces| !pieces.is_empty());
         let ids = Vec::from_iter(arrived.keys().copied());
-        let merged = join_all(arrived.into_iter().map(|(id, pieces)| self.merge(id, pieces))).await;
+        let all_rows = arrived.values().map(Arrived::rows).sum();
+        let merged = join_all(arrived.into_iter().map(|(id, pieces)| self.merge(id, pieces, all_rows))).await;
         for (id, merged) in ids.into_iter().zip(merged) {
             match merged {
-                Ok((changes, block)) => {
+                Ok((changes, blocks)) => {
                     delta.entry(id).or_default().push(changes);
-                    appends.push((id, block));
+                    appends.extend(blocks.into_iter().map(|block| (id, block)));
                 }
                 // Its reader has a later round, whose frames can tell the others.
                 Err(error)
@@ -158,8 +167,8 @@ impl Rounds<'_> {
         Ok(appends)
     }
 
-    /// Starts to update a flow, if any of its inputs has changed, unless this worker has already stopped some of them.
-    fn update(&self, flow: &Arc<Flow>, delta: &Delta) -> Option<impl Future<Output = Budgeted<Vec<Piece>>> + use<>> {
+    /// A flow's update, if any of its inputs has changed, unless this worker has already stopped some of them.
+    fn update(&self, flow: &Flow, delta: &Delta) -> Option<Update> {
         let is_stopped = |(view, _): &(RelationId, _)| flow.inputs.iter().any(|input| input.relation == *view);
         if flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty)
             || self.overruns.iter().any(is_stopped)
@@ -168,10 +177,14 @@ impl Rounds<'_> {
         }
         let changes = flow.inputs.iter().map(|input| delta.get(input).cloned().unwrap_or_default()).collect();
         let before = flow.inputs.iter().map(|&input| self.state.trace(input)).collect();
-        let update = Update { before, changes, region: Region::outside(Vec::new()) };
+        Some(Update { before, changes, region: Region::outside(Vec::new()) })
+    }
+
+    /// Starts a task that runs an update through its flow.
+    fn start(&self, flow: &Arc<Flow>, update: Update) -> impl Future<Output = Budgeted<Vec<Piece>>> + use<> {
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
         let (spending, budget) = (self.spending.clone(), self.budget.clone());
-        Some(run_on(&self.host.foreground, async move {
+        run_on(&self.host.foreground, async move {
             let given_bytes = update.changes.iter().flatten().map(|changes| changes.bytes() as u64).sum();
             let meter = Meter::default();
             let work = persevere(|| async {
@@ -183,16 +196,21 @@ impl Rounds<'_> {
             let outcome = budget.run(&host, flow.view(), &meter, given_bytes, work).await;
             spending.add(flow.view(), meter.read().time);
             outcome
-        }))
+        })
     }
 
-    /// The sum of an arrangement's pieces, both for flows to read and to be kept.
-    fn merge(&self, id: ArrangementId, pieces: Arrived) -> impl Future<Output = Result<(Sorted, Block)>> + use<> {
-        let layout = self.views[&id.relation].graph.layouts[id.index as usize].clone();
-        let (host, spending) = (self.host.clone(), self.spending.clone());
-        run_on(&self.host.foreground, async move {
-            batches::check_size(pieces.unpacked_bytes(), "one epoch's changes to its rows")?;
-            spending.charge(&host, id.relation, contain(async { Ok(pieces.merge(&layout)) })).await
-        })
+    /// The sum of an arrangement's pieces, both for flows to read and to be kept. All arrangements have got `all_rows`.
+    async fn merge(&self, id: ArrangementId, pieces: Arrived, all_rows: usize) -> Result<(Sorted, Vec<Block>)> {
+        batches::check_size(pieces.unpacked_bytes(), "one epoch's changes to its rows")?;
+        let layout = &self.views[&id.relation].graph.layouts[id.index as usize];
+        let count = shard::count(self.host, pieces.rows(), all_rows);
+        let tasks = pieces.split(layout, count).into_iter().map(|shard| {
+            let (host, spending, layout) = (self.host.clone(), self.spending.clone(), layout.clone());
+            run_on(&self.host.foreground, async move {
+                spending.charge(&host, id.relation, contain(async { Ok(shard.merge(&layout)) })).await
+            })
+        });
+        let (parts, blocks): (Vec<_>, _) = try_join_all(Vec::from_iter(tasks)).await?.into_iter().unzip();
+        Ok((Sorted::merge(layout, &parts), blocks))
     }
 }

@@ -18,8 +18,8 @@ use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
 use seamline_core::expr::Expr;
 use seamline_core::write::{Action, Edit, Put, Replay, Write};
-use seamline_core::{Barrier, Catalog, Changes, Error, RelationId, Result, SqlState};
-use seamline_store::{Sorted, State, persevere};
+use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
+use seamline_store::{Sorted, State, Trace, persevere};
 
 use self::edit::Editor;
 use self::replay::Puts;
@@ -28,7 +28,7 @@ use crate::exchange::Exchange;
 use crate::graph::{HIDDEN_KEY, rows_of};
 use crate::host::run_on;
 use crate::selection::Selector;
-use crate::{Frame, Host};
+use crate::{Frame, Host, shard};
 
 /// Changes, by the table that they are to.
 pub(crate) type ByTable = BTreeMap<RelationId, Vec<Sorted>>;
@@ -65,7 +65,7 @@ struct Dispatched {
 
 impl Writer<'_> {
     pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches) -> Result<Written> {
-        let Dispatched { frames, incomplete, mut outcomes, edit_places } = self.dispatch(writes);
+        let Dispatched { frames, incomplete, mut outcomes, edit_places } = self.dispatch(writes).await?;
         let mut frames = self.exchange.peers.exchange(frames).await?;
         if frames.iter().any(|frame| !frame.wanted.is_empty()) {
             let completed = self.complete(incomplete, &frames).await?;
@@ -99,25 +99,52 @@ impl Writer<'_> {
 
     /// What the puts to this worker's partitions change, given the rows that they replace.
     async fn resolve(&self, puts: BTreeMap<RelationId, Vec<Changes>>, truncated: &[RelationId]) -> Result<ByTable> {
-        let resolving = puts.into_iter().map(|(table, rows)| {
-            let (store, trace) = (self.host.store.clone(), self.state.trace(rows_of(table)));
+        let all_rows = puts.values().flatten().map(Changes::len).sum();
+        let resolving = puts.into_iter().map(async |(table, parts)| {
+            let trace = self.state.trace(rows_of(table));
             let trace = if truncated.contains(&table) { trace.blank() } else { trace };
-            let (partition_count, max_bytes) =
-                (self.exchange.ownership.partition_count(), self.host.tuning.batch_bytes);
-            let is_bag = self.catalog.get(table).is_some_and(|table| table.is_bag());
-            let is_keyless = self.catalog.get(table).is_some_and(|it| it.columns.len() < trace.layout().types().len());
+            Ok((table, self.resolve_table(table, trace, parts, all_rows).await?))
+        });
+        try_join_all(Vec::from_iter(resolving)).await.map(BTreeMap::from_iter)
+    }
+
+    /// The same for one table, in [shards](shard). All tables have got `all_rows`.
+    async fn resolve_table(
+        &self,
+        table: RelationId,
+        trace: Trace,
+        parts: Vec<Changes>,
+        all_rows: usize,
+    ) -> Result<Vec<Sorted>> {
+        let (ownership, max_bytes) = (&self.exchange.ownership, self.host.tuning.batch_bytes);
+        let (partition_count, layout) = (ownership.partition_count(), trace.layout());
+        let count = shard::count(self.host, parts.iter().map(Changes::len).sum(), all_rows);
+        let mut shards = vec![parts];
+        if count > 1 {
+            let ranges = shard::ranges(ownership.partitions_of(self.exchange.me).map(|it| (it, 1)), count);
+            let shard_of = |partition| ranges.partition_point(|range| usize::from(range.end) <= partition) as u32;
+            let destinations = (0..partition_count).map(shard_of).collect();
+            shards = shard::scatter(self.host, layout, shards.remove(0), destinations, ranges.len()).await?;
+        }
+
+        let is_bag = self.catalog.get(table).is_some_and(|table| table.is_bag());
+        let is_keyless = self.catalog.get(table).is_some_and(|it| it.columns.len() < layout.types().len());
+        let tasks = shards.into_iter().filter(|parts| !parts.is_empty()).map(|parts| {
+            let (store, trace) = (self.host.store.clone(), trace.clone());
             run_on(&self.host.foreground, async move {
-                let rows = Changes::concat(&{ rows });
-                let changes = match is_bag {
+                let rows = Changes::concat(&{ parts });
+                Ok(match is_bag {
                     true => vec![persevere(|| put::add(&store, &trace, &rows, partition_count)).await?],
                     // Hidden keys are new, and replace nothing.
                     false if is_keyless => vec![Sorted::new(trace.layout(), &rows, partition_count)],
                     false => persevere(|| put::resolve(&store, &trace, &rows, partition_count, max_bytes)).await?,
-                };
-                Ok((table, changes))
+                })
             })
         });
-        Ok(try_join_all(resolving).await?.into_iter().collect())
+        let changes = try_join_all(Vec::from_iter(tasks)).await?.concat();
+        // Hundreds of flows may read them, and each has a fixed cost for every part.
+        let groups = batches::cut(changes.iter().map(Sorted::bytes), 4 * max_bytes);
+        Ok(groups.map(|group| Sorted::merge(layout, &changes[group])).collect())
     }
 
     /// Takes away the tables' old rows. Returns those that are left to be [restarted](Written::restarted) instead.
@@ -213,7 +240,7 @@ impl Writer<'_> {
     }
 
     /// Puts go to their keys' owners, and edits to everyone.
-    fn dispatch(&self, writes: Vec<Write>) -> Dispatched {
+    async fn dispatch(&self, writes: Vec<Write>) -> Result<Dispatched> {
         let (mut frames, mut outcomes, mut edit_places) = (self.exchange.frames(), Vec::new(), Vec::new());
         let (mut puts, mut rows_so_far) = (BTreeMap::<_, Puts>::new(), 0);
         let is_gone = |table| self.catalog.get(table).is_none();
@@ -243,24 +270,41 @@ impl Writer<'_> {
                 }
             }
         }
-        let mut incomplete = BTreeMap::new();
+        let (mut complete, mut incomplete) = (Vec::new(), BTreeMap::new());
         for (table, puts) in puts {
             frames.iter_mut().filter(|_| puts.truncates).for_each(|frame| frame.truncated.push(table));
             if puts.unchanged.is_empty() {
-                self.deal(table, &Changes::concat(&puts.parts), &mut frames);
+                complete.push((table, puts.parts));
             } else {
-                let shares = put::deal(self.state.trace(rows_of(table)).layout(), &puts.wanted(), self.exchange);
-                frames.iter_mut().zip(shares).for_each(|(frame, share)| frame.wanted.push((table, share)));
+                // Even an empty share tells its worker of the extra rounds.
+                let wanted = puts.wanted();
+                for (frame, share) in frames.iter_mut().zip(self.by_owner(table, vec![wanted.clone()]).await?) {
+                    frame.wanted.push((table, Changes::concat(share.iter().chain([&wanted.slice(0..0)]))));
+                }
                 incomplete.insert(table, puts);
             }
         }
-        Dispatched { frames, incomplete, outcomes, edit_places }
+        self.deal(complete, &mut frames).await?;
+        Ok(Dispatched { frames, incomplete, outcomes, edit_places })
     }
 
-    fn deal(&self, table: RelationId, rows: &Changes, frames: &mut [Frame]) {
-        let shares = put::deal(self.state.trace(rows_of(table)).layout(), rows, self.exchange);
-        let shares = frames.iter_mut().zip(shares).filter(|(_, share)| !share.is_empty());
-        shares.for_each(|(frame, share)| frame.puts.push((table, share)));
+    /// Adds each table's puts to the frames of their owners.
+    async fn deal(&self, puts: Vec<(RelationId, Vec<Changes>)>, frames: &mut [Frame]) -> Result<()> {
+        let (tables, dealing): (Vec<_>, Vec<_>) =
+            puts.into_iter().map(|(table, parts)| (table, self.by_owner(table, parts))).unzip();
+        for (table, shares) in tables.into_iter().zip(try_join_all(dealing).await?) {
+            for (frame, share) in frames.iter_mut().zip(shares) {
+                frame.puts.extend(share.into_iter().filter(|rows| !rows.is_empty()).map(|rows| (table, rows)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Each worker's share of some rows of a table, in the order that they came.
+    async fn by_owner(&self, table: RelationId, parts: Vec<Changes>) -> Result<Vec<Vec<Changes>>> {
+        let (ownership, trace) = (&self.exchange.ownership, self.state.trace(rows_of(table)));
+        let owners = (0..ownership.partition_count()).map(|partition| ownership.owner(partition as Partition) as u32);
+        shard::scatter(self.host, trace.layout(), parts, owners.collect(), self.exchange.workers).await
     }
 
     /// One round takes the rows that were wanted to those who `asked`, and another the puts that they complete to their
@@ -279,10 +323,11 @@ impl Writer<'_> {
         for (table, rows) in self.exchange.peers.exchange(answers).await?.into_iter().flat_map(|answer| answer.puts) {
             stored.entry(table).or_default().push(rows);
         }
-        let mut frames = self.exchange.frames();
-        for (table, puts) in incomplete {
-            self.deal(table, &puts.complete(self.state.trace(rows_of(table)).layout(), &stored[&table]), &mut frames);
-        }
+        let complete = |(table, puts): (RelationId, Puts)| {
+            (table, vec![puts.complete(self.state.trace(rows_of(table)).layout(), &stored[&table])])
+        };
+        let (puts, mut frames) = (incomplete.into_iter().map(complete).collect(), self.exchange.frames());
+        self.deal(puts, &mut frames).await?;
         self.exchange.peers.exchange(frames).await
     }
 

@@ -4,17 +4,6 @@ use arrow::array::BooleanArray;
 use seamline_core::{Changes, Result, batches};
 use seamline_store::{Layout, Sorted, Store, Trace, sort};
 
-use crate::exchange::Exchange;
-
-/// Each worker's share of the rows, in the order that they came.
-pub(super) fn deal(layout: &Layout, rows: &Changes, exchange: &Exchange) -> Vec<Changes> {
-    let mut shares = vec![Vec::new(); exchange.workers];
-    for (row, partition) in (0u32..).zip(layout.partitions(rows, exchange.ownership.partition_count())) {
-        shares[exchange.ownership.owner(partition)].push(row);
-    }
-    shares.into_iter().map(|share| rows.take(&share.into())).collect()
-}
-
 /// The changes that `puts` make to `table`. They are in order, at +1 to write a row and -1 to delete its key. A short
 /// key may displace a wide row, so the changes come in parts, each with about `max_bytes` of old rows at most.
 pub(super) async fn resolve(

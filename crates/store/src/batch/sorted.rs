@@ -37,6 +37,7 @@ impl Sorted {
         match parts.len() {
             0 => Self { partitions: Vec::new().into(), changes: layout.nothing() },
             1 => parts.remove(0),
+            _ if parts.is_sorted_by(|a, b| a.partitions.last() < b.partitions.first()) => Self::concat(&parts),
             _ => {
                 let all = Self::concat(&parts);
                 Self::in_partitions(layout, &all.partitions, &all.changes)
@@ -102,6 +103,13 @@ impl Sorted {
         Self { partitions: self.partitions.slice(rows.start, rows.len()), changes: self.changes.slice(rows) }
     }
 
+    /// The rows of some partitions, without a copy.
+    pub fn within(&self, partitions: &Range<Partition>) -> Self {
+        let [start, end] =
+            [partitions.start, partitions.end].map(|bound| self.partitions.partition_point(|&it| it < bound));
+        self.slice(start..end)
+    }
+
     /// The rows for which `keep` is true.
     pub fn filter(&self, keep: &BooleanArray) -> Self {
         if keep.true_count() == self.len() {
@@ -138,7 +146,7 @@ impl Sorted {
     }
 
     /// Each partition that has rows, with them.
-    pub(crate) fn by_partition(&self) -> impl Iterator<Item = (Partition, Range<usize>)> {
+    pub fn by_partition(&self) -> impl Iterator<Item = (Partition, Range<usize>)> {
         let (partitions, mut ends) = (self.partitions(), Vec::new());
         let span = partitions.first().zip(partitions.last()).map_or(0, |(first, last)| usize::from(last - first) + 1);
         if partitions.len() < span * 32 {

@@ -106,11 +106,19 @@ impl Block {
 
     /// The sum of some blocks.
     pub fn merge(layout: &Layout, blocks: &[Self]) -> Sorted {
-        let whole = |block: &Self| {
-            let ranges = block.partitions().map(|(partition, rows)| (partition, rows.start as u32..rows.end as u32));
-            Pick { block: block.clone(), ranges: ranges.collect() }
+        Self::merge_within(layout, blocks, 0..Partition::MAX)
+    }
+
+    /// The same, of their rows in some partitions.
+    pub fn merge_within(layout: &Layout, blocks: &[Self], partitions: Range<Partition>) -> Sorted {
+        let pick = |block: &Self| {
+            let ranges =
+                block.partitions_from(partitions.start).take_while(|(partition, _)| *partition < partitions.end);
+            let ranges =
+                Vec::from_iter(ranges.map(|(partition, rows)| (partition, rows.start as u32..rows.end as u32)));
+            (!ranges.is_empty()).then(|| Pick { block: block.clone(), ranges })
         };
-        unpack_sorted(layout, &blocks.iter().map(whole).collect::<Vec<_>>(), None)
+        unpack_sorted(layout, &blocks.iter().filter_map(pick).collect::<Vec<_>>(), None)
     }
 
     /// The number of rows.

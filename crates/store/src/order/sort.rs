@@ -25,7 +25,7 @@ pub struct Sorting {
 
 impl Sorting {
     /// Sorts rows by their `numbers`, which are below `count`. There is a set for each number, even if it is empty.
-    pub(crate) fn by_number(numbers: &[u32], count: usize) -> Self {
+    pub fn by_number(numbers: &[u32], count: usize) -> Self {
         let (mut rows, mut bounds) = (vec![0; numbers.len()], vec![0; count + 2]);
         numbers.iter().for_each(|&number| bounds[number as usize + 2] += 1);
         (2..bounds.len()).for_each(|number| bounds[number] += bounds[number - 1]);
