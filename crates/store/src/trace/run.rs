@@ -26,7 +26,7 @@ pub(crate) struct Run {
     pub size: Size,
     /// No key is higher, partitions aside. It is kept only for stored runs, where finding it would need a read.
     pub highest: Option<Key>,
-    /// Its layer, unless that is named after its own first block.
+    /// Its layer, unless that is named after its own first segment.
     pub layer: Option<Layer>,
     /// The objects that the blocks lie in, with their whole sizes.
     pub objects: Vec<(ObjectName, u64)>,
@@ -43,9 +43,9 @@ pub(crate) struct Run {
     pub last_row: Option<Key>,
 }
 
-/// Names the runs that were written as one sorted sequence, by the object and the offset of the first block.
+/// Names the runs that were written as one sorted sequence, by the object and the offset of the first segment.
 ///
-/// A large merge writes a run for each slice of the keys, so that no run's list of blocks grows with the state. A lookup
+/// A large merge writes a run for each slice of the keys, so that no run's list of segments grows with the state. A lookup
 /// visits one run of each layer, so layers are what compaction counts and merges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Layer(ObjectName, u64);
@@ -159,12 +159,12 @@ impl Run {
         self.layer.unwrap_or_else(first)
     }
 
-    /// Some adjacent blocks of a stored run, unless there are none.
-    pub fn slice(self: &Arc<Self>, blocks: Range<usize>) -> Option<Arc<Self>> {
-        if blocks.len() == self.entries.len() {
+    /// Some adjacent segments of a stored run, unless there are none.
+    pub fn slice(self: &Arc<Self>, segments: Range<usize>) -> Option<Arc<Self>> {
+        if segments.len() == self.entries.len() {
             return Some(self.clone());
         }
-        let (entries, mut size) = (self.entries[blocks].to_vec(), Size::default());
+        let (entries, mut size) = (self.entries[segments].to_vec(), Size::default());
         entries.iter().for_each(|entry| size += entry.size);
         // Less than all, if partitions have gone.
         let share = self.size.rows as f64 / self.entries.iter().map(|entry| entry.size.rows).sum::<u64>() as f64;
@@ -211,7 +211,7 @@ impl Run {
         self.with_entries(entries, self.size, kept.len() as f64 / had.len() as f64)
     }
 
-    /// A run of the same layer with only some of the blocks, if there are any, and about this `share` of `size`.
+    /// A run of the same layer with only some of the segments, if there are any, and about this `share` of `size`.
     fn with_entries(&self, entries: Vec<Entry>, size: Size, share: f64) -> Option<Self> {
         let used: BTreeSet<_> = entries.iter().filter_map(Entry::extent).map(|extent| extent.object).collect();
         let scaled = |count: u64| (count as f64 * share).ceil() as u64;

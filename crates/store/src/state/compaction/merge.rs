@@ -1,15 +1,16 @@
 //! A merge, a slice of keys at a time.
 //!
-//! A slice takes the first blocks of the merge's inputs: all that start before some key. Their rows below that key
-//! become the output's next run. The few above it become a small run among the inputs, so no block is ever half in use.
+//! A slice takes the first segments of the merge's inputs: all that start before some key. Their rows below that key
+//! become the output's next run. The few above it become a small run among the inputs, so no segment is ever half in use.
 //!
 //! ```text
-//!   inputs   [==][==][=:=][==][==]                     [==][==]
-//!            [=====][==:===][====]      ->          [=]  [====]     and the remainder [=]
-//!   output             :                    [========]
+//!   inputs   [==][==][=:=][==][==]                  [==][==]
+//!            [=====][==:===][====]     ->             [====]
+//!                      :                         [==]            the remainder
+//!   output             :               [========]
 //! ```
 //!
-//! Every slice swaps some blocks for runs with the same sum. So the arrangement is right after each, and a commit that
+//! Every slice swaps some segments for runs with the same sum. So the arrangement is right after each, and a commit that
 //! lists its runs has the merge's progress too.
 
 use std::cmp::Reverse;
@@ -32,9 +33,9 @@ pub(in crate::state) fn resume(runs: &mut Runs, merge: &Merge) {
 /// The next part of a merge.
 pub(super) struct Slice {
     pub merge: Layer,
-    /// Each input run that it takes blocks from, with how many.
+    /// Each input run that it takes segments from, with how many.
     taken: Vec<(Arc<Run>, usize)>,
-    /// All of the inputs' rows below this are in those blocks. None if the blocks are all that is left.
+    /// All of the inputs' rows below this are in those segments. None if the segments are all that is left.
     end: Option<Key>,
 }
 
@@ -44,13 +45,14 @@ impl Slice {
         let merge = runs.merges.iter_mut().find(|merge| merge.id() == id && !merge.is_claimed)?;
         merge.is_claimed = true;
         let inputs = Vec::from_iter(runs.stored.iter().filter(|run| merge.inputs.contains(&run.layer())));
-        let start_of = |run: usize, block: usize| Some(Reverse((&inputs[run].entries.get(block)?.bounds.start, run)));
+        let start_of =
+            |run: usize, segment: usize| Some(Reverse((&inputs[run].entries.get(segment)?.bounds.start, run)));
         let mut starts = BinaryHeap::from_iter((0..inputs.len()).filter_map(|run| start_of(run, 0)));
         let (mut counts, mut consumed) = (vec![0usize; inputs.len()], 0);
         while consumed < bytes
             && let Some(Reverse((_, run))) = starts.pop()
         {
-            // A block is wholly below the slice's end once the next of its run has started.
+            // A segment is wholly below the slice's end once the next of its run has started.
             consumed += counts[run].checked_sub(1).map_or(0, |last| inputs[run].entries[last].size.unpacked_bytes);
             counts[run] += 1;
             starts.extend(start_of(run, counts[run]));
@@ -60,7 +62,7 @@ impl Slice {
         Some(Self { merge: id, taken, end })
     }
 
-    /// The blocks that it takes.
+    /// The segments that it takes.
     pub fn runs(&self) -> Vec<Arc<Run>> {
         self.taken.iter().filter_map(|(run, count)| run.slice(0..*count)).collect()
     }
@@ -72,7 +74,7 @@ impl Slice {
         [start..cut.clone(), cut.clone()..end.clone()]
     }
 
-    /// Swaps its blocks for what they were written as.
+    /// Swaps its segments for what they were written as.
     pub fn install(self, runs: &mut Runs, [output, remainder]: [Option<Run>; 2]) {
         for (run, count) in self.taken {
             let place = runs.stored.iter().position(|other| Arc::ptr_eq(other, &run)).expect("a run in one merge");

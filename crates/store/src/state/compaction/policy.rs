@@ -6,7 +6,7 @@
 //!    enough of their rows are retractions.
 //! 3. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten.
 //!
-//! It looks at runs, and at the blocks of small ones only, so its cost doesn't follow the size of the state.
+//! It looks at runs, and at the segments of small ones only, so its cost doesn't follow the size of the state.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use seamline_core::ObjectName;
 
 use crate::Sizes;
-use crate::block::Size;
+use crate::segment::Size;
 use crate::state::Runs;
 use crate::trace::run::{Entry, Layer, Merge, Run};
 
