@@ -254,7 +254,13 @@ fn never_idle() -> tokio::runtime::Runtime {
 
 /// All merges are large, and take many slices.
 fn without_idle_time(store: &Store, generation: u64, background: &Handle) -> State {
-    let sizes = Sizes { block_bytes: 1_000, small_merge_rows: 1, slice_bytes: 10_000, ..Sizes::default() };
+    let sizes = Sizes {
+        block_bytes: 1_000,
+        packed_block_bytes: 100,
+        small_merge_rows: 1,
+        slice_bytes: 10_000,
+        ..Sizes::default()
+    };
     let mut state = State::new(store.clone(), (Generation(generation), 0), sizes, &Handle::current(), background);
     state.create(ID, Arc::new(layout()));
     state
@@ -304,6 +310,29 @@ async fn without_idle_time_a_merge_goes_only_as_far_as_writes_have_paid_for() {
     }
     assert!(rows[0] > 18_000 && (5_000..16_000).contains(&rows[40]) && rows[99] < 8_000, "{rows:?}");
     background.shutdown_background();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_arrangement_that_is_searched_much_is_kept_in_fewer_layers() {
+    let mut layers = Vec::new();
+    for readers in [0, 100] {
+        let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
+        let mut state =
+            State::new(store.clone(), (Generation(1), 0), Sizes::default(), &Handle::current(), &Handle::current());
+        state.create(ID, Arc::new(layout()));
+        let (keys, mut most) = (sorted(&Vec::from_iter((0..300).map(|key| ((key, 0), 1)))).keys(&layout()), 0);
+        for step in 0..64 {
+            append_range(&mut state, step * 300..step * 300 + 300, 1);
+            for _ in 0..readers {
+                state.trace(ID).locate(&store, &keys).await.unwrap();
+            }
+            checkpoint(&mut state).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            most = most.max(state.most_runs());
+        }
+        layers.push(most);
+    }
+    assert!(layers[0] >= 9 && layers[1] <= 3, "{layers:?}");
 }
 
 #[tokio::test(start_paused = true)]

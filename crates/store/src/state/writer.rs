@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use seamline_core::{Extent, Generation, ObjectName, Result, WorkerIndex};
+use seamline_core::{Generation, ObjectName, Result, WorkerIndex};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;

@@ -23,11 +23,10 @@ use super::{Arrangement, Runs, Shared};
 use crate::trace::run::{FETCHES_AT_ONCE, Run};
 use crate::{ArrangementId, Cut, Key, Store, Trace};
 
-/// How long a lane waits after a look at all arrangements, for each of them. That bounds what looking costs, and has the
-/// small merges of a few commits share one object.
-const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(500);
+/// How long a lane waits after a look at all arrangements, for each of them. That bounds what looking costs.
+const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(200);
 /// Each commit adds a run meanwhile, which every lookup has to visit.
-const MAX_PAUSE: Duration = Duration::from_secs(3);
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// How much of a run is checked for damage at a time.
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -85,7 +84,10 @@ fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Slice)> {
     ours.iter().filter(|_| is_small).for_each(|arrangement| census.count(&arrangement.runs.lock(), sizes));
     for arrangement in &ours {
         let runs = &mut *arrangement.runs.lock();
-        policy::begin_merges(runs, is_small, &census, sizes);
+        let paid_for = policy::begin_merges(runs, is_small, &census, sizes);
+        if lane == Lane::Large && paid_for > 0 {
+            shared.objects.fuel.add(paid_for);
+        }
         let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
         waiting.extend(merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id())));
     }
