@@ -22,6 +22,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | state and failures | |
 | --- | --- |
 | [state-store](state-store.md) | weighted columnar runs |
+| [compaction](compaction.md) | merges that writes pay for, in slices; why epochs grew dearer; objects for a commit |
+| [dead-rows](dead-rows.md) | `min` and top N under retention |
 | [commit-log](commit-log.md) | where commits are decided |
 | [recovery](recovery.md) | generations, and how long a failure takes |
 | [rebalancing](rebalancing.md) | workers that join and leave |
@@ -31,6 +33,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
 | [cancellation](cancellation.md) | stopping an expression in mid-row, and the memory of statements |
 | [beyond-memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
+| [threads](threads.md) | one table and one flow on all of a worker's threads |
 | [scale](scale.md) | 900 views, 120 workers and then 1,000: what grew, and what still limits |
 
 | what users meet | |

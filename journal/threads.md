@@ -1,0 +1,31 @@
+# One worker, many threads
+
+## The problem
+
+A worker ran each flow as a task, but dealt all writes on one thread, and resolved each table's, updated each flow and merged each
+arrangement's pieces on one. With a few busy tables the other threads waited.
+
+## The design
+
+Writes, operators and merges each treat a partition by itself, so a range of partitions can be a task (`dataflow/shard.rs`). Nothing is locked or
+shared, and no operator changed.
+
+- **Work is cut by its share of the phase,** so that a phase has about two tasks for each thread. With 900 views no flow is cut. Cutting all of
+  them would multiply the fixed cost of a flow by the threads, which is what makes many small workers dearer than a few large ones.
+- **Shards' results are joined again before flows read them.** They are in order, so that is one copy. Otherwise each of 900 flows would pay
+  its fixed cost for every shard of the table's changes.
+- **Flows and merges are cut where their rows are,** and writes evenly, as a table's keys are hashed. One hot key is still one task.
+
+Considered, and not built: several workers in one process. That would be no faster than several processes, and would keep their costs.
+
+## Found
+
+The changes a second that `seamline bench --rows 20000000 --scenario heavy-load --views speeding` reports, in millions. Single runs on quiet machines of 8 cores.
+The commit clock changed between the two rows, so compare only along a row.
+
+| `--standing 30` | 1 worker of 6 threads | 3 of 2 | 6 of 1 |
+| --- | --: | --: | --: |
+| before | 1.85 | 3.08 | 2.80 |
+| with shards | 3.87, and 3.57 under a profiler | 4.13 | 4.39 |
+
+With `--standing 1`, one worker carried 5.15 against 5.85 for three before, and 5.73 against 5.51 after.
