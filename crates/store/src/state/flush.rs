@@ -1,7 +1,7 @@
 //! Moves runs from memory to the bucket, and writes manifests.
 //!
-//! Flushes are done one at a time and in order, and nothing else makes rows stored. So the stored runs, and those
-//! that a checkpoint's flush writes, add up to just its epoch, however far the worker has run ahead.
+//! Flushes are done one at a time and in order, and runs that are [ingested](super::ingest) meanwhile wait apart. So the
+//! stored runs, and those that a checkpoint's flush writes, add up to just its epoch, however far the worker has run ahead.
 //! Its manifest lists both, and is uploaded at the same time as the rows: nothing points to it until both are durable.
 
 use std::collections::BTreeMap;
