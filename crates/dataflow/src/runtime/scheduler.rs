@@ -30,7 +30,7 @@ type Views = BTreeMap<RelationId, View>;
 /// wait, which gives the shipment before it time to arrive.
 const MAX_WAITING_FLUSHES: u64 = 2;
 /// The most steps that run at once, with scanners. A step buffers up to 1/64 of `--memory`, so together they use a quarter.
-const MOST_STEPS: usize = 16;
+const MAX_CONCURRENT_STEPS: usize = 16;
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
 
@@ -44,6 +44,7 @@ pub(crate) struct Scheduler {
     allowance: Allowance,
     pub lags: Lags,
     pub spending: Spending,
+    /// The microseconds of processor time that scans may take, here or on other workers.
     processor: RateLimiter,
     running: Vec<Running>,
     next_ticket: Ticket,
@@ -100,7 +101,8 @@ impl Scheduler {
     pub fn obey(&mut self, barrier: &Barrier, views: &mut Views, state: &mut State) {
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
-        self.processor.set_rate(Some(self.threads() * 1e6).filter(|_| self.allowance.share < 1.0));
+        let share = self.allowance.share;
+        self.processor.set_rate((share < 1.0).then_some(share * self.host.threads as f64 * 1e6));
         self.processor.fill(barrier.at);
         state.set_unfinished(unfinished(views).collect());
     }
@@ -114,8 +116,9 @@ impl Scheduler {
             return;
         }
         loop {
-            let (scanner, has_room) = (self.idle_scanner(), self.busy(None) < 2.0 * self.threads());
-            let may_scan = scanner.is_some() || has_room && self.processor.allowance() > 0;
+            // Twice as many steps as threads, as none is started during an epoch.
+            let (scanner, has_room) = (self.idle_scanner(), self.busy(None) < 2 * self.host.threads);
+            let may_scan = (scanner.is_some() || has_room) && self.processor.allowance() > 0;
             let (had_turn, waiting) = unfinished.split_at(unfinished.partition_point(|&id| id <= self.turn));
             let choose = |id: &RelationId| {
                 let catch_up = has_room.then(|| self.catch_up(&views[id], state)).flatten();
@@ -136,9 +139,8 @@ impl Scheduler {
                 continue;
             };
             stepped.iter().for_each(|stepped| self.spending.add(running.view, stepped.time));
-            let is_own = |stepped: &&Stepped| running.scanner.is_none() || stepped.scanner.is_none();
-            let own_scan = stepped.as_ref().ok().filter(is_own).filter(|_| running.is_scan);
-            self.processor.spend(own_scan.map_or(0, |stepped| stepped.time.as_micros() as i64));
+            let scan = stepped.as_ref().ok().filter(|_| running.is_scan);
+            self.processor.spend(scan.map_or(0, |stepped| stepped.time.as_micros() as i64));
             if !matches!(outcome, Poll::Ready(Err(_))) {
                 outcome = Poll::Ready(running.finish(views, stepped));
             }
@@ -166,20 +168,14 @@ impl Scheduler {
         views.values().any(ends_stage) || output_bytes(views) >= Some(self.host.tuning.sizes.flush_bytes)
     }
 
-    /// The threads' worth of time that scans may take. Twice as many steps run, as none is started during an epoch.
-    fn threads(&self) -> f64 {
-        self.host.threads as f64 * self.allowance.share
-    }
-
-    fn busy(&self, at: Option<&String>) -> f64 {
-        self.running.iter().filter(|running| running.scanner.as_ref() == at).count() as f64
+    fn busy(&self, at: Option<&String>) -> usize {
+        self.running.iter().filter(|running| running.scanner.as_ref() == at).count()
     }
 
     /// A scanner with room for a step. No more run than fit in memory, as all their output comes here.
     fn idle_scanner(&self) -> Option<Scanner> {
-        let part = 2.0 * self.allowance.share / self.owners as f64;
-        let has_room = |scanner: &&Scanner| self.busy(Some(&scanner.name)) < scanner.threads as f64 * part;
-        self.allowance.scanners.iter().find(has_room).filter(|_| self.running.len() < MOST_STEPS).cloned()
+        let has_room = |scanner: &&Scanner| self.busy(Some(&scanner.name)) * self.owners < 2 * scanner.threads;
+        self.allowance.scanners.iter().find(has_room).filter(|_| self.running.len() < MAX_CONCURRENT_STEPS).cloned()
     }
 
     /// The partitions that trail most, if they have to catch up. With nothing left to scan, any change is reason enough;

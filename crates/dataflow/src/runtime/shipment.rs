@@ -167,7 +167,7 @@ impl Transfer {
         Ok(received)
     }
 
-    /// The pieces of the next round.
+    /// Takes the pieces for the next round out of `outgoing`.
     fn next_round(&mut self) -> Vec<Piece> {
         let (most, mut round) = (self.host.tuning.output_bytes / ROUND_PART / self.exchange.workers as u64, Vec::new());
         for pieces in &mut self.outgoing {
