@@ -14,7 +14,9 @@ One file for each decision: the problem, the options with their numbers, and the
 
 | keeping the other views fresh | |
 | --- | --- |
-| [governor](governor.md) | how backfills are slowed, and views refused |
+| [commit-clock](commit-clock.md) | when commits come, the one controller, and larger epochs for a cluster that is behind |
+| [shipments](shipments.md) | backfills' output, apart from barriers and commits |
+| [governor](governor.md) | how backfills were first slowed, and views refused |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [near-capacity](near-capacity.md) | why a high load broke the five seconds |
 | [intakes](intakes.md) | what upkeep cost with 900 views, and why most barriers carry no changes |

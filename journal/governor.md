@@ -1,5 +1,7 @@
 # Keeping the five seconds
 
+The rules for the cadence and the governor that are told of here have been [replaced](commit-clock.md).
+
 ## The problem
 
 Scans ran at the lowest priority, but two things had no bound: what a backfill puts ahead of a commit, and what live

@@ -1,5 +1,7 @@
 # Intakes: running the views less often than barriers come
 
+The rules for the cadence and the governor that are told of here have been [replaced](commit-clock.md).
+
 **Problem.** A third of the target load is 900 views over 7M rows at 40,000 changes a second on 8 cores. Upkeep took 5 to 7 of
 those cores, staleness reached 6.6 s, and the eight new views took 79 s. The profile was flat: each view paid for a sort, a
 packed block for each peer, a search of every run and a merge, four times a second, for a few hundred rows. And a new view

@@ -1,5 +1,7 @@
 # Near capacity
 
+The rules for the cadence and the governor that are told of here have been [replaced](commit-clock.md).
+
 ## The problem
 
 With the [lane](lane.md), no barrier waits for an unfinished view. Yet a jump to 90% of capacity amid backfills cost 7 to 14 s of

@@ -34,7 +34,7 @@ pub struct Allowance {
     /// The fraction of its threads' time that scans may take; at 1 there is no limit. It is 0 while a commit is stuck,
     /// and then no step starts at all, as a failure would undo its work.
     pub share: f64,
-    /// Whether their output is held to what can be flushed in time. Only to see what happens otherwise is it ever false.
+    /// Whether a view that takes too long in an epoch is stopped, and trails. Only to see what happens otherwise is it ever false.
     pub is_enforced: bool,
     /// The workers that are there to take scans.
     pub scanners: Vec<Scanner>,

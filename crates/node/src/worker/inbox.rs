@@ -207,15 +207,7 @@ impl Inbox {
     fn resize(&self, state: &mut State, now: SystemTime, was_full: bool, rooms: Vec<Room>) {
         let elapsed = state.resized_at.replace(now).and_then(|then| now.duration_since(then).ok()).unwrap_or_default();
         let (capacity, used) = (self.capacity + state.grown, rooms.iter().map(Room::num_permits).sum::<usize>());
-        let direction = if was_full {
-            1.0
-        } else if used < capacity / 2 {
-            -1.0
-        } else {
-            0.0
-        };
-        let wanted = capacity as f64 * (direction * elapsed.div_duration_f64(DOUBLING_TIME)).exp2();
-        let wanted = (wanted as usize).clamp(self.capacity, self.max_capacity);
+        let wanted = next_capacity(capacity, used, was_full, elapsed).clamp(self.capacity, self.max_capacity);
         drop(rooms);
         self.room.add_permits(wanted.saturating_sub(capacity));
         state.grown = wanted.max(capacity) - self.room.forget_permits(capacity.saturating_sub(wanted)) - self.capacity;
@@ -247,11 +239,35 @@ impl Inbox {
     }
 }
 
+/// The capacity after an intake of `used` bytes, `elapsed` after the one before.
+fn next_capacity(capacity: usize, used: usize, was_full: bool, elapsed: Duration) -> usize {
+    let doublings = elapsed.div_duration_f64(DOUBLING_TIME);
+    let exponent = if was_full {
+        doublings
+    } else if used < capacity / 2 {
+        -doublings
+    } else {
+        0.0
+    };
+    (capacity as f64 * exponent.exp2()) as usize
+}
+
 /// A write that has been admitted.
 pub(super) struct Pending(oneshot::Receiver<Receipt>);
 
 impl Pending {
     pub(super) async fn receipt(self) -> Result<Receipt> {
         self.0.await.map_err(|_| recovering())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_capacity_grows_while_full_and_stays_until_half_of_it_is_unused() {
+        let after = |used, was_full| next_capacity(1000, used, was_full, DOUBLING_TIME);
+        assert_eq!([after(1000, true), after(600, false), after(400, false)], [2000, 1000, 500]);
     }
 }

@@ -1,0 +1,53 @@
+# Commits that clock themselves, and one controller
+
+## The problem
+
+An idle cluster was up to 2.5 s stale, because every tenth barrier committed. That spent half of the promise on a timer. The other half
+was guarded by a control loop that never measured staleness: it steered by five proxies, and each failed run had added a rule to it
+([governor](governor.md), [near-capacity](near-capacity.md), [intakes](intakes.md)). And a cluster that had fallen behind came back slowly or
+never, as no worker's epoch could pass 16 MiB.
+
+## The commit clock
+
+Staleness peaks at the time between two intakes plus the second commit's latency. So the next commit is due when `--freshness`, less the
+last latency, has passed, and goes once the last is durable (`control/leader/cadence.rs`). Costly intakes are spaced to take a quarter of
+the time, as far as 2.5 s of staleness allows. Only regular commits are intakes, unless an inbox fills.
+
+**A commit needn't be decided before its intake.** At saturation a barrier used to have to say, a whole epoch ahead, whether it would commit. If
+the last upload was 50 ms from done, it couldn't, and three rules paused and hurried barriers to avoid that. Now the intake goes at once, and an
+empty epoch commits it when it has ended. That costs a few milliseconds, and made a second barrier in flight needless. With one in flight, a
+pause or a drop is in the very next barrier, so the message that overtook barriers to stop scans went too.
+
+## One controller
+
+The leader knows when each committed intake was sent, and so how stale the views are. Changes that wait in their producers it can't see, and takes
+to be as old as the backpressure. The governor integrates the error: `share *= 2 ^ (2 * (3 s - staleness) * seconds)`, between 1/16 and 1.
+
+| | at `ddf6b6f` | now |
+| --- | --- | --- |
+| what it steers by | commit latency, epoch length, backpressure, memory, runs in a trace | staleness |
+| ways to hold a backfill back | processor time, steps at once, steps at a scanner, a window by share, a window by flush speed, room and clearance, a queue for slack, a stop behind a stuck commit, the brake | processor time, by the share, which is 0 behind a stuck commit. Waiting output is bounded, as every queue is |
+| ways to ask for a barrier | hurry, make room, nudge, await, call for an intake | `ask(need)`. A `FLUSH` can also force the next one to be an intake |
+| named constants: cadence, governor, scheduler, inbox | 4, 11, 5, 2 | 4, 2, 3, 4; and 3 for [shipments](shipments.md) |
+| lines without tests: cadence, governor, scheduler, inbox | 234, 138, 328, 215 | 234, 47, 299, 257 |
+| lines: room, clearance and the brake; shipments and ingesting | 163; none | none; 258 |
+
+So there are far fewer rules, and no fewer lines. Memory and compaction need no symptom of their own: the first becomes backpressure, the second
+longer epochs, and both are staleness. Many workers no longer start a backfill at a small share. That guarded the commit's flush, which a backfill no
+longer uses; we have not run 120 workers since.
+
+## Larger epochs for a cluster that is behind
+
+An epoch's cost is far from linear in its size. On 2 workers of 1 thread, with 100M rows and 60 standing views, a saturated cluster took 502,000 and
+534,000 changes a second with inboxes of 16 MiB, and 712,000, 721,000 and 784,000 with inboxes that grew to 64 MiB (`b8fb4f5` and `b5757d4`; five 4-core VMs).
+
+| the inbox's capacity | found, one run each |
+| --- | --- |
+| fixed | after 150% of capacity for a minute, and then 70%: within 5 s again after 145 s |
+| in proportion to staleness beyond 2.5 s (`b5757d4`) | after 62 s, from a load 42% higher. But at 70% for minutes, staleness swung between 4.5 and 9.7 s |
+| doubling in 20 s while it is full, and halving as slowly (`bbc995d`, chosen) | see below |
+
+The second forgot its size whenever it had caught up, and so had to fall behind again to get it back. It also reached 64 MiB within seconds, where an
+epoch takes 3 s: every burst then makes statements wait, and the benchmark measures a "capacity" at which the 5 s can't be kept. A large inbox costs nothing
+while it isn't full, so the third keeps it. **The slow growth also keeps the benchmark's measured capacity near that of 16 MiB,** so its loads of 70% and 90% are
+lower than the second design's, though no lower than they were.
