@@ -100,6 +100,24 @@ pub enum Plan {
         /// One row with one column, of the same type.
         bound: Box<Plan>,
     },
+    /// A join whose matches also have ranges that overlap.
+    RangeJoin(Box<RangeJoin>),
+}
+
+/// Like [`Plan::Join`], but it costs about the pairs whose ranges overlap, and not all pairs with equal keys.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RangeJoin {
+    /// The left and the right input.
+    pub inputs: [Plan; 2],
+    /// What becomes of a left row without a match.
+    pub kind: JoinKind,
+    /// Pairs of a left and a right column that must be equal and not NULL.
+    pub on: Vec<(usize, usize)>,
+    /// For each input, two `Int64` columns that are not in `on`: a range's low and high end, which may be one column. In
+    /// a match, neither low end is above the other row's high end, and none of the four is NULL.
+    pub ranges: [[usize; 2]; 2],
+    /// What else a match needs, over the columns of both.
+    pub condition: Option<Expr>,
 }
 
 impl Plan {
@@ -118,6 +136,8 @@ impl Plan {
             Self::Join { left, right, .. } => left.width() + right.width(),
             Self::TopN { input, .. } | Self::Compare { input, .. } => input.width() + 1,
             Self::Window { input, functions, .. } => input.width() + functions.len(),
+            Self::RangeJoin(join) if join.kind == JoinKind::Mark => join.inputs[0].width() + 1,
+            Self::RangeJoin(join) => join.inputs.iter().map(Self::width).sum(),
         }
     }
 
@@ -129,6 +149,7 @@ impl Plan {
             Self::Aggregate { input, .. } | Self::TopN { input, .. } | Self::Window { input, .. } => vec![input],
             Self::Join { left, right, .. } | Self::Compare { input: left, bound: right, .. } => vec![left, right],
             Self::Union(inputs) => inputs.iter().collect(),
+            Self::RangeJoin(join) => join.inputs.iter().collect(),
         }
     }
 

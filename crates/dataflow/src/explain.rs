@@ -95,6 +95,12 @@ impl Teller<'_> {
                 let kind = format!("{:?}", join.kind).to_lowercase();
                 (format!("{kind} join: scan {}; look up {}", titles[0], titles[1]), [left_names, right_names].concat())
             }
+            Operator::RangeJoin(join) => {
+                let [left, right] = [0, 1].map(|side| pick(&inputs[side], 0..inputs[side].len() - 1));
+                let right = if join.kind == JoinKind::Mark { vec!["matched".into()] } else { right };
+                let kind = format!("{:?}", join.kind).to_lowercase();
+                (format!("{kind} range join: scan {}; search {}", titles[0], titles[1]), [left, right].concat())
+            }
             Operator::Reduce(reduce) => {
                 let ArrangementId { relation, index } = flow.inputs[0];
                 let key_len = match self.state.contains_key(&flow.inputs[0]) {
@@ -146,6 +152,7 @@ impl Teller<'_> {
                     let elements = lists.iter().map(|list| format!("unnest({})", arguments(&names, list.expr())));
                     names = pick(&names, kept.iter().copied()).into_iter().chain(elements).collect();
                 }
+                Transform::Level(_) => names.push("level".into()),
                 Transform::Spread | Transform::Broadcast => names.push("shard".into()),
                 Transform::PairCount => names = vec!["pairs".into()],
                 Transform::FailAbove(limit) => return format!("fail while the joins have more than {limit} rows"),

@@ -12,7 +12,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use seamline_core::expr::{Compiler, Expr, Function};
-use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, RangeJoin, Ranking, SortKey};
 use seamline_core::{RelationId, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ pub enum Op {
     Panic(i64),
     /// A small number that goes round as its argument, a time, goes on.
     Phase,
+    /// Its argument times 2 to this power.
+    Shift(u8),
     /// For a window, of a group, a peer and a value: see `running_sums`.
     RunningSum,
 }
@@ -73,6 +75,7 @@ impl Op {
             Self::Integer | Self::Slow(_) | Self::Panic(_) => arguments[0],
             Self::Phase => arguments[0] / 700_000 % 8 - 2,
             Self::RunningSum => unreachable!("a function of groups"),
+            Self::Shift(bits) => arguments[0].saturating_mul(1 << bits),
             Self::Add => arguments[0] + arguments[1],
             Self::Divide => {
                 arguments[0].checked_div(arguments[1]).ok_or(SqlState::new("22012").error("division by zero"))?
@@ -183,18 +186,23 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
             let (left_key, right_key): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
             let right_rows = group(input(right)?, &right_key);
             for left in input(left)? {
-                let (before, key) = (rows.len(), pick(&left, &left_key));
-                for right in right_rows.get(&key).filter(|_| !key.contains(&None)).into_iter().flatten() {
-                    let pair = [&left[..], right].concat();
-                    let holds = condition.as_ref().map_or(Ok(Some(1)), |condition| evaluate(condition, &pair))?;
-                    rows.extend((holds == Some(1)).then_some(pair));
-                }
-                let is_matched = rows.len() > before;
-                if *kind == JoinKind::Mark {
-                    rows.splice(before.., [[left, vec![Some(is_matched.into())]].concat()]);
-                } else if *kind == JoinKind::Left && !is_matched {
-                    rows.push([left, vec![None; right.width()]].concat());
-                }
+                let key = pick(&left, &left_key);
+                let equal = right_rows.get(&key).filter(|_| !key.contains(&None)).into_iter().flatten();
+                rows.extend(join_row(&left, equal, right.width(), *kind, condition.as_ref())?);
+            }
+        }
+        Plan::RangeJoin(join) => {
+            let RangeJoin { inputs: [left, right], kind, on, ranges: [ours, theirs], condition } = &**join;
+            let (left_key, right_key): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
+            let right_rows = group(input(right)?, &right_key);
+            for left in input(left)? {
+                let key = pick(&left, &left_key);
+                let is_ordered = |low: Value, high: Value| low.is_some() && low <= high;
+                let overlaps = |right: &&Row| {
+                    is_ordered(left[ours[0]], right[theirs[1]]) && is_ordered(right[theirs[0]], left[ours[1]])
+                };
+                let equal = right_rows.get(&key).filter(|_| !key.contains(&None)).into_iter().flatten();
+                rows.extend(join_row(&left, equal.filter(overlaps), right.width(), *kind, condition.as_ref())?);
             }
         }
         Plan::TopN { input: plan, keys, order, ranking, limit } => {
@@ -223,6 +231,26 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
         }
     }
     Ok(rows)
+}
+
+/// What one left row gives, with the right rows of this width that may match it.
+fn join_row<'a>(
+    left: &Row,
+    candidates: impl Iterator<Item = &'a Row>,
+    width: usize,
+    kind: JoinKind,
+    condition: Option<&Expr>,
+) -> Result<Vec<Row>> {
+    let mut pairs = Vec::new();
+    for pair in candidates.map(|right| [&left[..], right].concat()) {
+        let holds = condition.map_or(Ok(Some(1)), |condition| evaluate(condition, &pair))?;
+        pairs.extend((holds == Some(1)).then_some(pair));
+    }
+    Ok(match kind {
+        JoinKind::Mark => vec![[&left[..], &[Some((!pairs.is_empty()).into())]].concat()],
+        JoinKind::Left if pairs.is_empty() => vec![[left.clone(), vec![None; width]].concat()],
+        _ => pairs,
+    })
 }
 
 fn evaluate(expr: &Expr, row: &Row) -> Result<Value> {

@@ -3,7 +3,7 @@
 use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan, RangeJoin, Ranking, SortKey};
 
 use crate::Op;
 
@@ -26,10 +26,12 @@ pub enum Shape {
     Window,
     /// With the time, or with the greatest value of a relation.
     Compare,
+    /// Of any kind, on up to one key, with ranges of many lengths.
+    RangeJoin,
 }
 
 /// All of them, the stateless three first.
-pub const SHAPES: [Shape; 10] = [
+pub const SHAPES: [Shape; 11] = [
     Shape::Filter,
     Shape::Project,
     Shape::Union,
@@ -40,6 +42,7 @@ pub const SHAPES: [Shape; 10] = [
     Shape::TopN,
     Shape::Window,
     Shape::Compare,
+    Shape::RangeJoin,
 ];
 
 /// Draws plans.
@@ -80,6 +83,20 @@ impl Planner<'_> {
                 let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
                 let (left, right) = (self.sift(input), self.sift(right));
                 Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::ManyToMany }
+            }
+            Shape::RangeJoin => {
+                let kind = *[JoinKind::Inner, JoinKind::Left, JoinKind::Mark].choose(self.rng).unwrap();
+                let on = self.columns(0..=1, 3).into_iter().zip(self.columns(1..=1, 3)).collect();
+                let condition = self.rng.random_bool(0.3).then(|| Op::Less.of(&self.columns(2..=2, 10)));
+                let bits = *[0, 0, 2, 3, 61].choose(self.rng).unwrap();
+                let inputs = [*input, self.plan(0)].map(|rows| {
+                    let ends = self.columns(2..=2, 3).into_iter().map(|end| Op::Shift(bits).of(&[end]));
+                    Plan::Project(Box::new(rows), (0..3).map(Expr::Column).chain(ends).collect())
+                });
+                let ranges = [(); 2].map(|()| [3, self.rng.random_range(3..5)]);
+                let join = Plan::RangeJoin(Box::new(RangeJoin { inputs, kind, on, ranges, condition }));
+                let shown = if kind == JoinKind::Mark { vec![0, 1, 2, 5] } else { vec![0, 1, 2, 6, 7, 5] };
+                Plan::Project(Box::new(join), shown.into_iter().map(Expr::Column).collect())
             }
             Shape::TopN => {
                 let order = self.order();

@@ -151,6 +151,7 @@ impl Lowering<'_> {
                 let (left, right) = (self.lower(left), self.lower(right));
                 self.join(left, right, *kind, on, condition.clone(), *strategy)
             }
+            Plan::RangeJoin(join) => self.range_join(join),
             Plan::TopN { input, keys, order, ranking, limit } => {
                 let mut input = self.lower(input);
                 if keys.is_empty() && *limit <= MOST_SHORTLISTED && self.may_be_large(&input) {
@@ -202,7 +203,7 @@ impl Lowering<'_> {
     pub fn may_be_large(&self, rows: &Stream) -> bool {
         rows.branches.iter().map(|(flow, _)| &self.flows[*flow]).any(|flow| match flow.operator {
             Operator::Pass(_) => flow.upstream.is_some(),
-            _ => matches!(flow.operator, Operator::Join(_)),
+            _ => matches!(flow.operator, Operator::Join(_) | Operator::RangeJoin(_)),
         })
     }
 

@@ -15,6 +15,7 @@ mod aggregate;
 mod join;
 mod lower;
 mod overflow;
+mod range_join;
 mod want;
 
 use std::collections::BTreeMap;

@@ -50,6 +50,7 @@ impl Lowering<'_> {
 fn growth(plan: &Plan, above: u64) -> u64 {
     let (own, below) = match plan {
         Plan::Join { strategy: JoinStrategy::ManyToMany, kind: JoinKind::Inner | JoinKind::Left, .. } => (above, above),
+        Plan::RangeJoin(join) if join.kind != JoinKind::Mark => (above, above),
         Plan::Aggregate { .. } => (0, 1),
         Plan::Union(inputs) => (0, above.saturating_mul(inputs.len() as u64)),
         // Each element costs work, so nested unnests can't multiply much further than one.

@@ -9,6 +9,7 @@
 mod compare;
 mod join;
 mod lens;
+mod range_join;
 mod reduce;
 mod region;
 mod top_n;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::compare::Compare;
 pub(crate) use self::join::Join;
 pub(crate) use self::lens::Lens;
+pub(crate) use self::range_join::RangeJoin;
 pub(crate) use self::reduce::{Reading, Reduce};
 pub(crate) use self::region::Region;
 pub(crate) use self::top_n::TopN;
@@ -41,6 +43,7 @@ pub(crate) enum Operator {
     TopN(TopN),
     Window(Window),
     Compare(Compare),
+    RangeJoin(RangeJoin),
 }
 
 /// Changes to an operator's inputs, and the part of its output that they are to reach.
@@ -91,11 +94,15 @@ impl Operator {
     /// Whether its output is also a sum over the rows of its second input.
     pub fn is_bilinear(&self) -> bool {
         matches!(self, Self::Join(join) if join.kind == JoinKind::Inner)
+            || matches!(self, Self::RangeJoin(join) if join.kind == JoinKind::Inner)
     }
 
     /// Where the order of its first input may be cut.
     pub fn cut(&self) -> Cut {
-        if matches!(self, Self::Pass(_) | Self::Join(_) | Self::Compare(_)) { Cut::Anywhere } else { Cut::BetweenKeys }
+        match self {
+            Self::Pass(_) | Self::Join(_) | Self::RangeJoin(_) | Self::Compare(_) => Cut::Anywhere,
+            Self::Reduce(_) | Self::TopN(_) | Self::Window(_) => Cut::BetweenKeys,
+        }
     }
 
     /// Emits its output from the start of `range` on, for about `max_rows` rows of its first input.
@@ -113,6 +120,7 @@ impl Operator {
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
             Self::Pass(columns) => output.emit(&page.changes(Some(columns))).await,
             Self::Join(join) => join.scan(inputs, range, &page, output).await?,
+            Self::RangeJoin(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,
             Self::Compare(_) => {
                 let rows = Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?;
                 output.emit(&rows).await;
@@ -145,6 +153,7 @@ impl Operator {
                 }
             }
             Self::Join(join) => join.update(before, &added_up()?, region, output).await?,
+            Self::RangeJoin(join) => join.update(before, &added_up()?, region, output).await?,
             Self::Compare(_) => Compare::update(before, &added_up()?, region, output).await?,
             Self::Window(window) => window.update(&before[0], &region.select(layout, &added_up()?[0]), output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
@@ -168,7 +177,7 @@ impl Operator {
             Self::Join(join) => &join.lenses,
             Self::Reduce(reduce) => &reduce.lenses,
             Self::TopN(top_n) => std::slice::from_ref(&top_n.lens),
-            Self::Pass(_) | Self::Window(_) | Self::Compare(_) => &[],
+            Self::Pass(_) | Self::Window(_) | Self::Compare(_) | Self::RangeJoin(_) => &[],
         }
     }
 

@@ -6,6 +6,7 @@
 //! A transform may widen rows without limit. So batches are cut to about `batch_bytes` on the way, and the task yields
 //! between the cuts, which lets its meter stop it.
 
+pub mod level;
 mod overflow;
 pub mod spread;
 
@@ -67,6 +68,8 @@ pub(crate) enum Transform {
     Spread,
     /// Gives the row once with each of those keys.
     Broadcast,
+    /// Adds the [`level`] of the range between these two columns.
+    Level([usize; 2]),
     /// Replaces the row by the product of its last two columns: see [`overflow::pair_count`].
     PairCount,
     /// Replaces the row by an error if its one column is above this limit, and otherwise drops it.
@@ -286,6 +289,7 @@ impl<'a> Output<'a> {
             Transform::Project(_) | Transform::Unnest(..) => unreachable!("it may give its rows in parts"),
             Transform::Spread => return spread::one_key(changes),
             Transform::Broadcast => return spread::every_key(&changes),
+            Transform::Level(ends) => return level::append(changes, *ends),
             Transform::PairCount => return overflow::pair_count(&changes),
             Transform::FailAbove(limit) => return overflow::fail_above(&changes, *limit),
             Transform::Measure(kept, measures) => {

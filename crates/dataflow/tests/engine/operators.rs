@@ -35,6 +35,11 @@ fn mark_joins() {
 }
 
 #[test]
+fn range_joins() {
+    for_seeds(60, |seed| random_history(seed, &[Shape::RangeJoin], 1));
+}
+
+#[test]
 fn windows() {
     for_seeds(40, |seed| random_history(seed, &[Shape::Window], 1));
 }

@@ -263,7 +263,8 @@ impl<'a> Binder<'a> {
     fn finish_with(&mut self, table: Table, ties: Ties) -> Query {
         let vars = table.vars();
         let fields = table.columns.into_iter().map(|column| Field { name: column.name, ty: column.var.ty }).collect();
-        Query { rel: table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars), fields }
+        let rel = table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars);
+        Query { rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel }, fields }
     }
 
     fn scope(&mut self) -> &mut Scope {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{JoinKind, Rel};
 use crate::scalar::{Comparison, Function, Id, Node, Scalar};
 
-fn reads_only(test: &Scalar, columns: &BTreeSet<Id>) -> bool {
+pub(super) fn reads_only(test: &Scalar, columns: &BTreeSet<Id>) -> bool {
     test.columns().is_subset(columns) && !test.is_volatile()
 }
 

@@ -66,6 +66,11 @@ impl Rel {
                 }
                 Some((Self::Window(Box::new(input), windows), tests))
             }
+            Self::Sort { input, order, offset: 0, limit: Some(limit), rank }
+                if let Some(lifted) = input.clone().lift_as_of(&order, limit, rank, outer, ids) =>
+            {
+                Some(lifted)
+            }
             Self::Sort { input, order, offset, limit, rank } => {
                 input.ranked(rank, Window::rank(Ranking::RowNumber, Vec::new(), order), offset, limit).lift(outer, ids)
             }
@@ -76,7 +81,11 @@ impl Rel {
 
 /// If all tests that read the `own` columns are equalities with the outer query, then its side of each. Rows that agree
 /// in those pass or fail together.
-fn own_sides<'a>(tests: &'a mut [Scalar], own: &BTreeSet<Id>, outer: &BTreeSet<Id>) -> Option<Vec<&'a mut Scalar>> {
+pub(super) fn own_sides<'a>(
+    tests: &'a mut [Scalar],
+    own: &BTreeSet<Id>,
+    outer: &BTreeSet<Id>,
+) -> Option<Vec<&'a mut Scalar>> {
     let reads = |scalar: &Scalar, columns| !scalar.columns().is_disjoint(columns);
     let own_side = |test: &'a mut Scalar| match &mut test.node {
         Node::Call(Function::Compare(Comparison::Equal | Comparison::Same), sides) => {

@@ -4,13 +4,16 @@
 //! [`decorrelate`] turns that into joins. Operators compare values as they are stored, so their keys are
 //! [`Scalar::key`]s.
 
+mod as_of;
 mod decorrelate;
 mod guard;
 mod keys;
 mod lift;
+mod or_join;
 mod order;
 mod prune;
 mod push;
+mod range_join;
 mod ties;
 mod unique;
 mod view;
@@ -325,6 +328,12 @@ impl Rel {
     /// with their keys, no column that isn't needed, and every key and operand a plain column.
     pub fn optimize(self, ids: &mut Ids, columns: &[Var]) -> Self {
         self.push(Vec::new()).prune_to(ids, keep(columns.iter().copied()))
+    }
+
+    /// A view's optimized query, with the joins that would form far more pairs than they keep rewritten not to.
+    pub fn avoid_all_pairs(mut self, ids: &mut Ids) -> Self {
+        let columns = keep(self.columns());
+        if self.narrow_as_of_joins(ids) | self.split_or_joins(ids) { self.prune_to(ids, columns) } else { self }
     }
 
     #[recursive]

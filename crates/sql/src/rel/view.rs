@@ -7,7 +7,7 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{self, JoinStrategy, Operand, Plan, Ranking, SortKey};
 
 use super::unique::{UniqueKey, covers};
-use super::{Aggregate, JoinKind, Rel, Sort, Source, Window, keep};
+use super::{Aggregate, JoinKind, Rel, Sort, Source, Window, keep, range_join};
 use crate::error::{too_complex, unmaintainable};
 use crate::scalar::{Comparison, Fold, Id, Scalar, Var, WindowFunction};
 use crate::value::Type;
@@ -37,7 +37,7 @@ fn project(plan: Plan, values: Vec<Expr>, width: usize) -> Plan {
 }
 
 /// The worst rank that passes a test, and whether all better ones do.
-fn worst_rank(test: &Scalar, rank: Var) -> Option<(u64, bool)> {
+pub(super) fn worst_rank(test: &Scalar, rank: Var) -> Option<(u64, bool)> {
     let (_, comparison, bound) = test.as_bound().filter(|bound| bound.0.id == rank.id)?;
     let bound: i64 = bound.parse().ok()?;
     let worst = match comparison {
@@ -93,6 +93,9 @@ fn join(left: &Rel, right: &Rel, kind: JoinKind, keys: &[(Scalar, Scalar)], test
     let condition = Scalar::all(tests.to_vec()).map(|test| test.encode(&rows.concat()));
     let is_to_one = covers(&right.unique_keys(), keys.iter().map(|pair| &pair.1))
         || covers(&left.unique_keys(), keys.iter().map(|pair| &pair.0));
+    if !is_to_one && let Some(ranges) = range_join::ranges(tests, &left.ids(), &right.ids()) {
+        return Ok(range_join::plan([left, right], [left.to_plan()?, right.to_plan()?], kind, on, ranges, tests));
+    }
     let strategy = if is_to_one { JoinStrategy::ToOne } else { JoinStrategy::ManyToMany };
     Ok(Plan::Join { left: Box::new(left.to_plan()?), right: Box::new(right.to_plan()?), kind, on, condition, strategy })
 }

@@ -19,7 +19,7 @@ use recursive::recursive;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 
-use super::{Comparison, Function, Math, Node, Scalar, cast};
+use super::{Comparison, Function, Math, Node, Scalar, cast, position};
 use crate::value::rows::{self, Input, Operand, Output, Rows};
 use crate::value::{Type, key};
 
@@ -208,6 +208,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
             })
         }
         Function::Key => key(first, &values[0]),
+        Function::Position => position::position(first, rows),
         Function::Cast => cast::cast(first, rows),
         Function::AtMostOne => {
             rows.map(|count: i64| match count {

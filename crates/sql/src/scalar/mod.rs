@@ -15,6 +15,7 @@ mod like;
 mod math;
 mod numerics;
 mod patterns;
+mod position;
 mod regex;
 mod strings;
 mod sums;
@@ -105,6 +106,8 @@ pub enum Function {
     Bytes(Bytes),
     Patterns(Patterns),
     Templates(Templates),
+    /// See [`Scalar::position`].
+    Position,
 }
 
 impl Function {
@@ -395,7 +398,10 @@ impl Scalar {
             // The type of its result was chosen to have room.
             Node::Call(Arithmetic(_), _) => matches!(self.ty, Type::Decimal { .. }),
             Node::Call(function, _) => {
-                matches!(function, And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key)
+                matches!(
+                    function,
+                    And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key | Position
+                )
             }
         };
         !safe || self.arguments().iter().any(Self::can_fail)

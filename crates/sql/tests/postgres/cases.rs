@@ -15,7 +15,7 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::{Answer, Memory, execute};
 
-const ALL_VIEWS: [&str; 3] = ["views", "ties", "guards"];
+const ALL_VIEWS: [&str; 4] = ["views", "ties", "guards", "ranges"];
 
 fn is_query(sql: &str) -> bool {
     ["SELECT", "WITH", "VALUES", "("].iter().any(|start| sql.starts_with(start))
@@ -130,4 +130,4 @@ macro_rules! files {
     )*};
 }
 
-files!(arrays, functions, sets, json, numbers, strings, times, queries, views, ties, guards, statements);
+files!(arrays, functions, sets, json, numbers, strings, times, queries, views, ties, guards, ranges, statements);

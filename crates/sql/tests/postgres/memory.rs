@@ -9,7 +9,7 @@ use arrow::array::{
     TimestampMicrosecondArray, UInt32Array, new_empty_array,
 };
 use arrow::compute::{SortOptions, cast, concat_batches, filter_record_batch, take};
-use arrow::datatypes::{DataType, Decimal128Type};
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use arrow::row::{RowConverter, SortField};
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -19,7 +19,7 @@ use seamline_core::cluster::{
 };
 use seamline_core::expr::{Compiler, Expr, Selection};
 use seamline_core::ipc::batch_of;
-use seamline_core::plan::{Aggregate, JoinKind, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, Plan, RangeJoin, Ranking, SortKey};
 use seamline_core::subscription::News;
 use seamline_core::write::{Action, Edit, Write};
 use seamline_core::{Catalog, Epoch, RelationId, Result, SqlState, terms};
@@ -119,25 +119,17 @@ impl Memory {
                 )
             }
             Plan::Join { left, right, kind, on, condition, .. } => {
-                let (left, right) = (self.compute(left)?, self.compute(right)?);
-                let (left_on, right_on): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
-                assert!(on.iter().all(|&(a, b)| left.column(a).data_type() == right.column(b).data_type()));
-                let (right_keys, mut pairs) = (keys(&right, &right_on), Vec::new());
-                for (row, key) in keys(&left, &left_on).iter().enumerate() {
-                    let has_key = left_on.iter().all(|&column| left.column(column).is_valid(row));
-                    let equal: Vec<_> =
-                        (0..right.num_rows()).filter(|&other| has_key && right_keys[other] == *key).map(Some).collect();
-                    let joined =
-                        beside(&pick(&left, equal.iter().map(|_| Some(row))), &pick(&right, equal.iter().copied()));
-                    let matches = passing(&joined, condition.as_ref())?;
-                    pairs.extend((matches.is_empty() && *kind == JoinKind::Left).then_some((Some(row), None)));
-                    pairs.extend(matches.into_iter().map(|index| (Some(row), equal[index])));
-                }
-                if *kind == JoinKind::Mark {
-                    let marks = (0..left.num_rows()).map(|row| pairs.iter().any(|pair| pair.0 == Some(row)));
-                    return Ok(with_column(&left, BooleanArray::from_iter(marks)));
-                }
-                beside(&pick(&left, pairs.iter().map(|pair| pair.0)), &pick(&right, pairs.iter().map(|pair| pair.1)))
+                join(self.compute(left)?, self.compute(right)?, *kind, on, condition.as_ref(), |_, _| true)?
+            }
+            Plan::RangeJoin(range_join) => {
+                let RangeJoin { inputs, kind, on, ranges, condition } = &**range_join;
+                let sides = [self.compute(&inputs[0])?, self.compute(&inputs[1])?];
+                let end = |side: usize, end: usize, row| {
+                    sides[side].column(ranges[side][end]).as_primitive::<Int64Type>().iter().nth(row).flatten()
+                };
+                let is_ordered = |low: Option<i64>, high| low.is_some() && low <= high;
+                let overlaps = |a, b| is_ordered(end(0, 0, a), end(1, 1, b)) && is_ordered(end(1, 0, b), end(0, 1, a));
+                join(sides[0].clone(), sides[1].clone(), *kind, on, condition.as_ref(), overlaps)?
             }
             Plan::TopN { input, keys, order, ranking, limit } => {
                 let rows = self.compute(input)?;
@@ -180,6 +172,35 @@ impl Memory {
             }
         })
     }
+}
+
+fn join(
+    left: RecordBatch,
+    right: RecordBatch,
+    kind: JoinKind,
+    on: &[(usize, usize)],
+    condition: Option<&Expr>,
+    may_match: impl Fn(usize, usize) -> bool,
+) -> Result<RecordBatch> {
+    let (left_on, right_on): (Vec<_>, Vec<_>) = on.iter().copied().unzip();
+    assert!(on.iter().all(|&(a, b)| left.column(a).data_type() == right.column(b).data_type()));
+    let (right_keys, mut pairs) = (keys(&right, &right_on), Vec::new());
+    for (row, key) in keys(&left, &left_on).iter().enumerate() {
+        let has_key = left_on.iter().all(|&column| left.column(column).is_valid(row));
+        let equal: Vec<_> = (0..right.num_rows())
+            .filter(|&other| has_key && right_keys[other] == *key && may_match(row, other))
+            .map(Some)
+            .collect();
+        let joined = beside(&pick(&left, equal.iter().map(|_| Some(row))), &pick(&right, equal.iter().copied()));
+        let matches = passing(&joined, condition)?;
+        pairs.extend((matches.is_empty() && kind == JoinKind::Left).then_some((Some(row), None)));
+        pairs.extend(matches.into_iter().map(|index| (Some(row), equal[index])));
+    }
+    if kind == JoinKind::Mark {
+        let marks = (0..left.num_rows()).map(|row| pairs.iter().any(|pair| pair.0 == Some(row)));
+        return Ok(with_column(&left, BooleanArray::from_iter(marks)));
+    }
+    Ok(beside(&pick(&left, pairs.iter().map(|pair| pair.0)), &pick(&right, pairs.iter().map(|pair| pair.1))))
 }
 
 fn evaluate(rows: &RecordBatch, expr: &Expr) -> Result<ArrayRef> {

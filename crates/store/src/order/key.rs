@@ -44,6 +44,13 @@ impl Key {
         self
     }
 
+    /// Just before the rows that begin with this key, and then have `value` in an ascending `Int64` column.
+    pub fn with_integer(mut self, value: i64) -> Self {
+        self.0.push(VALUE);
+        self.0.extend((value ^ i64::MIN).to_be_bytes());
+        self
+    }
+
     /// The same place in another partition.
     pub fn in_partition(&self, partition: Partition) -> Self {
         Self([&partition.to_be_bytes(), &self.0[2..]].concat())

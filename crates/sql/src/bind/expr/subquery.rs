@@ -241,6 +241,10 @@ impl Binder<'_> {
         let (below, mut value) = unprojected(&table.rel, var.into());
         if below.is_unit() && !value.columns().is_empty() {
             return Ok(value);
+        } else if matches!(below, Rel::Sort { limit: Some(..=1), .. }) && !table.rel.free().is_empty() {
+            let (own, value) = self.ids.define(var);
+            self.set_aside(table.rel.project(vec![(own, value)]), JoinKind::Left, Vec::new());
+            return Ok(own.into());
         } else if let Rel::Aggregate { input, keys, aggregates } = below
             && keys.is_empty()
             && aggregates.iter().any(|(var, _)| value.columns().contains(&var.id))

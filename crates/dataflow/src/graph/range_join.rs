@@ -1,0 +1,33 @@
+//! Lowering a range join. Each side gets an arrangement of its own, in the order that the operator searches.
+
+use arrow::datatypes::DataType;
+use seamline_core::plan::{self, JoinKind, SortKey};
+use seamline_store::Layout;
+
+use super::lower::{Lowering, Stream};
+use crate::operator::{Operator, RangeJoin};
+use crate::output::Transform;
+use crate::scalar::Scalar;
+
+impl Lowering<'_> {
+    pub(super) fn range_join(&mut self, join: &plan::RangeJoin) -> Stream {
+        let &plan::RangeJoin { ref inputs, kind, ref on, ranges, ref condition } = join;
+        let (streams, keys): (_, (Vec<_>, Vec<_>)) =
+            (inputs.each_ref().map(|it| self.lower(it)), on.iter().copied().unzip());
+        let arranged = [(0, keys.0), (1, keys.1)].map(|(side, key)| {
+            let (level, types) = (streams[side].types.len(), [&streams[side].types[..], &[DataType::Int64]].concat());
+            let mut rows = streams[side].clone().then(Transform::Level(ranges[side]));
+            if side == 1 || kind == JoinKind::Inner {
+                rows = rows.then(Transform::NotNull([&key[..], &[level]].concat()));
+            }
+            self.arrange(&rows, Layout::new(types, &key, &[level, ranges[side][0]].map(SortKey::ascending)))
+        });
+        if kind != JoinKind::Mark {
+            self.count_pairs(arranged);
+        }
+        let [left, right] = streams;
+        let types = [left.types, if kind == JoinKind::Mark { vec![DataType::Boolean] } else { right.types }].concat();
+        let join = RangeJoin { kind, ranges, condition: condition.as_ref().map(Scalar::from) };
+        self.flow(Operator::RangeJoin(join), arranged.into(), types, left.key)
+    }
+}
