@@ -89,6 +89,8 @@ pub enum Plan {
         /// They are called on whole groups, in order, and a row's result depends on its group alone. After the input's
         /// columns they see two `Int64`s: one that changes with each group, and one that rises by 1 after each set of peers.
         functions: Vec<Expr>,
+        /// How much of its group a row's results depend on, if that is less than all of it.
+        reach: Option<Reach>,
     },
     /// Each row, with a last `Int64` column: -1, 0 or 1 as its value is below, at or above a bound, or NULL if either
     /// is. Unlike a join to the bound, this costs only the rows that the bound passes when it moves.
@@ -163,6 +165,45 @@ impl Plan {
         upstream.dedup();
         upstream
     }
+}
+
+/// A bound on the rows that a window's functions read, before or after the row that they are computed for. They may then
+/// be called on any adjacent rows of a group as if those were all of it, and must never fail.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reach {
+    /// They read this many rows either way.
+    pub rows: u64,
+    /// And, if any, a row's peers and this many sets of peers either way.
+    pub peers: Option<u64>,
+    /// And the rows whose value is within a frame. Each entry has three columns that never go against the first key of
+    /// the order: a row's value, and the first and the last value of its frame. With any, there must be `peers`.
+    pub values: Vec<[usize; 3]>,
+    /// The functions that also count or sum all rows out to an end of the group.
+    pub carries: Vec<Carry>,
+}
+
+/// Says that the total of the rows that a function was not shown is to be added to its result.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Carry {
+    /// The index of the function. Its type is that of the [`Aggregate`] with the same name as `total`.
+    pub function: usize,
+    /// What is added.
+    pub total: Total,
+    /// Whether that of the earlier rows is.
+    pub from_start: bool,
+    /// Whether that of the later rows is.
+    pub to_end: bool,
+}
+
+/// An aggregate whose parts can be added and subtracted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Total {
+    /// The number of rows.
+    Rows,
+    /// The number of values in this column.
+    Count(usize),
+    /// The sum of this column.
+    Sum(usize),
 }
 
 /// A value computed from a group. All but `CountRows` skip NULLs; sums, minimums and maximums of nothing are NULL.

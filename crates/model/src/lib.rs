@@ -1,6 +1,7 @@
 //! The slow, obvious way to compute what the engine maintains, over rows of nullable integers. Tests and the
 //! simulation compare the engine with it.
 
+mod frame;
 mod planner;
 
 use std::cell::Cell;
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use seamline_core::expr::{Compiler, Expr, Function};
@@ -16,6 +17,7 @@ use seamline_core::plan::{Aggregate, JoinKind, Operand, Plan, RangeJoin, Ranking
 use seamline_core::{RelationId, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
 
+pub use frame::{Frame, Unit};
 pub use planner::{Planner, SHAPES, Shape};
 
 /// An integer, or NULL.
@@ -48,6 +50,10 @@ pub enum Op {
     Shift(u8),
     /// For a window, of a group, a peer and a value: see `running_sums`.
     RunningSum,
+    /// For a window: the sum or the count of a value over a frame.
+    Frame(Frame),
+    /// Its argument plus this.
+    Offset(i64),
 }
 
 thread_local! {
@@ -58,12 +64,28 @@ thread_local! {
 impl Op {
     /// A call of it on these columns.
     pub fn of(self, arguments: &[usize]) -> Expr {
-        let returns = if matches!(self, Self::Less | Self::Between(..)) { DataType::Boolean } else { DataType::Int64 };
+        let returns = self.returns();
         Expr::Call {
             code: postcard::to_stdvec(&self).unwrap().into(),
             arguments: arguments.to_vec(),
             returns,
             can_fail: matches!(self, Self::Divide | Self::RunningSum),
+        }
+    }
+
+    fn returns(self) -> DataType {
+        match self {
+            Self::Less | Self::Between(..) => DataType::Boolean,
+            Self::Frame(Frame { is_sum: true, .. }) => DataType::Decimal128(38, 0),
+            _ => DataType::Int64,
+        }
+    }
+
+    fn apply_to_all(self, rows: &[Row]) -> Result<Vec<Value>> {
+        match self {
+            Self::RunningSum => running_sums(rows),
+            Self::Frame(frame) => Ok(frame.apply(rows)),
+            _ => rows.iter().map(|row| self.apply(row)).collect(),
         }
     }
 
@@ -74,7 +96,8 @@ impl Op {
             Self::Panic(value) if value == arguments[0] => panic!("a planted bug"),
             Self::Integer | Self::Slow(_) | Self::Panic(_) => arguments[0],
             Self::Phase => arguments[0] / 700_000 % 8 - 2,
-            Self::RunningSum => unreachable!("a function of groups"),
+            Self::RunningSum | Self::Frame(_) => unreachable!("a function of groups"),
+            Self::Offset(offset) => arguments[0] + offset,
             Self::Shift(bits) => arguments[0].saturating_mul(1 << bits),
             Self::Add => arguments[0] + arguments[1],
             Self::Divide => {
@@ -92,16 +115,7 @@ impl Function for Op {
             let time = Duration::from_millis(milliseconds.into()) * arguments.num_rows() as u32;
             PROCESSOR_TIME.set(PROCESSOR_TIME.get() + time);
         }
-        let values = match self {
-            Self::RunningSum => running_sums(&rows_of(arguments))?,
-            _ => rows_of(arguments).iter().map(|row| self.apply(row)).collect::<Result<Vec<_>>>()?,
-        };
-        Ok(match self {
-            Self::Less | Self::Between(..) => {
-                Arc::new(values.iter().map(|value| value.map(|value| value == 1)).collect::<BooleanArray>())
-            }
-            _ => Arc::new(Int64Array::from(values)),
-        })
+        Ok(cast(&Int64Array::from(self.apply_to_all(&rows_of(arguments))?), &self.returns())?)
     }
 
     fn bounds(&self, argument: usize) -> [Option<ArrayRef>; 2] {
@@ -210,13 +224,15 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
                 rows.extend(rank(group, order, *ranking).filter(|row| row[row.len() - 1] <= Some(*limit as i64)));
             }
         }
-        Plan::Window { input: of, keys, order, functions } => {
+        Plan::Window { input: of, keys, order, functions, .. } => {
             for group in group(input(of)?, keys).into_values() {
                 let ranked = rank(group, order, Ranking::DenseRank);
                 let mut group =
                     Vec::from_iter(ranked.map(|row| [&row[..of.width()], &[None], &row[of.width()..]].concat()));
                 for function in functions {
-                    let values = running_sums(&Vec::from_iter(group.iter().map(|row| pick(row, function.columns()))))?;
+                    let Expr::Call { code, arguments, .. } = function else { unreachable!("a function of groups") };
+                    let arguments = Vec::from_iter(group.iter().map(|row| pick(row, arguments)));
+                    let values = postcard::from_bytes::<Op>(code).unwrap().apply_to_all(&arguments)?;
                     group.iter_mut().zip(values).for_each(|(row, value)| row.push(value));
                 }
                 rows.extend(group.iter().map(|row| [&row[..of.width()], &row[of.width() + 2..]].concat()));

@@ -5,7 +5,7 @@ use seamline_core::RelationId;
 use seamline_core::expr::Expr;
 use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan, RangeJoin, Ranking, SortKey};
 
-use crate::Op;
+use crate::{Frame, Op, Unit};
 
 /// An operator that a plan may have.
 #[derive(Clone, Copy)]
@@ -28,10 +28,12 @@ pub enum Shape {
     Compare,
     /// Of any kind, on up to one key, with ranges of many lengths.
     RangeJoin,
+    /// A window whose reach is bounded.
+    Frame,
 }
 
 /// All of them, the stateless three first.
-pub const SHAPES: [Shape; 11] = [
+pub const SHAPES: [Shape; 12] = [
     Shape::Filter,
     Shape::Project,
     Shape::Union,
@@ -43,6 +45,7 @@ pub const SHAPES: [Shape; 11] = [
     Shape::Window,
     Shape::Compare,
     Shape::RangeJoin,
+    Shape::Frame,
 ];
 
 /// Draws plans.
@@ -105,7 +108,21 @@ impl Planner<'_> {
             }
             Shape::Window => {
                 let functions = vec![Op::RunningSum.of(&[3, 4, self.rng.random_range(0..3)])];
-                Plan::Window { input, keys: self.columns(0..=1, 3), order: self.order(), functions }
+                Plan::Window { input, keys: self.columns(0..=1, 3), order: self.order(), functions, reach: None }
+            }
+            Shape::Frame => {
+                let (key, value) = (self.rng.random_range(0..3), self.rng.random_range(0..3));
+                let ends = [(); 2].map(|()| self.rng.random_bool(0.7).then(|| self.rng.random_range(-2..3)));
+                let unit = *[Unit::Rows, Unit::Peers, Unit::Values].choose(self.rng).unwrap();
+                let frame = Frame { unit, ends, is_sum: self.rng.random() };
+                let ends = ends.map(|end| Op::Offset(end.unwrap_or(0)).of(&[key]));
+                Plan::Window {
+                    input: Box::new(Plan::Project(input, (0..3).map(Expr::Column).chain(ends).collect())),
+                    keys: self.columns(0..=1, 3),
+                    order: vec![SortKey::ascending(key)],
+                    functions: vec![Op::Frame(frame).of(&[5, 6, value, key])],
+                    reach: Some(frame.reach(value, [key, 3, 4])),
+                }
             }
             Shape::Compare => {
                 let extreme =

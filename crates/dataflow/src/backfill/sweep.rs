@@ -124,14 +124,18 @@ impl Sweep<'_> {
     async fn emit(&self, host: &Host, meter: &Meter, cuts: &[Range<Key>]) -> Result<Vec<Piece>> {
         let (operator, mut before, mut changes) = (&self.flow.operator, Vec::new(), Vec::new());
         for (input, now) in self.inputs.iter().enumerate() {
-            let range = cuts.get(input).unwrap_or(&self.partition);
+            let has_context = input == 0 && operator.reads_across_cuts();
+            let range = &match has_context {
+                true => self.whole_keys(&host.store, &cuts[0]).await?,
+                false => cuts.get(input).unwrap_or(&self.partition).clone(),
+            };
             changes.push(vec![rows_within(&host.store, &self.changes[input], range).await?]);
             if operator.is_linear() {
                 before.push(now.blank());
                 continue;
             }
             // An operator that is cut inside a key would look up all of that key for each page, so it is shown only the page.
-            let shown = match input < cuts.len() && operator.cut() == Cut::Anywhere {
+            let shown = match input < cuts.len() && operator.cut() == Cut::Anywhere && !has_context {
                 true => now.blank().with(&rows_within(&host.store, now, range).await?),
                 false => now.clone(),
             };
@@ -145,6 +149,18 @@ impl Sweep<'_> {
         let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, self.ownership);
         operator.update(&Update { before, changes, region }, &mut output).await?;
         Ok(output.finish())
+    }
+
+    /// A range of the first input, widened to all of each key that has a row in it at V or at T.
+    async fn whole_keys(&self, store: &Store, range: &Range<Key>) -> Result<Range<Key>> {
+        let mut whole = range.clone();
+        for trace in [&self.inputs[0], &self.backlogs[0], &self.changes[0]] {
+            let rows = rows_within(store, trace, range).await?;
+            if let (keys, Some(last)) = (rows.rows_by_key(trace.layout()), rows.len().checked_sub(1)) {
+                whole = whole.start.min(keys.key(0))..whole.end.max(keys.key(last).successor());
+            }
+        }
+        Ok(whole)
     }
 }
 

@@ -12,7 +12,7 @@ use seamline_core::plan::{Plan, Ranking, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
 use super::{Flow, Graph, errors_of, rows_of};
-use crate::operator::{Compare, Lens, Operator, TopN, Window};
+use crate::operator::{Compare, Lens, Operator, TopN, Window, window_measures};
 use crate::output::{Sink, Target, Transform};
 use crate::scalar::Scalar;
 
@@ -159,13 +159,17 @@ impl Lowering<'_> {
                 }
                 self.top_n(&input, keys, order, *ranking, *limit)
             }
-            Plan::Window { input, keys, order, functions } => {
+            Plan::Window { input, keys, order, functions, reach } => {
                 let input = self.lower(input);
                 let rows = self.arrange(&input, Layout::new(input.types.clone(), keys, order));
+                let measures = reach.as_ref().map(window_measures).filter(|measures| !measures.is_empty());
+                let totals =
+                    measures.map(|measures| self.totals(&input, keys, &Vec::from_iter(0..keys.len()), measures));
                 let functions: Vec<Scalar> = functions.iter().map(Scalar::from).collect();
                 let added = functions.iter().map(|function| function.data_type(&input.types));
                 let types = input.types.iter().cloned().chain(added).collect();
-                self.flow(Operator::Window(Window { order: order.clone(), functions }), vec![rows], types, input.key)
+                let window = Window { order: order.clone(), functions, reach: reach.clone() };
+                self.flow(Operator::Window(window), [rows].into_iter().chain(totals).collect(), types, input.key)
             }
             Plan::Compare { input, column, bound } => {
                 let (input, bound) = (self.lower(input), self.lower(bound));

@@ -30,7 +30,7 @@ pub(crate) use self::range_join::RangeJoin;
 pub(crate) use self::reduce::{Reading, Reduce};
 pub(crate) use self::region::Region;
 pub(crate) use self::top_n::TopN;
-pub(crate) use self::window::Window;
+pub(crate) use self::window::{Window, measures as window_measures};
 use crate::output::Output;
 use crate::shard;
 
@@ -101,8 +101,15 @@ impl Operator {
     pub fn cut(&self) -> Cut {
         match self {
             Self::Pass(_) | Self::Join(_) | Self::RangeJoin(_) | Self::Compare(_) => Cut::Anywhere,
+            Self::Window(Window { reach: Some(_), .. }) => Cut::Anywhere,
             Self::Reduce(_) | Self::TopN(_) | Self::Window(_) => Cut::BetweenKeys,
         }
+    }
+
+    /// Whether its output over a range of its first input can depend on rows of that input outside the range. Those
+    /// have the key of a row inside it.
+    pub fn reads_across_cuts(&self) -> bool {
+        matches!(self, Self::Window(_)) && self.cut() == Cut::Anywhere
     }
 
     /// Emits its output from the start of `range` on, for about `max_rows` rows of its first input.
@@ -125,7 +132,10 @@ impl Operator {
                 let rows = Compare::of_rows(layout, &page.sorted(None), &inputs[1], output).await?;
                 output.emit(&rows).await;
             }
-            Self::Window(window) => window.scan(layout, &page.by_key().1, output).await?,
+            Self::Window(window) if window.reach.is_some() => {
+                window.scan_range(inputs, range.start.clone()..page.end.clone(), &page.sorted(None), output).await?;
+            }
+            Self::Window(window) => window.scan_groups(&page.by_key().1, output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
                 let (keys, first) = page.by_key();
                 let located = [vec![first], locate(store, &inputs[1..], &keys).await?].concat();
@@ -155,7 +165,7 @@ impl Operator {
             Self::Join(join) => join.update(before, &added_up()?, region, output).await?,
             Self::RangeJoin(join) => join.update(before, &added_up()?, region, output).await?,
             Self::Compare(_) => Compare::update(before, &added_up()?, region, output).await?,
-            Self::Window(window) => window.update(&before[0], &region.select(layout, &added_up()?[0]), output).await?,
+            Self::Window(window) => window.update(before, &added_up()?[0], region, output).await?,
             Self::Reduce(_) | Self::TopN(_) => {
                 let seen = self.lenses().iter().zip(added_up()?).map(|(lens, changes)| lens.select(changes, output));
                 let (changes, layout) = (Vec::from_iter(seen), layout.of_key());

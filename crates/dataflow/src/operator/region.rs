@@ -27,6 +27,19 @@ impl Region {
         !self.inside && self.ranges.is_empty()
     }
 
+    /// The parts of `range` that lie in it, in order.
+    pub fn clip(&self, range: &Range<Key>) -> Vec<Range<Key>> {
+        let from = &self.ranges[self.ranges.partition_point(|own| own.end <= range.start)..];
+        let (mut inside, mut outside, mut rest) = (Vec::new(), Vec::new(), range.clone());
+        for own in from.iter().take_while(|own| own.start < range.end).filter(|own| !own.is_empty()) {
+            let common = own.start.clone().max(range.start.clone())..own.end.clone().min(range.end.clone());
+            outside.push(std::mem::replace(&mut rest.start, common.end.clone())..common.start.clone());
+            inside.push(common);
+        }
+        outside.push(rest);
+        if self.inside { inside } else { outside }.into_iter().filter(|part| !part.is_empty()).collect()
+    }
+
     /// The rows that lie in it.
     pub fn select(&self, layout: &Layout, rows: &Sorted) -> Sorted {
         rows.filter(&self.contains(&rows.rows(layout), rows.len()))

@@ -365,7 +365,7 @@ impl Measure {
         }
     }
 
-    fn of(self, changes: &Changes) -> ArrayRef {
+    pub fn of(self, changes: &Changes) -> ArrayRef {
         let column = changes.columns[self.column()].as_ref();
         let weights = match column.nulls() {
             Some(nulls) => {

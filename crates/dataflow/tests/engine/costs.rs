@@ -46,7 +46,10 @@ fn a_bound_that_moves_costs_the_rows_that_it_passes() {
 fn a_row_at_the_end_of_a_window_leaves_the_others_alone() {
     for_seeds(5, |seed| async move {
         let (order, functions) = (vec![SortKey::ascending(0)], vec![Op::RunningSum.of(&[2, 3, 1])]);
-        assert_eq!(rows_emitted(seed, |_, input| Plan::Window { input, keys: vec![1], order, functions }).await, 1);
+        assert_eq!(
+            rows_emitted(seed, |_, input| Plan::Window { input, keys: vec![1], order, functions, reach: None }).await,
+            1
+        );
     });
 }
 

@@ -40,6 +40,11 @@ fn range_joins() {
 }
 
 #[test]
+fn windows_of_bounded_reach() {
+    for_seeds(80, |seed| random_history(seed, &[Shape::Frame], 1));
+}
+
+#[test]
 fn windows() {
     for_seeds(40, |seed| random_history(seed, &[Shape::Window], 1));
 }

@@ -11,6 +11,7 @@ mod lower;
 mod scan;
 mod spill;
 
+use std::borrow::Cow;
 use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -47,6 +48,8 @@ use crate::value::Type;
 
 /// How many ways one read's joins and groups are split.
 const PARALLELISM: usize = 4;
+/// A read with more operators is not split. Each part of each has an equal claim on memory, and all would get too little.
+const MAX_PARALLEL_OPERATORS: usize = 500;
 /// The most bytes that one read's sorts together set aside for merging spilled runs. Each takes its share even for ten
 /// rows, and a query with nested subqueries can have hundreds.
 const SORT_RESERVE_BYTES: usize = 32 << 20;
@@ -133,7 +136,11 @@ impl Query {
             return Ok(if computes { spawn(effort.draw(batches)) } else { batches });
         }
         let plan = lower::lower(&self.rel, &sources).await.map_err(translate)?;
-        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, session()).await.map_err(translate)?;
+        let mut session = Cow::Borrowed(session());
+        if self.rel.extent().0 > MAX_PARALLEL_OPERATORS {
+            session.to_mut().config_mut().options_mut().execution.target_partitions = 1;
+        }
+        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &*session).await.map_err(translate)?;
         Ok(start(plan).map_err(translate)?.map_err(translate).boxed())
     }
 }

@@ -41,7 +41,7 @@ impl Inequality<'_> {
 
 impl Rel {
     /// `value`, in terms of the columns below this relation's projections and filters.
-    fn definition(&self, mut value: Scalar) -> Scalar {
+    pub(super) fn definition(&self, mut value: Scalar) -> Scalar {
         match self {
             Self::Project(input, columns) if value.size() < 100 => {
                 value.inline(columns);

@@ -12,7 +12,7 @@ use seamline_core::plan::Ranking;
 
 use super::{JoinKind, Rel, Window, keep};
 use crate::error::unsupported;
-use crate::scalar::{Comparison, Id, Ids, Scalar, Var};
+use crate::scalar::{Comparison, Function, Id, Ids, Scalar, Var};
 
 struct Domain<'a> {
     rel: Rel,
@@ -30,7 +30,13 @@ impl Rel {
         } else if outer.is_volatile() || self.is_volatile() {
             return Err(unsupported("random() with a correlated subquery"));
         }
-        let mut domain = Domain { rel: outer.clone().aggregate(keep(columns.clone()), Vec::new()), columns, ids };
+        // A test of plain keys would be pushed into `outer`, and there meet rows that its filters and joins go on to drop.
+        let can_fail = self.can_fail();
+        let key = |&var: &Var| {
+            (var, if can_fail { Scalar::call(Function::Coalesce, vec![var.into()], var.ty) } else { var.into() })
+        };
+        let mut domain =
+            Domain { rel: outer.clone().aggregate(columns.iter().map(key).collect(), Vec::new()), columns, ids };
         let applied = domain.apply(self)?;
         Ok(domain.rename(applied))
     }

@@ -14,6 +14,7 @@ mod order;
 mod prune;
 mod push;
 mod range_join;
+mod reach;
 mod ties;
 mod unique;
 mod view;

@@ -6,6 +6,7 @@ use seamline_core::catalog::{Sql, View};
 use seamline_core::expr::Expr;
 use seamline_core::plan::{self, JoinStrategy, Operand, Plan, Ranking, SortKey};
 
+use super::reach::reach;
 use super::unique::{UniqueKey, covers};
 use super::{Aggregate, JoinKind, Rel, Sort, Source, Window, keep, range_join};
 use crate::error::{too_complex, unmaintainable};
@@ -69,6 +70,7 @@ fn window(input: &Rel, windows: &[(Var, Window)]) -> Result<Plan> {
         keys: partition.iter().map(|key| position(key, &row)).collect(),
         order: sort_keys(order, &row),
         functions: windows.iter().map(|(var, window)| window.call(var.ty, numbers).encode(&row)).collect(),
+        reach: reach(input, windows),
     })
 }
 

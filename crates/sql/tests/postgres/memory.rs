@@ -150,7 +150,7 @@ impl Memory {
                 let ranks = Int64Array::from_iter_values(kept.iter().map(|kept| kept.1));
                 with_column(&pick(&rows, kept.iter().map(|kept| kept.0)), ranks)
             }
-            Plan::Window { input, keys: by, order, functions } => {
+            Plan::Window { input, keys: by, order, functions, .. } => {
                 let rows = self.compute(input)?;
                 let mut places = Vec::from_iter(keys(&rows, by).into_iter().zip(sort_keys(&rows, order)).zip(0..));
                 places.sort();

@@ -169,7 +169,8 @@ impl Sorted {
         Self { partitions, changes: self.changes.take(indices) }
     }
 
-    fn concat(parts: &[Self]) -> Self {
+    /// One or more batches, each of which lies wholly before the next.
+    pub fn concat(parts: &[Self]) -> Self {
         if let [only] = parts {
             return only.clone();
         }

@@ -5,6 +5,7 @@ pub mod matches;
 pub mod page;
 pub mod probes;
 
+mod backward;
 mod cuts;
 mod gap;
 mod heads;

@@ -1,0 +1,215 @@
+//! Computing a window's functions over rows in memory. For a change they are computed twice, as the rows were and as they
+//! are, and only the rows that differ go on.
+
+use std::iter::repeat_n;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::take;
+use seamline_core::plan::{Reach, SortKey};
+use seamline_core::{Changes, Partition, Result, SqlState, batches};
+use seamline_store::{Layout, Located, Rows, Sorted};
+use serde::{Deserialize, Serialize};
+
+use super::totals::Totals;
+use crate::Tuning;
+use crate::output::Output;
+use crate::scalar::Scalar;
+
+/// About what a row takes while its group is being computed, besides two copies of its values.
+const ROW_BYTES: usize = 80;
+/// What an error calls a group.
+pub const PARTITION: &str = "one partition of a window";
+
+/// Each row of its input, with a column for each function.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Window {
+    pub order: Vec<SortKey>,
+    /// See [`seamline_core::plan::Plan::Window`].
+    pub functions: Vec<Scalar>,
+    pub reach: Option<Reach>,
+}
+
+/// What sets a segment of a group apart from a whole one.
+pub struct Part {
+    /// Whether each row is to be output: first the old rows, then the changes.
+    pub shown: Vec<bool>,
+    /// The totals before and after the segment: without the changes, and then with them.
+    pub outside: Vec<[Totals; 2]>,
+}
+
+/// Every copy of every row of some groups, before and after a change, as indices into the old rows and then the changes.
+#[derive(Default)]
+struct Copies {
+    sides: [Vec<u32>; 2],
+    /// Where those that are on both sides lie on each.
+    kept: [Vec<u32>; 2],
+}
+
+impl Copies {
+    fn add(&mut self, row: usize, before: i64, after: i64) {
+        for ((side, kept), count) in self.sides.iter_mut().zip(&mut self.kept).zip([before, after]) {
+            kept.extend((side.len() as u32..).take(before.min(after) as usize));
+            side.extend(repeat_n(row as u32, count as usize));
+        }
+    }
+}
+
+impl Window {
+    /// Emits the output for some whole groups.
+    pub(in crate::operator) async fn scan_groups(&self, groups: &Located, output: &mut Output<'_>) -> Result<()> {
+        // As much as a change would, or the view could become ready with a group that it can't keep up to date.
+        let held = reserve(2 * groups.weights().iter().sum::<i64>(), groups.row_bytes(), output).await;
+        batches::check_size(groups.bytes(), PARTITION)?;
+        let rows = groups.all(None).await?.changes;
+        output.meter.hold(-held);
+        self.emit_all(groups.layout(), &rows, None, output).await
+    }
+
+    /// Emits the output for `rows`: whole groups, or a `part` of one.
+    pub(super) async fn emit_all(
+        &self,
+        layout: &Layout,
+        rows: &Changes,
+        part: Option<Part>,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        let held = reserve(rows.net_rows(), rows.bytes() / rows.len().max(1), output).await;
+        let copies = (0..).zip(&rows.weights).flat_map(|(row, &weight)| repeat_n(row, weight as usize));
+        let copies = Vec::from_iter(copies);
+        let mut rows =
+            self.compute(layout, rows, &copies, 1, part.as_ref().map(|part| &part.outside[0]), output).await?;
+        if let Some(Part { shown, .. }) = part {
+            rows = rows.filter(&copies.iter().map(|&row| shown[row as usize]).collect());
+        }
+        output.meter.hold(-held);
+        output.emit(&rows).await;
+        Ok(())
+    }
+
+    /// Emits what `changes` do to the output of the `groups` with these `keys`, a few at a time.
+    pub(super) async fn update_groups(
+        &self,
+        keys: &Sorted,
+        groups: &Located,
+        changes: &Sorted,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        let (layout, Tuning { batch_rows, batch_bytes, .. }) = (groups.layout(), output.host.tuning);
+        let mut starts = changes.rows_by_key(layout).firsts();
+        starts.push(changes.len() as u32);
+        let (weights, row_bytes) = (groups.weights(), groups.row_bytes().max(batch_bytes / batch_rows));
+        let sizes = groups.bytes_by_key(usize::MAX).into_iter().zip(&weights);
+        let sizes =
+            Vec::from_iter(sizes.map(|(stored, &copies)| stored.max(row_bytes.saturating_mul(copies as usize))));
+        for some in batches::cut(sizes, batch_bytes) {
+            let changes = changes.slice(starts[some.start] as usize..starts[some.end] as usize);
+            let groups = groups.slice(some.clone());
+            output.meter.make_room(output.host, groups.bytes(), PARTITION).await?;
+            let old = groups.all(None).await?;
+            self.emit_difference(layout, &old.partitions(&keys.slice(some)), &old.changes, &changes, None, output)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Emits what `changes` do to the output of the `old` rows, which lie in these `partitions`.
+    pub(super) async fn emit_difference(
+        &self,
+        layout: &Layout,
+        partitions: &[Partition],
+        old: &Changes,
+        changes: &Sorted,
+        part: Option<Part>,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        batches::check_size(old.bytes() + changes.bytes(), PARTITION)?;
+        let rows = Changes::concat([old, changes.changes()]);
+        let held = reserve(old.net_rows() + rows.net_rows(), rows.bytes() / rows.len().max(1), output).await;
+        let Copies { sides: copies, kept } =
+            merge(&Rows::new(partitions, &old.columns, layout.order()), &old.weights, changes, layout);
+        let outside = |side: usize| part.as_ref().map(|part| &part.outside[side]);
+        let sides = [
+            self.compute(layout, &rows, &copies[0], -1, outside(0), output).await?,
+            self.compute(layout, &rows, &copies[1], 1, outside(1), output).await?,
+        ];
+        let kept = kept.map(UInt32Array::from);
+        let mut is_changed = BooleanBuffer::new_unset(kept[0].len());
+        for column in rows.columns.len()..sides[0].columns.len() {
+            let [old, new] = [0, 1].map(|side| take(&sides[side].columns[column], &kept[side], None));
+            is_changed = &is_changed | distinct(&old?, &new?)?.values();
+        }
+        for ((side, kept), copies) in sides.iter().zip(&kept).zip(&copies) {
+            let is_shown = |&row: &u32| part.as_ref().is_none_or(|part| part.shown[row as usize]);
+            let mut emitted = Vec::from_iter(copies.iter().map(is_shown));
+            kept.values().iter().zip(&is_changed).for_each(|(&row, is_changed)| emitted[row as usize] &= is_changed);
+            output.emit(&side.filter(&emitted.into())).await;
+        }
+        output.meter.hold(-held);
+        Ok(())
+    }
+
+    /// The output for the rows that in order are these `copies`, given the totals `outside` them if they are not whole groups.
+    async fn compute(
+        &self,
+        layout: &Layout,
+        rows: &Changes,
+        copies: &[u32],
+        sign: i64,
+        outside: Option<&[Totals; 2]>,
+        output: &mut Output<'_>,
+    ) -> Result<Changes> {
+        let sizes = rows.row_bytes();
+        output.meter.make_room(output.host, copies.iter().map(|&row| sizes[row as usize]).sum(), PARTITION).await?;
+        let mut rows = Changes { weights: vec![sign; copies.len()].into(), ..rows.take(&copies.to_vec().into()) };
+        let (width, partitions) = (rows.columns.len(), vec![0; rows.len()]);
+        let [groups, peers] = [layout.key().to_vec(), [layout.key(), &self.order].concat()].map(|order| {
+            let mut numbers = vec![0; rows.len()];
+            Rows::new(&partitions, &rows.columns, &order)
+                .firsts()
+                .into_iter()
+                .for_each(|row| numbers[row as usize] = 1);
+            (1..numbers.len()).for_each(|row| numbers[row] += numbers[row - 1]);
+            Int64Array::from(numbers)
+        });
+        rows.columns.extend([Arc::new(groups.clone()) as ArrayRef, Arc::new(peers)]);
+        // A function such as `first_value` may give one wide value to every row.
+        let max_bytes = (output.host.tuning.output_bytes as usize / 8).min(batches::MAX_BYTES);
+        let mut values = output.evaluate(&self.functions, &rows, groups.values(), max_bytes).ok_or_else(|| {
+            SqlState::REFUSED.error(format!("the values of a window function would take over {} MiB", max_bytes >> 20))
+        })?;
+        for (carry, [before, after]) in
+            self.reach.iter().flat_map(|reach| &reach.carries).zip(outside.into_iter().cycle())
+        {
+            let totals = Totals::default().plus(carry.from_start.into(), before).plus(carry.to_end.into(), after);
+            values[carry.function] = totals.added_to(carry.total, &values[carry.function]);
+        }
+        rows.columns.splice(width.., values);
+        Ok(rows)
+    }
+}
+
+/// Copies of a row are stored as one, so a group that is too large has to be stopped before they are made.
+async fn reserve(rows: i64, row_bytes: usize, output: &Output<'_>) -> i64 {
+    let bytes = rows.saturating_mul((ROW_BYTES + 2 * row_bytes) as i64);
+    output.meter.hold(bytes);
+    tokio::task::yield_now().await;
+    bytes
+}
+
+/// Puts each change in its place among the `old` rows.
+fn merge(old: &Rows, weights: &[i64], changes: &Sorted, layout: &Layout) -> Copies {
+    let (mut copies, mut next, places) = (Copies::default(), 0, changes.rows(layout));
+    for (change, &weight) in changes.changes().weights.iter().enumerate() {
+        let Range { start, end } = old.within(&(places.key(change)..places.key(change).successor()));
+        (next..start).for_each(|row| copies.add(row, weights[row], weights[row]));
+        let before = weights[start..end].iter().sum();
+        copies.add(weights.len() + change, before, before + weight);
+        next = end;
+    }
+    (next..weights.len()).for_each(|row| copies.add(row, weights[row], weights[row]));
+    copies
+}

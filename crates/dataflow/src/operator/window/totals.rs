@@ -1,0 +1,107 @@
+//! Counts and sums of the rows outside a segment, which an unbounded frame adds to its result within the segment.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryArray, Decimal128Array};
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
+use seamline_core::plan::{Reach, Total};
+use seamline_core::{Changes, terms};
+
+use crate::output::Measure;
+
+/// Each total's amount in each bucket of [`terms`]. An integer has only bucket 0. No amount is 0.
+#[derive(Clone, Default)]
+pub struct Totals(BTreeMap<(Total, i32), i128>);
+
+/// What a window's second input sums for each group. Its first input's weights already give the number of rows.
+pub fn measures(reach: &Reach) -> Vec<Measure> {
+    let mut measures = Vec::new();
+    for carry in &reach.carries {
+        let needed = match carry.total {
+            Total::Rows => vec![],
+            Total::Count(column) => vec![Measure::Count(column)],
+            Total::Sum(column) => vec![Measure::Count(column), Measure::Sum(column)],
+        };
+        measures.extend(Vec::from_iter(needed.into_iter().filter(|measure| !measures.contains(measure))));
+    }
+    measures
+}
+
+impl Totals {
+    /// Those of some rows of a window's first input, in any order.
+    pub fn of_rows(reach: &Reach, rows: &Changes) -> Self {
+        let sums = Vec::from_iter(measures(reach).into_iter().map(|measure| measure.of(rows)));
+        Self::of_sums(reach, rows.net_rows(), &sums)
+    }
+
+    /// Those of a number of `rows`, and of a column for each of the [`measures`].
+    pub fn of_sums(reach: &Reach, rows: i64, sums: &[ArrayRef]) -> Self {
+        let mut totals = Self::default();
+        if reach.carries.iter().any(|carry| carry.total == Total::Rows) {
+            totals.add_term((Total::Rows, 0), rows.into());
+        }
+        for (measure, sums) in measures(reach).into_iter().zip(sums) {
+            let total =
+                if let Measure::Count(column) = measure { Total::Count(column) } else { Total::Sum(measure.column()) };
+            match sums.data_type() {
+                DataType::Int64 => {
+                    let counts = sums.as_primitive::<Int64Type>().values().iter();
+                    totals.add_term((total, 0), counts.map(|&count| i128::from(count)).sum());
+                }
+                DataType::Binary => {
+                    let all = sums.as_binary::<i32>().iter().flatten().flat_map(terms::decode);
+                    all.for_each(|(bucket, amount)| totals.add_term((total, bucket), amount));
+                }
+                _ => {
+                    let amounts = sums.as_primitive::<Decimal128Type>().values().iter();
+                    totals.add_term((total, 0), amounts.fold(0, |sum, &amount| sum.wrapping_add(amount)));
+                }
+            }
+        }
+        totals
+    }
+
+    pub fn is_zero(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// These, plus `other` times a `sign`.
+    pub fn plus(mut self, sign: i128, other: &Self) -> Self {
+        other.0.iter().for_each(|(&term, &amount)| self.add_term(term, amount.wrapping_mul(sign)));
+        self
+    }
+
+    /// Each of `values`, plus one `total`. A sum stays NULL only if that has no value in it either.
+    pub fn added_to(&self, total: Total, values: &ArrayRef) -> ArrayRef {
+        let amount = self.0.get(&(total, 0)).copied().unwrap_or(0);
+        match (total, values.data_type()) {
+            (Total::Rows | Total::Count(_), _) => Arc::new(
+                values.as_primitive::<Int64Type>().unary::<_, Int64Type>(|count| count.wrapping_add(amount as i64)),
+            ),
+            (Total::Sum(column), _) if !self.0.contains_key(&(Total::Count(column), 0)) => values.clone(),
+            (_, DataType::Binary) => {
+                let own = self.0.range((total, i32::MIN)..=(total, i32::MAX)).map(|(term, &amount)| (term.1, amount));
+                Arc::new(BinaryArray::from_iter_values(Vec::from_iter(values.as_binary::<i32>().iter().map(|sum| {
+                    let (mut all, mut bytes) = (Vec::from_iter(own.clone()), Vec::new());
+                    all.extend(terms::decode(sum.unwrap_or_default()));
+                    terms::encode(&mut all, &mut bytes);
+                    bytes
+                }))))
+            }
+            (_, decimal) => {
+                let sums =
+                    values.as_primitive::<Decimal128Type>().iter().map(|sum| sum.unwrap_or(0).wrapping_add(amount));
+                Arc::new(Decimal128Array::from_iter_values(sums).with_data_type(decimal.clone()))
+            }
+        }
+    }
+
+    fn add_term(&mut self, term: (Total, i32), amount: i128) {
+        let sum = self.0.entry(term).or_default();
+        *sum = sum.wrapping_add(amount);
+        if *sum == 0 {
+            self.0.remove(&term);
+        }
+    }
+}
