@@ -42,6 +42,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | --- | --- |
 | [sql](sql.md) | PostgreSQL's semantics, with a binder and an evaluator of our own |
 | [ties](ties.md) | one choice among ties in every copy of a subquery; errors only for the rows that reach them |
+| [order-within-a-key](order-within-a-key.md) | range and as-of joins without all pairs; windows that read only around a change |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |

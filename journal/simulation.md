@@ -45,6 +45,8 @@ It takes about 3 minutes, nearly all of it compiling, and is not part of `./test
 | a step catches up over the range that it has just scanned | the invariant |
 | a view joins the epochs without its last step | a commit with wrong rows |
 | a change to a join's right side is paired with left rows that the scan has yet to reach | the invariant |
+| a change to a window's covered rows also updates neighbours that the scan has yet to reach | the invariant |
+| a range join misses the ranges that began before a probe | a commit with wrong rows |
 | a minimum is read from an index in another order | a commit with wrong rows |
 | a view leaves its filters behind on a shared index | a commit with wrong rows |
 | a batch is acknowledged before its commit | the acknowledgement isn't in the log |

@@ -163,9 +163,22 @@ def test_a_change_that_yields_more_than_memory_leaves_its_view_to_catch_up(clust
     assert not cluster.logged("can't go on")
 
 
+def test_a_partition_of_a_running_window_need_not_fit_in_memory(cluster):
+    load(cluster, 0)
+    running = "SELECT id, text, row_number() OVER w AS n, lag(id) OVER w FROM t WINDOW w AS (PARTITION BY key ORDER BY id)"
+    cluster.sql(f"CREATE MATERIALIZED VIEW before AS {running}")
+    wide = "INSERT INTO t SELECT id, 7, 0, repeat(md5(id::text), 100) FROM generate_series({}, {}) AS ids (id)"
+    for first in range(0, 60_000, 4000):
+        patiently(cluster.sql, wide.format(first + 1, first + 4000))
+    cluster.sql(f"CREATE MATERIALIZED VIEW after AS {running}", "DELETE FROM t WHERE id = 59000")
+    for view in ["before", "after"]:
+        query = f"SELECT count(*), max(n), sum(id - n), sum(id - lag) FROM {view}"
+        until(lambda: cluster.sql(query) == [(59_999, 59_999, 1000, 59_999)], f"{view} has the deletion")
+
+
 def test_a_partition_of_a_window_that_outgrows_memory_fails_only_its_view(cluster):
     load(cluster, 0)
-    ranked = "SELECT id, text, row_number() OVER (PARTITION BY key ORDER BY id) FROM t"
+    ranked = "SELECT id, text, dense_rank() OVER (PARTITION BY key ORDER BY id) FROM t"
     cluster.sql(f"CREATE MATERIALIZED VIEW ranked AS {ranked}")
     wide = "INSERT INTO t SELECT id, 7, 0, repeat(md5(id::text), 100) FROM generate_series({}, {}) AS ids (id)"
     for first in range(0, 60_000, 4000):

@@ -1,0 +1,46 @@
+# Order within a key: range joins, as-of joins and long windows
+
+**The problem.** An arrangement is sorted, but joins and windows used only its key. A join on a time range formed all pairs of each key
+and tested them; the price as of each order did that and then ranked the pairs; `ON a OR b` had no key at all. A window recomputed the
+whole partition for each change, and refused one that didn't fit in memory.
+
+## Range joins
+
+Any two opposite inequalities between the sides say that two ranges overlap: `BETWEEN`, a band and an overlap test are one case.
+
+| option | |
+| --- | --- |
+| Add a bucket of time to the key of a plain join | No new operator, and a hot key would spread. But it needs one width for all ranges, and `valid_to = '9999-12-31'` has none. |
+| Buckets of several widths | Each point is stored once for each width. |
+| An interval tree | State in the operator, which a backfill step could not rewind. |
+| **Sort each key by the length of a range, in powers of 16, then by its start** | Chosen: the ranges of one length that overlap a probe are a slice of that order. |
+
+Only the last was built (`dataflow/operator/range_join`). Both sides are treated alike, a point being a range of length 0. The SQL layer
+maps numbers and times to 64-bit positions, which only have to keep their order, as the original tests still decide. A key with few rows
+for each probe is read whole, and a longer one by seeks, whose pages double while the probes are dense.
+
+## As-of joins and `OR` need no operator
+
+A price is the latest up to `t` just when its time is at most `t` and the next price's is not. So a window (`lag`) gives each price the
+end of its range, and a range join does the rest (`sql/rel/as_of.rs`); `LIMIT n` is `lag(n)`. `DISTINCT ON` keeps its top N above such
+a join, which now feeds it only the candidates. The price is that a new price splits a range, and so visits the orders since the price before.
+`ASOF JOIN` is not parsed: in PostgreSQL, `orders ASOF JOIN prices` is a plain join with an alias.
+
+`ON a OR b` is a union of equi-joins, the second without the pairs of the first (`sql/rel/or_join.rs`).
+
+## Windows
+
+The SQL layer declares a window's *reach*: so many rows, peers or values either way. The engine computes the same opaque functions over a
+*segment* of the partition, and keeps the results that are out of reach of its ends (`dataflow/operator/window`). So the scan can stop
+anywhere, and the backfill rule is unchanged.
+
+A running sum reaches back to the start. Storing each row's result would have made the operator read its own output, and sums by blocks
+would cost every write. But a change to a running sum alters all *later* rows anyway. So we keep one total for each partition, and get the sum
+before a segment as that total less the later rows: nothing is read for a row that is appended. A backfill has no such luck, and sums the
+earlier rows for each page, one column and unsorted. That is quadratic, with a small constant.
+
+`dense_rank`, `ntile`, `percent_rank`, `cume_dist`, `string_agg`, and `min`, `max` or `first_value` over an unbounded frame still take whole partitions.
+So does a `RANGE` of months, as a later row can then have an earlier frame.
+
+**A wrong guess.** We took a frame's start to lie before its row, and its end after. The model's random frames found `2 FOLLOWING AND
+UNBOUNDED FOLLOWING` within 80 seeds.
