@@ -75,12 +75,14 @@ impl Window {
         starts.push(changes.len() as u32);
         let changes_of = |keys: &Range<usize>| changes.slice(starts[keys.start] as usize..starts[keys.end] as usize);
         let (groups, places) = (before[0].locate(&host.store, &keys).await?, keys.rows(&layout.of_key()));
-        let (weights, mut next) = (groups.weights(), 0);
+        let (weights, sizes, mut next) = (groups.weights(), groups.bytes_by_key(usize::MAX), 0);
         for key in 0..=keys.len() {
             let is_long = key < keys.len() && self.reach.is_some() && {
                 let most = (SEGMENT_ROWS * (starts[key + 1] - starts[key]) as usize).min(host.tuning.batch_rows);
                 let is_cut = |group| region.clip(&group) != [group];
-                weights[key] > most as i64 || !region.is_everything() && is_cut(group_at(places.key(key)))
+                weights[key] > most as i64
+                    || sizes[key] > host.tuning.batch_bytes
+                    || !region.is_everything() && is_cut(group_at(places.key(key)))
             };
             if (is_long || key == keys.len()) && next < key {
                 let (short, located) = (next..key, groups.slice(next..key));
