@@ -36,8 +36,9 @@ anywhere, and the backfill rule is unchanged.
 
 A running sum reaches back to the start. Storing each row's result would have made the operator read its own output, and sums by blocks
 would cost every write. But a change to a running sum alters all *later* rows anyway. So we keep one total for each partition, and get the sum
-before a segment as that total less the later rows: nothing is read for a row that is appended. A backfill has no such luck, and sums the
-earlier rows for each page, one column and unsorted. That is quadratic, with a small constant.
+before a segment as that total less the later rows: nothing is read for a row that is appended. A backfill needs the earlier rows for each page. We
+expected that to be quadratic with a negligible constant, one column being read. But a block holds all columns, and a partition of 190 MB on a worker of
+256 MiB read its own start dozens of times. The totals of each stored segment are now cached.
 
 `dense_rank`, `ntile`, `percent_rank`, `cume_dist`, `string_agg`, and `min`, `max` or `first_value` over an unbounded frame still take whole partitions.
 So does a `RANGE` of months, as a later row can then have an earlier frame.

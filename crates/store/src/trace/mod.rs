@@ -7,9 +7,10 @@ pub mod history;
 pub mod manifest;
 pub mod run;
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_core::ObjectName;
+use seamline_core::{Extent, ObjectName};
 use serde::{Deserialize, Serialize};
 
 use crate::trace::run::{Entry, Place, Run};
@@ -32,6 +33,17 @@ impl Trace {
     pub fn with(&self, changes: &Sorted) -> Self {
         let added = (!changes.is_empty()).then(|| Arc::new(Run::in_memory(Block::pack(changes))));
         Self { layout: self.layout.clone(), runs: self.runs.iter().cloned().chain(added).collect() }
+    }
+
+    /// Traces whose sum has the same rows in `range`, which lies within one partition. Each stored segment that lies wholly
+    /// in the range is one of them, and comes with its place in the bucket: a name for rows that never change.
+    pub fn split(&self, range: &Range<Key>) -> impl Iterator<Item = (Option<Extent>, Self)> {
+        let entries = self.runs.iter().flat_map(|run| run.entries_within(range));
+        entries.filter(|entry| !entry.gone.contains(&range.start.partition())).map(|entry| {
+            let is_within = range.start <= entry.bounds.start && entry.bounds.end <= range.end;
+            let run = Run { entries: vec![entry.clone()], size: entry.size, ..Run::default() };
+            (entry.extent().filter(|_| is_within), Self { layout: self.layout.clone(), runs: vec![Arc::new(run)] })
+        })
     }
 
     /// A trace of the same layout, without runs.

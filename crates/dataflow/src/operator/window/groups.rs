@@ -14,7 +14,7 @@ use seamline_core::{Changes, Partition, Result, SqlState, batches};
 use seamline_store::{Layout, Located, Rows, Sorted};
 use serde::{Deserialize, Serialize};
 
-use super::totals::Totals;
+use super::totals::{Totals, TotalsCache};
 use crate::Tuning;
 use crate::output::Output;
 use crate::scalar::Scalar;
@@ -31,6 +31,8 @@ pub(crate) struct Window {
     /// See [`seamline_core::plan::Plan::Window`].
     pub functions: Vec<Scalar>,
     pub reach: Option<Reach>,
+    #[serde(skip)]
+    pub totals: TotalsCache,
 }
 
 /// What sets a segment of a group apart from a whole one.

@@ -11,11 +11,11 @@ use std::ops::Range;
 
 use seamline_core::Result;
 use seamline_core::plan::Reach;
-use seamline_store::{Cut, Key, Sorted, Trace};
+use seamline_store::{Key, Sorted, Trace};
 
 use super::groups::{PARTITION, Part, Window};
 use super::segment::{Direction, Segment, out_of_reach};
-use super::totals::{Totals, measures};
+use super::totals::Totals;
 use crate::Host;
 use crate::output::Output;
 
@@ -214,22 +214,12 @@ impl<'a> LongGroup<'a> {
         Ok([[before.clone(), after.clone()], [before.plus(1, &changes_before), after.plus(1, &changes_after)]])
     }
 
-    /// Reads the rows between `place` and the last place that was asked for, unsorted, and only their summed columns.
+    /// Reads only the rows between `place` and the last place that was asked for.
     async fn total_rows_before(&mut self, place: &Key) -> Result<Totals> {
         let (known, mut totals) =
             if *place == self.bounds.start { (place.clone(), Totals::default()) } else { self.rows_before.clone() };
-        let (sign, mut rest) = if known <= *place { (1, known..place.clone()) } else { (-1, place.clone()..known) };
-        let (trace, wanted) = (&self.inputs[0], Vec::from_iter(measures(self.reach).iter().map(|it| it.column())));
-        while !rest.is_empty() {
-            let page =
-                trace.page(&self.host.store, &rest, trace.rows_in(self.host.tuning.batch_bytes), Cut::Anywhere).await?;
-            let own = match wanted.is_empty() {
-                true => Totals::of_sums(self.reach, page.net_rows(), &[]),
-                false => Totals::of_rows(self.reach, &page.changes(Some(&wanted))),
-            };
-            (totals, rest.start) = (totals.plus(sign, &own), page.end);
-            tokio::task::yield_now().await;
-        }
+        let (sign, between) = if known <= *place { (1, known..place.clone()) } else { (-1, place.clone()..known) };
+        totals = totals.plus(sign, &self.window.totals.within(self.host, self.reach, &self.inputs[0], &between).await?);
         self.rows_before = (place.clone(), totals.clone());
         Ok(totals)
     }

@@ -1,18 +1,62 @@
 //! Counts and sums of the rows outside a segment, which an unbounded frame adds to its result within the segment.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, Decimal128Array};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
+use parking_lot::Mutex;
 use seamline_core::plan::{Reach, Total};
-use seamline_core::{Changes, terms};
+use seamline_core::{Changes, Extent, Result, terms};
+use seamline_store::{Cut, Key, Trace};
 
+use crate::Host;
 use crate::output::Measure;
+
+/// The most segments whose totals one window remembers, in about 30 MB. They hold some tens of gigabytes of rows.
+const MAX_CACHED_SEGMENTS: usize = 1 << 16;
 
 /// Each total's amount in each bucket of [`terms`]. An integer has only bucket 0. No amount is 0.
 #[derive(Clone, Default)]
 pub struct Totals(BTreeMap<(Total, i32), i128>);
+
+/// The totals of stored segments of a window's input. A backfill needs those of all earlier rows of a group for each page,
+/// and would otherwise read them again each time. Segments never change, so no entry can be stale.
+#[derive(Default)]
+pub struct TotalsCache(Mutex<BTreeMap<Extent, Totals>>);
+
+impl TotalsCache {
+    /// The totals of the rows in `range`, which lies within one group. They are read unsorted, and only their summed columns.
+    pub async fn within(&self, host: &Host, reach: &Reach, trace: &Trace, range: &Range<Key>) -> Result<Totals> {
+        let (mut all, wanted) = (Totals::default(), Vec::from_iter(measures(reach).iter().map(|it| it.column())));
+        for (extent, part) in Vec::from_iter(trace.split(range)) {
+            let known = extent.and_then(|extent| self.0.lock().get(&extent).cloned());
+            let (mut rest, is_known, mut totals) = (range.clone(), known.is_some(), known.unwrap_or_default());
+            while !is_known && !rest.is_empty() {
+                let page = part.page(&host.store, &rest, part.rows_in(host.tuning.batch_bytes), Cut::Anywhere).await?;
+                if page.rows() > 0 {
+                    totals = totals.plus(1, &Totals::of_rows(reach, &page.changes(Some(&wanted))));
+                }
+                rest.start = page.end;
+            }
+            all = all.plus(1, &totals);
+            if let Some(extent) = extent.filter(|_| !is_known) {
+                self.keep(extent, totals);
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(all)
+    }
+
+    fn keep(&self, segment: Extent, totals: Totals) {
+        let mut cache = self.0.lock();
+        if cache.len() == MAX_CACHED_SEGMENTS {
+            cache.clear();
+        }
+        cache.insert(segment, totals);
+    }
+}
 
 /// What a window's second input sums for each group. Its first input's weights already give the number of rows.
 pub fn measures(reach: &Reach) -> Vec<Measure> {
