@@ -241,6 +241,15 @@ pub struct Listed {
     pub error: Option<String>,
 }
 
+/// Where the surges' rows are counted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SurgeRead {
+    Table,
+    View,
+    /// The view, with `allow_stale_reads`.
+    StaleView,
+}
+
 /// Why a batch must be refused.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stray {
@@ -335,6 +344,17 @@ pub enum Event {
     },
     Listing {
         views: Vec<Listed>,
+        call: Call,
+    },
+    /// This many surges have been acknowledged.
+    Surged {
+        count: i64,
+        at: Time,
+    },
+    /// The `cells` of its one row are an epoch, and the count of the surges' rows at that epoch.
+    SurgesRead {
+        how: SurgeRead,
+        cells: Row,
         call: Call,
     },
     Fault {

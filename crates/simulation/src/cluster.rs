@@ -77,8 +77,8 @@ impl Shape {
             memory_bytes,
             one_slot_queues: dice::chance(0.3),
             processor_time: match is_governed {
-                true => || erratic_processor_time(0.3),
-                false if dice::chance(0.4) => || erratic_processor_time(0.0),
+                true => || erratic_processor_time(true),
+                false if dice::chance(0.4) => || erratic_processor_time(false),
                 false => || Duration::ZERO,
             },
         }
@@ -256,23 +256,21 @@ pub fn end_costly_work() {
     IS_WORK_FREE.store(true, Ordering::Relaxed);
 }
 
-/// Work is free, but for pieces that are too much for an epoch or a step, mostly in spells. A share of `stalls` are
-/// too much even for a single row.
-fn erratic_processor_time(stalls: f64) -> Duration {
+/// Work is free, but for pieces that are too much for an epoch or a step, which come mostly in spells. If it `stalls`,
+/// there are also moments at which every piece is too much even for a single row.
+fn erratic_processor_time(stalls: bool) -> Duration {
     static SECONDS: AtomicU64 = AtomicU64::new(0);
-    // One at a time, or a single row's work could meet enough of them to add up to a stall.
     static LAST_MILLIS: AtomicU64 = AtomicU64::new(0);
-    let millis = clock::now().as_millis() as u64;
-    let is_costly_spell = clock::now().as_secs() % 12 >= 8;
-    if !IS_WORK_FREE.load(Ordering::Relaxed)
-        && dice::chance(if is_costly_spell { 0.15 } else { 0.005 })
-        && millis >= LAST_MILLIS.load(Ordering::Relaxed) + 200
-    {
-        LAST_MILLIS.store(millis, Ordering::Relaxed);
-        let is_stall = dice::chance(stalls);
+    let (millis, is_free) = (clock::now().as_millis() as u64, IS_WORK_FREE.load(Ordering::Relaxed));
+    // They are spaced, or a single row's work could meet enough of them to add up to a stall.
+    let may_be_costly = !is_free && millis >= LAST_MILLIS.load(Ordering::Relaxed) + 200;
+    if stalls && !is_free && (20_000..20_300).contains(&millis) {
+        Mark::WorkStalled.hit();
+        SECONDS.fetch_add(40, Ordering::Relaxed);
+    } else if may_be_costly && dice::chance(if millis % 12_000 >= 8_000 { 0.15 } else { 0.005 }) {
         Mark::WorkWasCostly.hit();
-        Mark::WorkStalled.hit_if(is_stall);
-        SECONDS.fetch_add(if is_stall { 40 } else { 6 }, Ordering::Relaxed);
+        LAST_MILLIS.store(millis, Ordering::Relaxed);
+        SECONDS.fetch_add(6, Ordering::Relaxed);
     }
     Duration::from_secs(SECONDS.load(Ordering::Relaxed))
 }

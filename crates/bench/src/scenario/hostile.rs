@@ -1,4 +1,4 @@
-//! Statements that ask for far too much. Each must be refused, or end, without the standing views noticing.
+//! Statements that ask for far too much. Each must be refused, trail or end, without the standing views noticing.
 
 use std::time::{Duration, Instant};
 
@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::time::sleep;
 use tokio_postgres::error::SqlState;
 
+use super::trailing;
 use crate::cluster::{rows, state};
 use crate::run::Run;
 use crate::workload::{PINGS_PER_SHIPMENT, Table, Workload};
@@ -46,12 +47,11 @@ pub(super) async fn views(run: &Run) -> Result<()> {
     for (name, query) in VIEWS {
         let query = query.replace("{newest}", &newest.to_string());
         run.staleness.excuse(name);
-        let refusal = attempt(run, name, &format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await?;
-        if refusal != Some(SqlState::INSUFFICIENT_RESOURCES) {
-            let since = Instant::now();
-            sleep(LOST).await;
-            let staleness = run.staleness_during(since..Instant::now()).max;
-            bail!("{name} was not refused, and in the next {LOST:?} staleness reached {staleness:.1?}");
+        run.staleness.excuse(name);
+        match attempt(run, name, &format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await? {
+            // Only live changes show what this one costs, and it may be ready before any has come.
+            None if name == VIEWS[0].0 => trailing::watch_and_drop(run, name, Instant::now(), LOST).await?,
+            refusal => ensure!(refusal == Some(SqlState::INSUFFICIENT_RESOURCES), "{name} was not refused"),
         }
         let left = run.cluster.query(&format!("SELECT name FROM seamline.views WHERE name = '{name}'")).await?;
         ensure!(left.is_empty(), "{name} was left behind");

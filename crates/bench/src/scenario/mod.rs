@@ -12,6 +12,7 @@ mod pressure;
 mod scanners;
 mod small;
 mod steady;
+mod trailing;
 mod uncommitted;
 
 use std::time::Duration;
@@ -46,8 +47,15 @@ pub enum Scenario {
     Overload,
     /// The load jumps from 20% of that to 90% after ten seconds, and falls back after twenty more
     LoadSteps,
-    /// First, self-joins on hot keys are created, which must be refused
+    /// First, self-joins on hot keys are created, which must be refused or trail
     Hostile,
+    /// First, a ready self-join gets 150,000 rows of one key, and a ready view gets a row whose expression runs away; each
+    /// is dropped after --seconds
+    Runaway,
+    /// First, a ready view becomes a hundred times dearer for each change, and is dropped after --seconds
+    Dearer,
+    /// First, one row is updated that a ready view joins with half of the largest table
+    HotDimension,
     /// First, SELECTs that are larger than memory are run
     HugeReads,
     /// First, under all the load that the cluster takes, the first view is paused and dropped mid-scan, five times
@@ -182,6 +190,9 @@ impl Scenario {
             Self::ColdCache => return cold::compare(run, views, rate).await,
             Self::SmallTable => small::views(run).await?,
             Self::Hostile => hostile::views(run).await?,
+            Self::Runaway => trailing::runaways(run, Duration::from_secs(details.seconds)).await?,
+            Self::Dearer => trailing::dearer(run, rate, Duration::from_secs(details.seconds)).await?,
+            Self::HotDimension => trailing::hot_dimension(run).await?,
             Self::HugeReads => hostile::reads(run).await?,
             Self::KillWorker => return faults::repeat(run, views, Fault::KillWorker, details.faults).await,
             Self::KillLeader => return faults::repeat(run, views, Fault::KillLeader, details.faults).await,

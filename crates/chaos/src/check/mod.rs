@@ -12,6 +12,7 @@ mod sources;
 mod statements;
 mod streams;
 mod subscriptions;
+mod surges;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -36,6 +37,7 @@ pub fn judge(history: &[Event]) -> Report {
     timing::check(&index, &mut report);
     sources::check(&index, &mut report);
     subscriptions::check(&index, &mut report);
+    surges::check(&index, &mut report);
     report
 }
 

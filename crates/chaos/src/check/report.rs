@@ -48,6 +48,7 @@ promises! {
     StaysPaused: "a paused backfill scans nothing",
     LongReadsExact: "a long read is as exact as a short one",
     NeverStalls: "commits resume within 10 s of a hang, or of any heal",
+    TrailsExactly: "a view that trails is late, but never wrong",
 }
 
 #[derive(Default)]

@@ -4,7 +4,7 @@ use super::Promise::{self, *};
 use super::judge;
 use crate::feeds::{Fed, Part, System};
 use crate::history::{
-    Call, Change, Ending, Event, FedRead, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, Time,
+    Call, Change, Ending, Event, FedRead, Goal, Harm, Listed, Outcome, Read, Rows, Statement, Stray, SurgeRead, Time,
 };
 use crate::model::{Lookup, Relation, Shape, ViewId, note_rows};
 
@@ -53,6 +53,10 @@ fn block(at: u64, ending: Ending, outcome: Outcome) -> Event {
 fn listing(at: u64, view: ViewId, state: &str, rows_scanned: i64) -> Event {
     let views = vec![Listed { view, state: state.into(), rows_scanned: Some(rows_scanned), error: None }];
     Event::Listing { views, call: call(at, Outcome::Ok) }
+}
+
+fn surges_read(at: u64, how: SurgeRead, epoch: i64, rows: i64) -> Event {
+    Event::SurgesRead { how, cells: vec![Some(epoch), Some(rows)], call: call(at, Outcome::Ok) }
 }
 
 fn failed_read(at: u64, code: &str) -> Event {
@@ -110,6 +114,8 @@ fn sound() -> Vec<Event> {
     vec![
         Event::Start { seed: 0, own_faults: true },
         create(1, VIEW, Outcome::Ok),
+        Event::Surged { count: 2, at: second(2) },
+        surges_read(3, SurgeRead::Table, 4, 12),
         create(1, REFUSED_VIEW, error("57P03")),
         Event::Opened { stream: 0, producer: 0, worker: "w".into(), from: 1, at: second(2) },
         batch(2, 1, rows(&[[3, 0, 1, 1, 1, 10]])),
@@ -496,4 +502,12 @@ fn a_table_that_is_not_what_its_source_sent() {
     assert_breaks(fed(System::Kafka, back), &[DataSurvives]);
     assert_breaks(fed(System::Kafka, |read| read.told = rows(&[[0, 3]])), &[UpstreamHearsAfterCommit]);
     assert_breaks(fed(System::Postgres, |read| read.call.outcome = error("55000")), &[DocumentedErrors]);
+}
+
+#[test]
+fn a_trailing_view_that_is_wrong_for_its_epoch_or_stale_unasked() {
+    assert_breaks([surges_read(4, SurgeRead::StaleView, 3, 6), surges_read(4, SurgeRead::View, 5, 12)], &[]);
+    assert_breaks([surges_read(4, SurgeRead::StaleView, 4, 6)], &[TrailsExactly]);
+    assert_breaks([surges_read(4, SurgeRead::StaleView, 3, 11)], &[TrailsExactly]);
+    assert_breaks([surges_read(4, SurgeRead::View, 3, 6)], &[TrailsExactly]);
 }

@@ -9,6 +9,7 @@ mod reader;
 mod session;
 mod sources;
 mod subscriber;
+mod surges;
 mod tinkerer;
 mod upstreams;
 mod writer;
@@ -119,6 +120,10 @@ impl Load {
         load.tasks.spawn(tinkerer::share(load.clone(), rng()));
         load.tasks.spawn(reader::count_pairs(load.clone(), rng()));
         load.tasks.spawn(subscriber::lag(load.clone(), Relation::Accounts, "accounts", rng()));
+        load.tasks.spawn(surges::send(load.clone(), rng()));
+        for may_wait in [false, true] {
+            load.tasks.spawn(surges::read(load.clone(), may_wait, rng()));
+        }
         Ok(load)
     }
 

@@ -106,7 +106,11 @@ impl Audit {
             let trailing_upstream = relation.upstream().into_iter().find(|&it| commit.trailing.cause(it).is_some());
             assert!(trails || trailing_upstream.is_none(), "{} doesn't trail with its upstream", relation.name);
             if trails {
-                assert!(Mark::WorkWasCostly.count() > 0, "{} trails, though work is free", relation.name);
+                assert!(
+                    Mark::WorkWasCostly.count() + Mark::WorkStalled.count() > 0,
+                    "{} trails, though work is free",
+                    relation.name
+                );
                 let is_whole = |it: &&Arc<Committed>| it.is_readable(id);
                 let expected = self.history.values().rev().find(is_whole).map(|it| it.commit.epoch);
                 assert_eq!(commit.last_whole(id).map(|it| it.epoch), expected, "{}'s last whole result", relation.name);
@@ -213,7 +217,12 @@ fn compare_views(last: &Committed, next: &Committed) {
     for (id, relation) in next.catalog.iter() {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         let was_ready = before.is_some_and(|before| before.is_ready());
-        assert!(relation.is_ready() || !was_ready || has_failed(view), "{} is no longer ready", relation.name);
+        // An index that a stall has failed sends its readers back to the queue, and they take theirs along.
+        let is_lost = |id| last.catalog.get(id).is_some() && next.catalog.get(id).is_none_or(|it| !it.is_ready());
+        let has_lost_an_input =
+            before.and_then(|it| it.view()).is_some_and(|it| it.shared().chain(it.plan.upstream()).any(is_lost));
+        let may_be_unready = has_failed(view) || has_lost_an_input && Mark::WorkStalled.count() > 0;
+        assert!(relation.is_ready() || !was_ready || may_be_unready, "{} is no longer ready", relation.name);
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
         let has_cause = is_too_costly(view) || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
