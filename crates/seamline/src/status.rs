@@ -24,7 +24,7 @@ const SECTIONS: [(&str, &str); 4] = [
     ),
     (
         "Views",
-        "SELECT name, state, rows_scanned, rows_total, round(eta_seconds) AS eta_seconds, throttled_by, \
+        "SELECT name, state, trailing, rows_scanned, rows_total, round(eta_seconds) AS eta_seconds, throttled_by, \
          round(100 * cpu_cores) AS cpu_percent, stored_bytes, error FROM seamline.views ORDER BY name",
     ),
     (

@@ -246,7 +246,9 @@ impl Builds {
                 _ => build.map_or((0, 0), |build| (build.rows_scanned, build.rows_total)),
             };
             let state = match &view.state {
-                ViewState::Ready { .. } if !committed.get(id).is_some_and(|view| view.is_ready()) => {
+                ViewState::Ready { .. }
+                    if !committed.get(id).is_some_and(|view| view.is_ready() && !view.is_replacement()) =>
+                {
                     ViewState::Backfilling { stage: build.map_or(0, |build| build.stage) }
                 }
                 state => state.clone(),

@@ -68,7 +68,7 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         Command::Together(commands) => together(catalog, commands),
         Command::Drop { names, noun, if_exists, cascade } => drop_named(catalog, names, noun, if_exists, cascade),
         Command::Cancel(id) => {
-            let unfinished = catalog.get(id).is_some_and(|view| !view.is_ready());
+            let unfinished = catalog.get(id).is_some_and(|view| !view.is_ready() || view.is_replacement());
             remove(catalog, unfinished.then_some(id).into_iter().collect(), true, Vec::new())
         }
         Command::Refresh(id) => Ok((refresh(catalog, id), Outcome::default())),
@@ -85,10 +85,10 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
     }
 }
 
-/// Puts each view that has become ready in the place of the one that it replaces. This follows from the catalog alone
-/// and is defined together with the readiness, so every commit has the old view or the new, and never neither.
-pub(crate) fn swaps(catalog: &Catalog) -> Vec<Definition> {
-    let ready = catalog.iter().filter(|(_, view)| view.is_ready());
+/// Puts each view that a commit has had whole in the place of the one that it replaces. Until then it may yet be
+/// refused. Both steps go in one barrier, so every commit has the old view or the new, and never neither.
+pub(crate) fn swaps(catalog: &Catalog, is_whole: impl Fn(RelationId) -> bool) -> Vec<Definition> {
+    let ready = catalog.iter().filter(|(id, view)| view.is_ready() && is_whole(*id));
     let pairs = ready.filter_map(|(new, view)| Some((new, view.view()?.replaces?)));
     let swap = |(new, old)| {
         let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();

@@ -242,10 +242,20 @@ impl LiveGeneration {
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
             self.ask(Need::Barrier, self.cadence.next_epoch());
-            definitions = [commands::swaps(&self.catalog), indexes::sweep(&self.catalog)].concat();
+            definitions = indexes::sweep(&self.catalog);
             if definitions.is_empty() {
                 definitions = builds::dequeue(&self.catalog, &self.trailing);
             }
+        }
+    }
+
+    /// Lets the replacements that a commit with this `catalog` has whole take their places.
+    pub(crate) fn swap_in(&mut self, catalog: &Catalog, trailing: &Trailing) {
+        let is_whole = |id| catalog.get(id).is_some_and(|view| view.is_ready()) && trailing.cause(id).is_none();
+        let swaps = commands::swaps(&self.catalog, is_whole);
+        if !swaps.is_empty() {
+            self.define(swaps);
+            self.ask(Need::Commit, self.cadence.next_epoch());
         }
     }
 

@@ -59,6 +59,17 @@ fn a_view_that_overruns_its_first_epoch_has_no_whole_result_and_is_refused_as_a_
     story.wait(50_000).expect_views("v failed 10/16 -");
 }
 
+#[test]
+fn a_replacement_that_is_never_whole_leaves_the_old_view_in_place() {
+    let mut story = backfilling(true);
+    story.finish_stages("a", 2).finish_stages("b", 2).wait(2000).trailing = [W].into();
+    let relation = Relation::clone(story.committed.get(V).unwrap());
+    let Kind::View(view) = &relation.kind else { panic!() };
+    let kind = Kind::View(View { state: ViewState::Queued, ..view.clone() });
+    story.command(Command::Replace(Relation { kind, ..relation }));
+    story.wait(60_000).expect_views("v ready 10/10 -; v__4 failed 10/16 -");
+}
+
 /// The estimate after `seconds`, of a backfill whose workers report this.
 fn eta(seconds: u64, symptoms: fn(&Barrier, &mut EpochReport)) -> Option<f64> {
     let mut story = backfilling(true);

@@ -168,6 +168,11 @@ impl Relation {
             && self.source.as_ref().is_none_or(|source| source.state.is_ready())
     }
 
+    /// Whether it is a view that is yet to take another's place.
+    pub fn is_replacement(&self) -> bool {
+        self.view().is_some_and(|view| view.replaces.is_some())
+    }
+
     /// Why it has failed or stopped, if it has.
     pub fn failure(&self) -> Option<&str> {
         match (&self.kind, self.source.as_deref()) {

@@ -48,7 +48,7 @@ pub struct View {
     pub rate_limit: Option<u64>,
     /// Where its scans run.
     pub placement: Placement,
-    /// The view whose name it takes, and which is dropped, in the epoch in which it becomes ready.
+    /// The view whose name it takes, and which is dropped, once a commit has had this one ready and whole.
     pub replaces: Option<RelationId>,
     /// Its shape, if it is an index.
     pub index: Option<Index>,

@@ -139,6 +139,9 @@ impl Metrics {
             "Views",
             ViewState::NAMES.map(|state| (vec![label("state", state)], count(state))),
         );
+        let trailing = views.iter().filter(|view| view.is_trailing);
+        let ages = trailing.filter_map(|view| Some((vec![label("view", &view.name)], view.staleness?.as_secs_f64())));
+        self.gauges("seamline_trailing_view_staleness_seconds", "The age of a trailing view's last whole result", ages);
 
         let views = views.iter().map(|view| (vec![label("view", &view.name)], view));
         let backfills = views.filter(|(_, view)| matches!(view.state, ViewState::Backfilling { .. }));

@@ -68,9 +68,10 @@ impl Session {
             let (snapshot, state) = self.committed_state(view).await?;
             let (epoch, was_never_whole) =
                 (snapshot.epoch(), snapshot.trailing().is_some_and(|it| it.was_never_whole(view)));
+            let is_replacement = snapshot.catalog().get(view).is_some_and(|view| view.is_replacement());
             drop(snapshot);
             match state {
-                Some(ViewState::Ready { rows_scanned }) if !was_never_whole => {
+                Some(ViewState::Ready { rows_scanned }) if !was_never_whole && !is_replacement => {
                     self.notice(format!("{name} is ready: {rows_scanned} rows scanned"));
                     return Ok(());
                 }

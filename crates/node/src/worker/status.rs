@@ -60,6 +60,9 @@ fn committed_view(latest: &Pinned, id: RelationId, present: &[ViewStatus]) -> Op
         _ => latest.commit.scanned.get(&id).copied().unwrap_or_default(),
     };
     let (rows_scanned, rows_total) = (scanned.so_far, scanned.total.max(scanned.so_far));
+    // Its name still has the rows of the view that it is to replace.
+    let is_pending = relation.is_replacement() && relation.is_ready();
+    let state = if is_pending { ViewState::Backfilling { stage: 0 } } else { state };
     let (eta_seconds, throttled_by, is_trailing, staleness) = Default::default();
     let view =
         ViewStatus { id, name, state, rows_scanned, rows_total, eta_seconds, throttled_by, is_trailing, staleness };

@@ -210,7 +210,8 @@ fn compare_views(last: &Committed, next: &Committed) {
     }
     for (old, relation) in last.catalog.iter().filter(|(_, relation)| relation.name == "replaced") {
         let (new, successor) = next.catalog.find(&relation.name).expect("a view that is only ever replaced");
-        assert!(new == old || successor.is_ready() && next.catalog.get(old).is_none(), "a swap is not whole");
+        let is_whole = (successor.is_ready() || Mark::WorkStalled.count() > 0) && next.commit.last_whole(new).is_some();
+        assert!(new == old || is_whole && next.catalog.get(old).is_none(), "a swap is not whole");
         Mark::ViewReplaced.hit_if(new != old);
         Mark::RecoveredMidReplacement.hit_if(has_recovered && last.unfinished().any(|(_, it)| it.replaces.is_some()));
     }
@@ -226,7 +227,9 @@ fn compare_views(last: &Committed, next: &Committed) {
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
         let has_cause = is_too_costly(view) || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
-        assert!(!relation.is_ready() || view.replaces.is_none(), "{} is ready, but not swapped in", relation.name);
+        let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
+        let may_be_waiting = !was_due || !relation.is_ready();
+        assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
         Mark::ViewCreated.hit_if(before.is_none());
         Mark::StageEnded.hit_if(before.and_then(|before| before.view()).is_some_and(|it| it.state != view.state));

@@ -11,7 +11,7 @@ const HINDRANCES = { paused: "paused", upstream: "waits for a view that it reads
 const hindrance = (view) => view.throttled_by && (HINDRANCES[view.throttled_by] ?? `throttled by ${view.throttled_by}`);
 
 export function drawBackfills({ views, backfills, scans }) {
-  const waiting = views.filter((view) => view.state !== "ready" && !backfills.includes(view));
+  const waiting = views.filter((view) => (view.state !== "ready" || view.throttled_by) && !backfills.includes(view));
   const note = (view) =>
     html("p", {}, html("b", {}, view.name), " ", html("span", { class: `pill ${TONES[view.state]}` }, view.state), " ",
       html("span", { class: "muted" }, view.error ?? hindrance(view) ?? ""));
