@@ -24,7 +24,7 @@ use super::{Backfill, Stretch, Uncovered, covered, whole};
 use crate::Host;
 use crate::exchange::Piece;
 use crate::graph::Flow;
-use crate::host::budget::{Budget, Budgeted};
+use crate::host::budget::{Budget, Budgeted, Given};
 use crate::host::meter::{Cost, Meter};
 use crate::operator::{Region, Update};
 use crate::output::{Output, negate};
@@ -170,12 +170,12 @@ impl Step {
         let (view, meter, catching_up) = (self.flow.view(), Meter::default(), Mutex::default());
         let page_rows = host.tuning.batch_rows.min(self.inputs[0].rows_in(host.tuning.batch_bytes));
         let rows = self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::stored_rows).sum()).max();
-        budget.allow_for(view, rows.unwrap_or(0));
+        let given = Given { rows: rows.unwrap_or(0), bytes: self.backlog_bytes(), is_backlog: true };
         let attempt = persevere(|| {
             meter.release_all();
             self.attempt(host, &meter, page_rows, |_| false, &catching_up)
         });
-        budget.run(host, view, &meter, self.backlog_bytes(), attempt).await
+        budget.run(host, view, &meter, given, attempt).await
     }
 
     fn backlog_bytes(&self) -> u64 {

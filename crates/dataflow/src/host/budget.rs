@@ -4,7 +4,8 @@
 //! raises them, and waiting for a slow store or a busy machine counts toward neither.
 //!
 //! * **Time.** Once the epoch's flows have run for [`Tuning::patience`](crate::Tuning), so that other views are kept
-//!   waiting, a view is stopped if its own processor time exceeds half of that plus [`TIME_PER_CHANGE`] for each change.
+//!   waiting, a view is stopped if its own processor time exceeds half of that plus [`TIME_PER_CHANGE`] for each change
+//!   that it was given. A join counts its pairs before it forms them, so one with far too many is stopped at once.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
 //!   may take a quarter of the worker's memory, and beyond that the flows with a real share of it are stopped.
 
@@ -23,6 +24,8 @@ use crate::host::panics::contain;
 
 /// Ordinary views take a microsecond or two for each change.
 const TIME_PER_CHANGE: Duration = Duration::from_micros(10);
+/// A flow may form this many pairs, which take about a second, and this many more for each change that it is given.
+const MAX_PAIRS: (u64, u64) = (1 << 26, 64);
 /// Changes may always yield this many times their own size.
 pub(crate) const FAN_OUT: u64 = 4;
 /// A flow with less than one part in this many of the surplus is not to blame, even if it is the one to cross the limit.
@@ -35,13 +38,32 @@ pub(crate) type Budgeted<T> = Result<Result<T, Overrun>>;
 pub(crate) struct Budget {
     /// From when time is enforced, if it is.
     overdue_at: Option<Instant>,
-    /// The processor time that each view may take.
-    allowed: Duration,
-    /// For each view, the time that it has taken, and what it may take beyond `allowed`.
-    accounts: Mutex<BTreeMap<RelationId, (Duration, Duration)>>,
+    /// The processor time that any view may take.
+    base_time: Duration,
+    /// The changes to this worker's part of the tables. No view is allowed time for more, whatever it makes of them.
+    changes: u64,
+    accounts: Mutex<BTreeMap<RelationId, Account>>,
     /// That of all flows, in bytes, and its limit.
     surplus: AtomicU64,
     max_surplus: u64,
+}
+
+/// What one view has been given and has taken, in all its flows.
+#[derive(Default)]
+struct Account {
+    time: Duration,
+    rows: u64,
+    /// Those of the rows that are of earlier epochs, if it is joining.
+    earlier_rows: u64,
+}
+
+/// The changes that a flow is to work on.
+#[derive(Clone, Copy)]
+pub(crate) struct Given {
+    pub rows: u64,
+    pub bytes: u64,
+    /// Whether they are of earlier epochs than this one.
+    pub is_backlog: bool,
 }
 
 impl Budget {
@@ -50,33 +72,33 @@ impl Budget {
         let patience = host.tuning.patience;
         Self {
             overdue_at: limits_time.then(|| Instant::now() + patience),
-            allowed: patience / 2 + TIME_PER_CHANGE.mul_f64(changes as f64),
+            base_time: patience / 2,
+            changes,
             accounts: Mutex::default(),
             surplus: AtomicU64::new(0),
             max_surplus: host.tuning.output_bytes / 4,
         }
     }
 
-    /// Allows for the `changes` of earlier epochs that a joining view has yet to see.
-    pub fn allow_for(&self, view: RelationId, changes: u64) {
-        self.accounts.lock().entry(view).or_default().1 += TIME_PER_CHANGE.mul_f64(changes as f64);
-    }
-
-    /// Runs one flow's `work` on `given_bytes` of changes. `meter` must be told of its output.
+    /// Runs one flow's `work` on the `given` changes. `meter` must be told of its output.
     pub async fn run<T>(
         self: &Arc<Self>,
         host: &Host,
         view: RelationId,
         meter: &Meter,
-        given_bytes: u64,
+        given: Given,
         work: impl Future<Output = Result<T>>,
     ) -> Budgeted<T> {
+        self.credit(view, given);
         let (budget, counted) = (self.clone(), Mutex::new((Duration::ZERO, 0)));
-        let overrun = move |Cost { time, bytes, .. }| {
-            let surplus = bytes.saturating_sub(FAN_OUT * given_bytes);
+        let overrun = move |Cost { time, bytes, pairs }| {
+            let surplus = bytes.saturating_sub(FAN_OUT * given.bytes);
             let before = std::mem::replace(&mut *counted.lock(), (time, surplus));
             let overrun = budget.hold(before.1, surplus).or_else(|| budget.spend(view, time.saturating_sub(before.0)));
-            overrun.inspect(|_| _ = budget.surplus.fetch_sub(surplus, Relaxed))
+            let has_too_many_pairs = budget.overdue_at.is_some() && pairs > MAX_PAIRS.0 + MAX_PAIRS.1 * given.rows;
+            overrun
+                .or(has_too_many_pairs.then_some(Overrun::Time))
+                .inspect(|_| _ = budget.surplus.fetch_sub(surplus, Relaxed))
         };
         let metered = async {
             match meter.run(host, work, overrun).await {
@@ -99,9 +121,16 @@ impl Budget {
     /// Notes that a view has taken this much more processor time.
     fn spend(&self, view: RelationId, time: Duration) -> Option<Overrun> {
         let mut accounts = self.accounts.lock();
-        let (taken, extra) = accounts.entry(view).or_default();
+        let Account { time: taken, rows, earlier_rows } = accounts.entry(view).or_default();
         *taken += time;
-        (*taken > self.allowed + *extra && self.overdue_at.is_some_and(|at| Instant::now() >= at))
-            .then_some(Overrun::Time)
+        let allowed = self.base_time + TIME_PER_CHANGE.mul_f64((*rows).min(self.changes + *earlier_rows) as f64);
+        (*taken > allowed && self.overdue_at.is_some_and(|at| Instant::now() >= at)).then_some(Overrun::Time)
+    }
+
+    fn credit(&self, view: RelationId, given: Given) {
+        let mut accounts = self.accounts.lock();
+        let account = accounts.entry(view).or_default();
+        account.rows += given.rows;
+        account.earlier_rows += if given.is_backlog { given.rows } else { 0 };
     }
 }

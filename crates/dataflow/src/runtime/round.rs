@@ -18,7 +18,7 @@ use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus};
 use crate::graph::Flow;
-use crate::host::budget::{Budget, Budgeted};
+use crate::host::budget::{Budget, Budgeted, Given};
 use crate::host::meter::Meter;
 use crate::host::panics::contain;
 use crate::host::run_on;
@@ -185,7 +185,8 @@ impl Rounds<'_> {
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
         let (spending, budget) = (self.spending.clone(), self.budget.clone());
         run_on(&self.host.foreground, async move {
-            let given_bytes = update.changes.iter().flatten().map(|changes| changes.bytes() as u64).sum();
+            let sum = |size: fn(&Sorted) -> usize| update.changes.iter().flatten().map(size).sum::<usize>() as u64;
+            let given = Given { rows: sum(Sorted::len), bytes: sum(Sorted::bytes), is_backlog: false };
             let meter = Meter::default();
             let work = persevere(|| async {
                 meter.release_all();
@@ -193,7 +194,7 @@ impl Rounds<'_> {
                 flow.operator.update(&update, &mut output).await?;
                 Ok(output.finish())
             });
-            let outcome = budget.run(&host, flow.view(), &meter, given_bytes, work).await;
+            let outcome = budget.run(&host, flow.view(), &meter, given, work).await;
             spending.add(flow.view(), meter.read().time);
             outcome
         })
