@@ -32,7 +32,8 @@ struct Shape {
     tuning: Tuning,
     memory_bytes: u64,
     one_slot_queues: bool,
-    processor_time: fn() -> Duration,
+    is_governed: bool,
+    has_costly_work: bool,
 }
 
 impl Shape {
@@ -76,11 +77,8 @@ impl Shape {
             tuning,
             memory_bytes,
             one_slot_queues: dice::chance(0.3),
-            processor_time: match is_governed {
-                true => || erratic_processor_time(true),
-                false if dice::chance(0.4) => || erratic_processor_time(false),
-                false => || Duration::ZERO,
-            },
+            is_governed,
+            has_costly_work: is_governed || dice::chance(0.4),
         }
     }
 }
@@ -227,7 +225,11 @@ impl Cluster {
                 threads: 1,
                 memory_bytes: shape.memory_bytes,
                 pages: Default::default(),
-                processor_time: shape.processor_time,
+                processor_time: match (shape.is_governed, shape.has_costly_work) {
+                    (true, _) => || erratic_processor_time(true),
+                    (false, true) => || erratic_processor_time(false),
+                    (false, false) => || Duration::ZERO,
+                },
                 tuning: shape.tuning,
             };
             let _inside = process.foreground().enter();
