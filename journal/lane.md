@@ -2,6 +2,8 @@
 
 ## The problem
 
+Admission as it is told here has since given way to [trailing](trailing.md).
+
 Slowing a scan does nothing about *upkeep*, what the live changes cost an unfinished view. That ran inside the epochs,
 under a budget that only stopped the outrageous. At a high load the governor held the scans back entirely, and staleness
 still rose with the share of the view that was covered: to 6.6 s at 70% of the load, and to 24 s at 90%.
