@@ -38,7 +38,7 @@ def draw(contests, path):
     figure.suptitle("Seconds until a new view is ready, on 8 cores", x=0.01, ha="left", size=14, weight="bold", color=INK)
     note = (
         "Medians; shorter is better. Seamline also takes 100,000 changes a second and keeps 30 other views fresh.\n"
-        "DuckDB computes each answer once, from Parquet, and can't maintain it."
+        "DuckDB computes each answer once, from its own tables, and can't maintain it."
     )
     figure.supxlabel(note, x=0.01, ha="left", size=9, color=FAINT)
     # The same results give the same file.

@@ -1,6 +1,6 @@
-"""DuckDB, the limit: it computes each view once, from Parquet of its own writing into a table in memory.
+"""DuckDB, the limit: it computes each view once, from its own tables in memory into another.
 
-The files are in the page cache, and each time is the median of three tries. Run with the folder of an export.
+Loading the tables is not timed, and each time is the median of three tries. Run with the folder of an export.
 """
 
 import json
@@ -19,7 +19,7 @@ TRIES = 3
 
 
 def convert(data):
-    """Replaces each table's folder of Arrow files with one Parquet file, which DuckDB reads faster than many."""
+    """Replaces each table's folder of Arrow files with one Parquet file."""
     for folder in [path for path in data.iterdir() if path.is_dir()]:
         parts = [pa.ipc.open_file(pa.memory_map(str(path))).read_all() for path in sorted(folder.iterdir())]
         duckdb.from_arrow(pa.concat_tables(parts)).write_parquet(f"{folder}.parquet")
@@ -36,9 +36,9 @@ def connect(data):
     db = duckdb.connect(config={"threads": len(sched_getaffinity(0))})
     db.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'; SET enable_progress_bar = false")
     # A view's rows have no order, so DuckDB needn't keep one either.
-    db.execute("SET preserve_insertion_order = false; SET parquet_metadata_cache = true")
+    db.execute("SET preserve_insertion_order = false")
     for file in data.glob("*.parquet"):
-        db.execute(f"CREATE VIEW {file.stem} AS FROM '{file}'")
+        db.execute(f"CREATE TABLE {file.stem} AS FROM '{file}'")
     return db
 
 

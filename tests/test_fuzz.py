@@ -117,7 +117,9 @@ def check_schema(oracle, random, prefix):
         def create(name):
             for upstream in (other for other in list(creations) if f"{other} " in views[name].query):
                 creations[upstream].result()
-            cluster.create_view(name, views[name].query, *options[name])
+            # These tables are too small for a broadcast join to be chosen by its cost.
+            broadcast_joins = Random(views[name].query).choice(["auto", "always"])
+            cluster.create_view(name, views[name].query, *options[name], broadcast_joins)
 
         for name in views:
             creations[name] = pool.submit(create, name)

@@ -222,11 +222,13 @@ class Cluster:
 
     # Backfills
 
-    def create_view(self, name, query, rate="DEFAULT", placement="owner"):
+    def create_view(self, name, query, rate="DEFAULT", placement="owner", broadcast_joins="auto"):
         """Returns once the definition is committed."""
         settings = ["SET background_ddl = true", f"SET backfill_rate_limit = {rate}"]
         if placement != "owner":
             settings.append(f"SET backfill_placement = '{placement}'")
+        if broadcast_joins != "auto":
+            settings.append(f"SET broadcast_joins = {broadcast_joins}")
         self.sql(*settings, f"CREATE MATERIALIZED VIEW {name} AS {query}")
 
     def set_rate(self, rate, *views):

@@ -251,6 +251,10 @@ pub enum JoinStrategy {
     /// Both inputs are partitioned by the join key, which may repeat in both. Such a join can have more rows than a
     /// weight can count, so the engine also keeps its size, and raises an error while that is too large.
     ManyToMany,
+    /// Every worker has all of the right input, and the left one is probed against that as it is scanned, without being
+    /// stored or moved. A change to the right input costs a scan of the left. Except in a mark join, the key must be
+    /// unique on the right, as nothing checks this join's weights for overflow.
+    Broadcast,
 }
 
 /// How ties are ranked.

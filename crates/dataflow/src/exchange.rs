@@ -4,6 +4,7 @@
 //! empty or not, and waits for one from each. The frame is the barrier: it carries all views' rows for that peer, so the
 //! number of messages doesn't depend on the number of views.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -33,6 +34,13 @@ enum Form {
 }
 
 impl Piece {
+    /// A piece with all the rows for each worker that owns a partition.
+    pub fn replicate(id: ArrangementId, rows: &Sorted, ownership: &Ownership) -> Vec<Self> {
+        let (block, partitions) = (Block::pack(rows), 0..ownership.partition_count() as Partition);
+        let owners = BTreeSet::from_iter(partitions.filter(|_| !rows.is_empty()).map(|it| ownership.owner(it)));
+        owners.into_iter().map(|owner| Self { owner, id, rows: Form::Block(block.clone()) }).collect()
+    }
+
     /// Pieces for the owners of the rows.
     pub fn deal(id: ArrangementId, rows: &Sorted, ownership: &Ownership) -> Vec<Self> {
         let stretches = rows.stretches(|partition| ownership.owner(partition));

@@ -88,6 +88,7 @@ impl Teller<'_> {
         }
         match &flow.operator {
             Operator::Pass(_) => (format!("scan {}", titles[0]), inputs.concat()),
+            Operator::Pipeline(_) => (format!("scan {}", titles[0]), inputs[0].clone()),
             Operator::Join(join) => {
                 let [left_names, right_names] =
                     [0, 1].map(|side| pick(&inputs[side], join.lenses[side].columns.clone()));
@@ -154,6 +155,12 @@ impl Teller<'_> {
                 }
                 Transform::Level(_) => names.push("level".into()),
                 Transform::Spread | Transform::Broadcast => names.push("shard".into()),
+                Transform::Probe(probe) => {
+                    let ((title, right), kind) = (self.input(probe.right), format!("{:?}", probe.kind).to_lowercase());
+                    line +=
+                        &format!("{kind} join on ({}) with {title} -> ", pick(&names, probe.key.clone()).join(", "));
+                    names.extend(if probe.kind == JoinKind::Mark { vec!["matched".into()] } else { right });
+                }
                 Transform::PairCount => names = vec!["pairs".into()],
                 Transform::FailAbove(limit) => return format!("fail while the joins have more than {limit} rows"),
                 Transform::NotNull(_) => {}
@@ -172,7 +179,8 @@ impl Teller<'_> {
             self.state.insert(target.id, (title.clone(), names.clone()));
         }
         let key = pick(&names, target.layout.key_columns()).join(", ");
-        format!("{line}exchange by ({key}) into {title} ({}){note}", names.join(", "))
+        let verb = if target.layout.is_replicated() { "broadcast" } else { "exchange" };
+        format!("{line}{verb} by ({key}) into {title} ({}){note}", names.join(", "))
     }
 }
 

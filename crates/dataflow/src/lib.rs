@@ -12,6 +12,7 @@
 pub mod explain;
 
 mod backfill;
+mod broadcast;
 mod exchange;
 mod graph;
 mod host;
@@ -20,11 +21,13 @@ mod output;
 mod read;
 mod request;
 mod runtime;
+mod sample;
 mod scalar;
 mod selection;
 mod shard;
 mod write;
 
+pub use broadcast::Broadcasts;
 pub use exchange::{Frame, Peers};
 pub use graph::list_wants;
 pub use host::pages::Pages;
@@ -32,7 +35,7 @@ pub use host::panics::is_panic_contained;
 pub use host::spending::Spending;
 pub use host::{Host, Tuning};
 pub use read::news::news;
-pub use read::{read, read_unchecked, storage, try_put};
+pub use read::{read, read_unchecked, sample, storage, try_put};
 pub use request::{Caller, Request, Response, serve};
 pub use runtime::scans::Scans;
 pub use runtime::witness::Witness;

@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use seamline_core::cluster::Sample;
 use seamline_core::{Result, Scanner, SqlState};
 use seamline_store::{History, persevere};
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use crate::Host;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
 use crate::host::run_on;
+use crate::sample::SampleRead;
 use crate::selection::{HistoryRead, PageRead, Selected};
 
 /// A part of a read, or a backfill's step.
@@ -28,6 +30,7 @@ pub(crate) enum Ask {
     Step(Step),
     Read(PageRead),
     History(HistoryRead),
+    Sample(SampleRead),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +38,7 @@ pub(crate) enum Reply {
     Stepped(Stepped),
     Read(Selected),
     History(Option<History>),
+    Sample(Sample),
 }
 
 /// Reaches other workers.
@@ -48,6 +52,7 @@ pub trait Caller: Send + Sync {
 pub async fn serve(host: &Host, request: Request) -> Result<Response> {
     let reply = match request.0 {
         Ask::Read(read) => Reply::Read(read.run(host).await?),
+        Ask::Sample(read) => Reply::Sample(read.run(host).await?),
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {
             let lent = host.in_background();

@@ -23,6 +23,12 @@ impl From<&Expr> for Scalar {
     }
 }
 
+impl PartialEq for Scalar {
+    fn eq(&self, other: &Self) -> bool {
+        self.expr == other.expr
+    }
+}
+
 impl Scalar {
     pub fn expr(&self) -> &Expr {
         &self.expr

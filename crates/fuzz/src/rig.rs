@@ -109,6 +109,7 @@ impl Rig {
                     sizes: Sizes { block_bytes: 2048, packed_block_bytes: 256, ..Sizes::default() },
                     ..Tuning::default()
                 },
+                broadcasts: Default::default(),
                 pages: Default::default(),
             };
             Worker::start(name.into(), Addresses { peer: name.into(), ..Addresses::default() }, host, environment(name))

@@ -85,7 +85,8 @@ impl Planner<'_> {
                 let on = self.columns(fewest_keys..=2, 3).into_iter().zip(self.columns(2..=2, 3)).collect();
                 let condition = self.rng.random::<bool>().then(|| Op::Less.of(&self.columns(2..=2, 6)));
                 let (left, right) = (self.sift(input), self.sift(right));
-                Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::ManyToMany }
+                let strategy = *[JoinStrategy::ManyToMany, JoinStrategy::Broadcast].choose(self.rng).unwrap();
+                Plan::Join { left, right, kind, on, condition, strategy }
             }
             Shape::RangeJoin => {
                 let kind = *[JoinKind::Inner, JoinKind::Left, JoinKind::Mark].choose(self.rng).unwrap();

@@ -17,6 +17,7 @@ mod read;
 mod rel;
 mod scalar;
 mod statement;
+mod statistics;
 mod value;
 
 pub use bind::Context;
@@ -30,4 +31,5 @@ pub use statement::explain::Explain;
 pub use statement::verify::Verification;
 pub use statement::write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};
 pub use statement::{Statement, Subscription};
+pub use statistics::Statistics;
 pub use value::{Element, Foreign, Interval, Lists, Object, Type, parse_char, print_char};

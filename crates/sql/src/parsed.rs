@@ -12,6 +12,7 @@ use crate::parse::{self, Control, Syntax};
 use crate::read::Field;
 use crate::statement::Statement;
 use crate::statement::explain::Explain;
+use crate::statistics::Statistics;
 use crate::value::Type;
 
 /// Splits a text into statements and parses them all.
@@ -99,7 +100,19 @@ impl Parsed {
 
     /// Plans it, given each parameter's type and its value as an array of one row.
     pub fn plan(&self, context: &Context, parameters: &[(Type, ArrayRef)]) -> Result<Statement> {
+        self.plan_with(context, parameters, None)
+    }
+
+    /// The same, with what [`Statement::statistics`] has found.
+    pub fn plan_with(
+        &self,
+        context: &Context,
+        parameters: &[(Type, ArrayRef)],
+        statistics: Option<&Statistics>,
+    ) -> Result<Statement> {
         let parameters = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
-        Binder::new(context, &self.text, parameters.collect(), false).statement(&self.syntax)
+        let mut binder = Binder::new(context, &self.text, parameters.collect(), false);
+        binder.statistics = statistics;
+        binder.statement(&self.syntax)
     }
 }

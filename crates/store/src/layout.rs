@@ -1,5 +1,7 @@
 //! The shape of an arrangement's rows.
 
+use std::ops::Range;
+
 use arrow::array::{ArrayRef, new_empty_array};
 use arrow::datatypes::DataType;
 use seamline_core::plan::SortKey;
@@ -17,6 +19,7 @@ pub struct Layout {
     types: Vec<DataType>,
     order: Vec<SortKey>,
     key_len: usize,
+    is_replicated: bool,
 }
 
 impl Layout {
@@ -28,7 +31,7 @@ impl Layout {
                 order.push(by);
             }
         }
-        Self { types, order, key_len: key.len() }
+        Self { types, order, key_len: key.len(), is_replicated: false }
     }
 
     /// With sums of these types after its other columns: `Int64`, `Decimal128`, or `Binary` for terms.
@@ -37,10 +40,25 @@ impl Layout {
         self
     }
 
+    /// The same rows, of which every worker keeps all. They count as partition 0, whoever owns that.
+    pub fn replicated(self) -> Self {
+        Self { is_replicated: true, ..self }
+    }
+
+    /// Whether every worker keeps all rows.
+    pub fn is_replicated(&self) -> bool {
+        self.is_replicated
+    }
+
+    /// The rows that an operator needs of this arrangement to work on some `partitions`.
+    pub fn needed_for(&self, partitions: &Range<Key>) -> Range<Key> {
+        if self.is_replicated { Key::start_of(0)..Key::start_of(1) } else { partitions.clone() }
+    }
+
     /// The layout of its keys alone.
     pub fn of_key(&self) -> Self {
         let types = self.key().iter().map(|by| self.types[by.column].clone()).collect();
-        Self::new(types, &(0..self.key_len).collect::<Vec<_>>(), &[])
+        Self { is_replicated: self.is_replicated, ..Self::new(types, &(0..self.key_len).collect::<Vec<_>>(), &[]) }
     }
 
     /// The type of each column.
@@ -70,6 +88,9 @@ impl Layout {
 
     /// The partition of each row, out of `partition_count`.
     pub fn partitions(&self, rows: &Changes, partition_count: usize) -> Vec<Partition> {
+        if self.is_replicated {
+            return vec![0; rows.len()];
+        }
         self.key_hashes(rows)
             .into_iter()
             .map(|hash| (((hash >> 32) * partition_count as u64) >> 32) as Partition)

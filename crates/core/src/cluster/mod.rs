@@ -22,7 +22,7 @@ use crate::catalog::Relation;
 use crate::expr::Selection;
 use crate::subscription::News;
 use crate::write::{Put, Write};
-use crate::{Catalog, Epoch, RelationId, Result, Trailing};
+use crate::{Catalog, Changes, Epoch, RelationId, Result, Trailing};
 
 /// The whole cluster, through one worker.
 #[async_trait]
@@ -91,6 +91,16 @@ pub trait Snapshot: Send + Sync {
     /// Fails as [`Self::read`] does, and with `SNAPSHOT_TOO_OLD` if the changes are not retained.
     async fn news(&self, relation: RelationId, since: Option<Epoch>) -> Result<BoxStream<'static, Result<News>>>;
 
+    /// About `rows` random rows of a relation, with these columns. By default the relation seems to be empty.
+    async fn sample(&self, _relation: RelationId, _columns: Vec<usize>, _rows: usize) -> Result<Sample> {
+        Ok(Sample::default())
+    }
+
+    /// How many workers the cluster has, and how many threads each of them.
+    fn workers_and_threads(&self) -> (usize, usize) {
+        (1, 1)
+    }
+
     /// How something is or would be run, in lines for people to read.
     fn explain(&self, subject: Subject) -> Vec<String>;
 
@@ -104,6 +114,21 @@ pub enum Subject {
     View(Relation),
     /// A read.
     Read(Read),
+}
+
+/// Random rows of a relation, for the planner.
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    /// The rows. Their weights mean nothing.
+    pub rows: Changes,
+    /// About how many rows they were drawn from.
+    pub relation_rows: u64,
+}
+
+impl Default for Sample {
+    fn default() -> Self {
+        Self { rows: Changes { columns: Vec::new(), weights: Vec::new().into() }, relation_rows: 0 }
+    }
 }
 
 /// What to read of a relation.

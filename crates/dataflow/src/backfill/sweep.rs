@@ -164,8 +164,9 @@ impl Sweep<'_> {
     }
 }
 
-/// All of a trace's rows in a range, added up.
+/// All of a trace's rows in a range, added up. A replicated trace goes with every range, and so gives all its rows.
 pub(super) async fn rows_within(store: &Store, trace: &Trace, range: &Range<Key>) -> Result<Sorted> {
+    let range = &trace.layout().needed_for(range);
     let page = trace.page(store, range, usize::MAX, Cut::Anywhere).await?;
     batches::check_size(page.bytes(), "one partition's live changes")?;
     assert!(page.end == range.end, "a page without a limit was cut short");

@@ -2,7 +2,7 @@
 
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Ranking, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
 use super::join::Part;
@@ -167,6 +167,9 @@ impl Lowering<'_> {
         else {
             return None;
         };
+        if *strategy == JoinStrategy::Broadcast {
+            return None;
+        }
         let (left_width, right_width) = (left.width(), right.width());
         let sides = [(left, 0..left_width), (right, left_width..left_width + right_width)];
         // Evaluated early, an expression also meets rows that have no match, whose errors would be nobody's business.

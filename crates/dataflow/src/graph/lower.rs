@@ -8,12 +8,12 @@ use seamline_core::RelationId;
 use seamline_core::catalog::View;
 use seamline_core::expr::Expr;
 use seamline_core::index::{Index, Want};
-use seamline_core::plan::{Plan, Ranking, SortKey};
+use seamline_core::plan::{JoinStrategy, Plan, Ranking, SortKey};
 use seamline_store::{ArrangementId, Layout};
 
 use super::{Flow, Graph, errors_of, rows_of};
-use crate::operator::{Compare, Lens, Operator, TopN, Window, window_measures};
-use crate::output::{Sink, Target, Transform};
+use crate::operator::{Compare, Lens, Operator, Pipeline, TopN, Window, window_measures};
+use crate::output::{ProbeId, Sink, Target, Transform, is_read};
 use crate::scalar::Scalar;
 
 /// Each epoch reads this many rows of every share that it changes.
@@ -31,6 +31,8 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         supplies: &view.wants,
         wants: Vec::new(),
         pair_counts: Vec::new(),
+        replicas: Vec::new(),
+        probe_count: 0,
     };
 
     let rows = lowering.lower(&view.plan);
@@ -57,7 +59,7 @@ fn finish(mut flows: Vec<Flow>) -> Vec<Arc<Flow>> {
 #[derive(Clone)]
 pub(super) struct Stream {
     /// The flows that they come from, with what is done to each one's output. A union has several.
-    branches: Vec<(usize, Vec<Transform>)>,
+    pub branches: Vec<(usize, Vec<Transform>)>,
     pub types: Vec<DataType>,
     /// The columns by which users are likely to look a row up, if any are known.
     pub key: Option<Vec<usize>>,
@@ -109,7 +111,7 @@ pub(super) struct Lowering<'a> {
     pub view: RelationId,
     pub upstream: &'a mut dyn FnMut(RelationId) -> Arc<Graph>,
     pub layouts: Vec<Arc<Layout>>,
-    flows: Vec<Flow>,
+    pub flows: Vec<Flow>,
     /// The stateful plans so far.
     lowered: Vec<(Plan, Stream)>,
     /// The view's wants as the catalog has them, and those that have arisen so far.
@@ -117,6 +119,9 @@ pub(super) struct Lowering<'a> {
     pub wants: Vec<(Want, ArrangementId)>,
     /// For each many-to-many join so far, the number of pairs that each of its keys has.
     pub pair_counts: Vec<Stream>,
+    /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
+    pub replicas: Vec<(Plan, Vec<usize>, ArrangementId)>,
+    pub probe_count: ProbeId,
 }
 
 impl Lowering<'_> {
@@ -139,7 +144,7 @@ impl Lowering<'_> {
         match plan {
             Plan::Unit => self.scan(RelationId::UNIT, &[]),
             Plan::Now => self.scan(RelationId::CLOCK, &[0]),
-            Plan::Scan { relation, columns } => self.scan(*relation, columns).select(columns),
+            Plan::Scan { relation, columns } => self.scan(*relation, columns),
             Plan::Filter(input, predicate) => self.lower(input).then(Transform::Filter(predicate.into())),
             Plan::Project(input, exprs) => self.lower(input).project(exprs),
             Plan::Unnest { input, kept, lists } => self.lower(input).unnest(kept, lists),
@@ -147,6 +152,9 @@ impl Lowering<'_> {
                 Stream::union(inputs.iter().map(|input| self.lower(input)).collect()).expect("an input")
             }
             Plan::Aggregate { input, keys, aggregates } => self.aggregate(input, keys, aggregates),
+            Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::Broadcast } => {
+                self.broadcast_join(left, right, *kind, on, condition.as_ref())
+            }
             Plan::Join { left, right, kind, on, condition, strategy } => {
                 let (left, right) = (self.lower(left), self.lower(right));
                 self.join(left, right, *kind, on, condition.clone(), *strategy)
@@ -207,7 +215,7 @@ impl Lowering<'_> {
     /// Whether they are a relation's rows, or a join's. Groups are taken to be far fewer.
     pub fn may_be_large(&self, rows: &Stream) -> bool {
         rows.branches.iter().map(|(flow, _)| &self.flows[*flow]).any(|flow| match flow.operator {
-            Operator::Pass(_) => flow.upstream.is_some(),
+            Operator::Pass(_) => flow.upstream.is_some() || flow.inputs[0].relation == self.view,
             _ => matches!(flow.operator, Operator::Join(_) | Operator::RangeJoin(_)),
         })
     }
@@ -216,13 +224,12 @@ impl Lowering<'_> {
     pub fn scan(&mut self, relation: RelationId, columns: &[usize]) -> Stream {
         let layout = (self.upstream)(relation).layout().clone();
         let (types, key) = (layout.types().to_vec(), Some(layout.key_columns()));
-        for (index, flow) in self.flows.iter_mut().enumerate().filter(|(_, flow)| flow.inputs == [rows_of(relation)]) {
-            if let Operator::Pass(read) = &mut flow.operator {
-                read.extend(columns);
-                return Stream { branches: vec![(index, Vec::new())], types, key };
-            }
-        }
-        self.flow(Operator::Pass(columns.to_vec()), vec![rows_of(relation)], types, key)
+        let is_scan = |flow: &Flow| flow.inputs == [rows_of(relation)] && matches!(flow.operator, Operator::Pass(_));
+        let rows = match self.flows.iter().position(is_scan) {
+            Some(index) => Stream { branches: vec![(index, Vec::new())], types, key },
+            None => self.flow(Operator::Pass(Vec::new()), vec![rows_of(relation)], types, key),
+        };
+        rows.select(columns)
     }
 
     /// The relation of which `rows` are just some rows and columns, if they are, and if no filter among them can fail.
@@ -269,7 +276,13 @@ impl Lowering<'_> {
     pub fn feed(&mut self, stream: &Stream, id: ArrangementId) {
         for (flow, transforms) in &stream.branches {
             let sink = Sink { transforms: transforms.clone(), target: self.target(id) };
-            self.flows[*flow].sinks.push(sink);
+            let flow = if sink.probes().next().is_some() { self.pipeline_for(*flow, &sink) } else { *flow };
+            let width = self.layout(self.flows[flow].inputs[0]).types().len();
+            let Flow { operator, sinks, .. } = &mut self.flows[flow];
+            if let Operator::Pass(read) | Operator::Pipeline(Pipeline { columns: read, .. }) = operator {
+                *read = (0..width).filter(|column| read.contains(column) || is_read(transforms, *column)).collect();
+            }
+            sinks.push(sink);
         }
     }
 

@@ -12,6 +12,7 @@
 //! same one from the catalog, so a change to [`lower`] is a change of the stored format.
 
 mod aggregate;
+mod broadcast;
 mod join;
 mod lower;
 mod overflow;
@@ -63,7 +64,7 @@ pub(crate) struct Graph {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Flow {
     pub operator: Operator,
-    /// They have keys of the same types, and so lie in the same partitions.
+    /// They have keys of the same types, and so lie in the same partitions; or all but the first are replicated.
     pub inputs: Vec<ArrangementId>,
     upstream: Option<RelationId>,
     pub sinks: Vec<Sink>,

@@ -51,7 +51,7 @@ impl Lowering<'_> {
         let (input, index) = match supply {
             Supply::Open | Supply::Private => return None,
             Supply::Own(index) => {
-                let rows = self.scan(index.on, &index.columns()).select(&index.columns());
+                let rows = self.scan(index.on, &index.columns());
                 (self.arrange(&rows, rows.layout_for(&index)), index)
             }
             Supply::Shared(id) => {

@@ -16,7 +16,7 @@ use seamline_store::{Sizes, Store, joined};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Pages;
+use crate::{Broadcasts, Pages};
 
 /// A worker's store and threads. It outlives generations.
 #[derive(Clone)]
@@ -39,6 +39,8 @@ pub struct Host {
     pub processor_time: fn() -> Duration,
     /// What its reads hold.
     pub pages: Pages,
+    /// The work that its broadcast joins share.
+    pub broadcasts: Broadcasts,
     /// The sizes of things.
     pub tuning: Tuning,
 }

@@ -9,6 +9,7 @@
 mod compare;
 mod join;
 mod lens;
+mod pipeline;
 mod range_join;
 mod reduce;
 mod region;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::compare::Compare;
 pub(crate) use self::join::Join;
 pub(crate) use self::lens::Lens;
+pub(crate) use self::pipeline::{Pipeline, Probed};
 pub(crate) use self::range_join::RangeJoin;
 pub(crate) use self::reduce::{Reading, Reduce};
 pub(crate) use self::region::Region;
@@ -38,6 +40,7 @@ use crate::shard;
 pub(crate) enum Operator {
     /// Its one input, as it is. Only these columns need be there.
     Pass(Vec<usize>),
+    Pipeline(Pipeline),
     Join(Join),
     Reduce(Reduce),
     TopN(TopN),
@@ -61,9 +64,12 @@ impl Update {
         self.changes.iter().flatten().map(Sorted::len).sum()
     }
 
-    /// Cuts an epoch's update into `count` [shards](shard) or fewer, whose outputs add up to its own.
+    /// Cuts an epoch's update into `count` [shards](shard) or fewer, whose outputs add up to its own. A change to a replicated
+    /// input bears on every partition, so such an update stays whole.
     pub fn split(self, count: usize) -> Vec<Self> {
-        if count == 1 {
+        let is_replicated =
+            |(input, changes): (&Trace, &Vec<Sorted>)| input.layout().is_replicated() && !changes.is_empty();
+        if count == 1 || self.before.iter().zip(&self.changes).any(is_replicated) {
             return vec![self];
         }
         let sizes = self.changes.iter().flatten().flat_map(Sorted::by_partition);
@@ -100,7 +106,7 @@ impl Operator {
     /// Where the order of its first input may be cut.
     pub fn cut(&self) -> Cut {
         match self {
-            Self::Pass(_) | Self::Join(_) | Self::RangeJoin(_) | Self::Compare(_) => Cut::Anywhere,
+            Self::Pass(_) | Self::Pipeline(_) | Self::Join(_) | Self::RangeJoin(_) | Self::Compare(_) => Cut::Anywhere,
             Self::Window(Window { reach: Some(_), .. }) => Cut::Anywhere,
             Self::Reduce(_) | Self::TopN(_) | Self::Window(_) => Cut::BetweenKeys,
         }
@@ -126,6 +132,7 @@ impl Operator {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
             Self::Pass(columns) => output.emit(&page.changes(Some(columns))).await,
+            Self::Pipeline(pipeline) => pipeline.scan(inputs, &page, output).await?,
             Self::Join(join) => join.scan(inputs, range, &page, output).await?,
             Self::RangeJoin(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,
             Self::Compare(_) => {
@@ -162,6 +169,7 @@ impl Operator {
                     output.emit(region.select(layout, part).changes()).await;
                 }
             }
+            Self::Pipeline(pipeline) => pipeline.update(update, output).await?,
             Self::Join(join) => join.update(before, &added_up()?, region, output).await?,
             Self::RangeJoin(join) => join.update(before, &added_up()?, region, output).await?,
             Self::Compare(_) => Compare::update(before, &added_up()?, region, output).await?,
@@ -187,7 +195,7 @@ impl Operator {
             Self::Join(join) => &join.lenses,
             Self::Reduce(reduce) => &reduce.lenses,
             Self::TopN(top_n) => std::slice::from_ref(&top_n.lens),
-            Self::Pass(_) | Self::Window(_) | Self::Compare(_) | Self::RangeJoin(_) => &[],
+            Self::Pass(_) | Self::Pipeline(_) | Self::Window(_) | Self::Compare(_) | Self::RangeJoin(_) => &[],
         }
     }
 

@@ -8,6 +8,7 @@
 
 pub mod level;
 mod overflow;
+mod probe;
 pub mod spread;
 
 use std::collections::BTreeMap;
@@ -20,10 +21,12 @@ use arrow::array::{
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
 use futures::future::BoxFuture;
-use seamline_core::{Changes, Error, Ownership, batches, terms};
+use seamline_core::{Changes, Error, Ownership, Result, batches, terms};
 use seamline_store::{ArrangementId, Combiner, Layout, Pigeonholes, Sorted};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::probe::{Probe, ProbeId, ProbeInputs};
+use crate::broadcast::Replica;
 use crate::exchange::Piece;
 use crate::host::meter::Meter;
 use crate::scalar::{Scalar, bytes_of, truth};
@@ -54,7 +57,7 @@ pub(crate) struct Target {
 }
 
 /// What is done to each row, by itself.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Transform {
     Filter(Scalar),
     /// Keeps the rows with a value in each of these columns.
@@ -64,6 +67,7 @@ pub(crate) enum Transform {
     Unnest(Vec<usize>, Vec<Scalar>),
     /// Keeps these columns, and adds a sum for each measure.
     Measure(Vec<usize>, Vec<Measure>),
+    Probe(Probe),
     /// Adds a key that the row's values pick: see [`spread`].
     Spread,
     /// Gives the row once with each of those keys.
@@ -96,6 +100,8 @@ pub(crate) struct Output<'a> {
     buffers: Vec<Buffer>,
     errors: Errors,
     pieces: Vec<Piece>,
+    /// The hash tables that were last probed, which are thus kept for the next batch and for other tasks.
+    loaded: [Vec<Replica>; 2],
 }
 
 /// A sink's rows that are not yet in pieces.
@@ -135,61 +141,130 @@ impl<'a> Output<'a> {
         ownership: &'a Ownership,
     ) -> Self {
         let buffers = sinks.iter().map(|_| Buffer::default()).collect();
-        Self { host, meter, sinks, errors_target, ownership, buffers, errors: BTreeMap::new(), pieces: Vec::new() }
+        Self {
+            host,
+            meter,
+            sinks,
+            errors_target,
+            ownership,
+            buffers,
+            errors: BTreeMap::new(),
+            pieces: Vec::new(),
+            loaded: Default::default(),
+        }
     }
 
+    /// Emits rows of an operator whose sinks have no probes.
     pub async fn emit(&mut self, changes: &Changes) {
-        if changes.is_empty() {
-            return;
-        }
-        for (index, sink) in self.sinks.iter().enumerate() {
-            self.run(index, &sink.transforms, changes.clone()).await;
-        }
+        self.emit_probing(changes, &ProbeInputs::default()).await.expect("only a probe reads the store")
     }
 
-    async fn run(&mut self, sink: usize, transforms: &[Transform], mut changes: Changes) {
-        for (place, transform) in transforms.iter().enumerate() {
-            let later = &transforms[place + 1..];
-            let (Transform::Project(scalars) | Transform::Unnest(_, scalars)) = transform else {
-                changes = self.apply(transform, later, changes);
-                continue;
+    pub async fn emit_probing(&mut self, changes: &Changes, probed: &ProbeInputs) -> Result<()> {
+        let has = |sink: &Sink, id| sink.probes().any(|probe| probe.id == id);
+        let is_reached = |&sink: &usize| probed.only.as_ref().is_none_or(|(id, _)| has(&self.sinks[sink], *id));
+        let sinks = Vec::from_iter((0..self.sinks.len()).filter(is_reached));
+        self.run(&sinks, 0, changes.clone(), probed).await
+    }
+
+    /// Keeps the hash tables of these inputs and of the ones before them, as an update alternates between two.
+    pub fn keep_loaded(&mut self, probed: &ProbeInputs) {
+        self.loaded.swap(0, 1);
+        self.loaded[0] = probed.replicas.values().cloned().collect();
+    }
+
+    /// Takes rows through the transforms of some sinks, from the one at `place` on. Sinks that begin alike share the work.
+    async fn run(
+        &mut self,
+        sinks: &[usize],
+        mut place: usize,
+        mut changes: Changes,
+        probed: &ProbeInputs,
+    ) -> Result<()> {
+        let (all, max_bytes) = (self.sinks, self.host.tuning.batch_bytes);
+        while !changes.is_empty() && !sinks.is_empty() {
+            let (next, len) = (all[sinks[0]].transforms.get(place), changes.len());
+            // Each sink counts its own errors, so that their weights don't depend on which sinks share a flow.
+            let is_shared = |sink: &usize| {
+                *sink == sinks[0] || all[*sink].transforms.get(place) == next && !next.is_some_and(Transform::can_fail)
             };
-            let (len, max_bytes) = (changes.len(), self.host.tuning.batch_bytes);
-            let fitting = self.rows_that_fit(scalars, &changes);
-            let Some(columns) =
-                (fitting >= len / 2).then(|| self.evaluate(scalars, &changes, &[], max_bytes)).flatten()
-            else {
-                let step = fitting.min(len.div_ceil(2));
-                let parts = (0..len).step_by(step).map(|start| changes.slice(start..len.min(start + step)));
-                return self.run_parts(sink, &transforms[place..], parts).await;
-            };
-            if let Transform::Unnest(kept, _) = transform {
-                return self.run_parts(sink, later, changes.project(kept).unnest(&columns, UNNESTED_BYTES)).await;
+            if !sinks.iter().all(is_shared) {
+                let (alike, others): (Vec<_>, Vec<_>) = sinks.iter().copied().partition(is_shared);
+                self.run_parts(&alike, place, [changes.clone()].into_iter(), probed).await?;
+                return self.run_parts(&others, place, [changes].into_iter(), probed).await;
             }
-            changes.columns = columns;
+            let is_read = |column| sinks.iter().any(|&sink| is_read(&all[sink].transforms[place + 1..], column));
+            let slices =
+                |rows: Changes, step| (0..len).step_by(step).map(move |start| rows.slice(start..len.min(start + step)));
+            changes = match next {
+                None => {
+                    self.deliver(sinks, changes).await;
+                    break;
+                }
+                Some(Transform::Probe(probe)) => {
+                    if let Some((_, keys)) = probed.only.as_ref().filter(|(id, _)| *id == probe.id) {
+                        let keep = keys.contains(&changes.project(&probe.key));
+                        if keep.count_set_bits() < len {
+                            changes = changes.filter(&keep.into());
+                            continue;
+                        }
+                    }
+                    let table =
+                        probed.replicas[&probe.id].table_for(&self.host.store, &changes.project(&probe.key)).await?;
+                    let fitting = (max_bytes / table.widest.max(1)).max(1);
+                    if fitting < len / 2 {
+                        return self.run_parts(sinks, place, slices(changes, fitting), probed).await;
+                    }
+                    probe.join(changes, &table, &is_read, |condition, pairs| self.test(condition, pairs))
+                }
+                Some(transform @ (Transform::Project(scalars) | Transform::Unnest(_, scalars))) => {
+                    let fitting = self.rows_that_fit(scalars, &changes);
+                    let columns = (fitting >= len / 2).then(|| self.evaluate(scalars, &changes, &[], max_bytes));
+                    let Some(columns) = columns.flatten() else {
+                        return self
+                            .run_parts(sinks, place, slices(changes, fitting.min(len.div_ceil(2))), probed)
+                            .await;
+                    };
+                    if let Transform::Unnest(kept, _) = transform {
+                        let kept = changes.project(kept);
+                        return self.run_parts(sinks, place + 1, kept.unnest(&columns, UNNESTED_BYTES), probed).await;
+                    }
+                    Changes { columns, weights: changes.weights }
+                }
+                Some(transform) => self.apply(transform, &is_read, changes),
+            };
+            place += 1;
         }
-        let (bytes, max_bytes) = (changes.bytes(), self.host.tuning.batch_bytes);
-        if bytes <= 2 * max_bytes {
-            return self.buffer(sink, changes, bytes);
-        }
-        for part in batches::cut(changes.row_bytes(), max_bytes).map(|rows| changes.slice(rows)) {
-            self.buffer(sink, part.clone(), part.bytes());
-            tokio::task::yield_now().await;
-        }
+        Ok(())
     }
 
     fn run_parts<'b>(
         &'b mut self,
-        sink: usize,
-        transforms: &'b [Transform],
+        sinks: &'b [usize],
+        place: usize,
         parts: impl Iterator<Item = Changes> + Send + 'b,
-    ) -> BoxFuture<'b, ()> {
+        probed: &'b ProbeInputs,
+    ) -> BoxFuture<'b, Result<()>> {
         Box::pin(async move {
-            for part in parts {
-                self.run(sink, transforms, part).await;
-                tokio::task::yield_now().await;
+            for (number, part) in parts.enumerate() {
+                if number > 0 {
+                    tokio::task::yield_now().await;
+                }
+                self.run(sinks, place, part, probed).await?;
             }
+            Ok(())
         })
+    }
+
+    /// Hands rows that have been through all transforms to the sinks' buffers.
+    async fn deliver(&mut self, sinks: &[usize], changes: Changes) {
+        let (bytes, max_bytes) = (changes.bytes(), self.host.tuning.batch_bytes);
+        if bytes <= 2 * max_bytes {
+            return sinks.iter().for_each(|&sink| self.buffer(sink, changes.clone(), bytes));
+        }
+        for part in batches::cut(changes.row_bytes(), max_bytes).map(|rows| changes.slice(rows)) {
+            sinks.iter().for_each(|&sink| self.buffer(sink, part.clone(), part.bytes()));
+            tokio::task::yield_now().await;
+        }
     }
 
     fn buffer(&mut self, sink: usize, changes: Changes, bytes: usize) {
@@ -255,7 +330,7 @@ impl<'a> Output<'a> {
             self.sort(sink);
             if let Some(holes) = self.buffers[sink].holes.take() {
                 self.meter.hold(-(holes.bytes() as i64));
-                holes.finish().for_each(|rows| self.push(self.sinks[sink].target.id, &rows));
+                holes.finish().for_each(|rows| self.push(&self.sinks[sink].target, &rows));
             }
         }
         if !self.errors.is_empty() {
@@ -263,18 +338,20 @@ impl<'a> Output<'a> {
             let messages = StringArray::from_iter_values(self.errors.keys().map(|(_, message)| message));
             let weights = self.errors.values().copied().collect();
             let errors = Changes { columns: vec![Arc::new(states), Arc::new(messages)], weights };
-            let Target { id, layout } = self.errors_target;
-            self.push(*id, &Sorted::new(layout, &errors, self.ownership.partition_count()));
+            self.push(
+                self.errors_target,
+                &Sorted::new(&self.errors_target.layout, &errors, self.ownership.partition_count()),
+            );
         }
         self.pieces
     }
 
-    fn apply(&mut self, transform: &Transform, later: &[Transform], mut changes: Changes) -> Changes {
+    fn apply(&mut self, transform: &Transform, is_read: &dyn Fn(usize) -> bool, mut changes: Changes) -> Changes {
         let columns = match transform {
             Transform::Filter(predicate) => {
                 let (passes, unread) = (self.test(predicate, &changes), NullArray::new(changes.len()));
                 for (column, values) in changes.columns.iter_mut().enumerate() {
-                    if !is_read(later, column) {
+                    if !is_read(column) {
                         *values = Arc::new(unread.clone());
                     }
                 }
@@ -286,7 +363,9 @@ impl<'a> Output<'a> {
                     None => changes,
                 };
             }
-            Transform::Project(_) | Transform::Unnest(..) => unreachable!("it may give its rows in parts"),
+            Transform::Project(_) | Transform::Unnest(..) | Transform::Probe(_) => {
+                unreachable!("it may give its rows in parts")
+            }
             Transform::Spread => return spread::one_key(changes),
             Transform::Broadcast => return spread::every_key(&changes),
             Transform::Level(ends) => return level::append(changes, *ends),
@@ -323,13 +402,14 @@ impl<'a> Output<'a> {
         self.meter.hold(-(take(&mut buffer.bytes) as i64));
         (buffer.waiting_rows, buffer.waiting_bytes) = (0, 0);
         let parts: Vec<_> = buffer.waiting.drain(..).chain(buffer.combined.take().map(Combiner::finish)).collect();
-        let (Target { id, layout }, partition_count) = (&self.sinks[sink].target, self.ownership.partition_count());
+        let (target @ Target { layout, .. }, partition_count) =
+            (&self.sinks[sink].target, self.ownership.partition_count());
         let Tuning { sort_rows, batch_bytes, .. } = self.host.tuning;
         let rows: usize = parts.iter().map(Changes::len).sum();
         if rows == 0 {
             return;
         } else if rows < sort_rows && buffer.holes.is_none() {
-            return self.push(*id, &Sorted::new(layout, &Changes::concat(&parts), partition_count));
+            return self.push(target, &Sorted::new(layout, &Changes::concat(&parts), partition_count));
         }
         let holes = buffer
             .holes
@@ -337,13 +417,31 @@ impl<'a> Output<'a> {
         let before = holes.bytes();
         let filled: Vec<_> = parts.iter().flat_map(|part| holes.add(part)).collect();
         self.meter.hold(holes.bytes() as i64 - before as i64);
-        filled.iter().for_each(|rows| self.push(*id, rows));
+        filled.iter().for_each(|rows| self.push(target, rows));
     }
 
-    fn push(&mut self, id: ArrangementId, rows: &Sorted) {
+    fn push(&mut self, target: &Target, rows: &Sorted) {
         // Not their packed size, as an epoch unpacks them.
         self.meter.hold(rows.bytes() as i64);
-        self.pieces.extend(Piece::deal(id, rows, self.ownership));
+        let pieces = if target.layout.is_replicated() { Piece::replicate } else { Piece::deal };
+        self.pieces.extend(pieces(target.id, rows, self.ownership));
+    }
+}
+
+impl Sink {
+    pub fn probes(&self) -> impl Iterator<Item = &Probe> {
+        self.transforms.iter().filter_map(|it| if let Transform::Probe(probe) = it { Some(probe) } else { None })
+    }
+}
+
+impl Transform {
+    /// Whether it evaluates an expression that may fail.
+    fn can_fail(&self) -> bool {
+        match self {
+            Self::Filter(test) | Self::Probe(Probe { condition: Some(test), .. }) => test.expr().can_fail(),
+            Self::Project(values) | Self::Unnest(_, values) => values.iter().any(|value| value.expr().can_fail()),
+            _ => false,
+        }
     }
 }
 
@@ -394,9 +492,13 @@ impl Measure {
 }
 
 /// Whether some transforms may have a use for a column of their input.
-fn is_read(transforms: &[Transform], column: usize) -> bool {
+pub(crate) fn is_read(transforms: &[Transform], column: usize) -> bool {
     match transforms {
         [Transform::Filter(test), later @ ..] => test.expr().columns().contains(&column) || is_read(later, column),
+        [Transform::Probe(probe), later @ ..] => {
+            let is_tested = probe.condition.as_ref().is_some_and(|test| test.expr().columns().contains(&column));
+            probe.key.contains(&column) || is_tested || is_read(later, column)
+        }
         [Transform::Project(values), ..] => values.iter().any(|value| value.expr().columns().contains(&column)),
         _ => true,
     }

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use seamline_core::catalog::{Relation, ViewState};
-use seamline_core::cluster::{Read, Stored};
+use seamline_core::cluster::{Read, Sample, Stored};
 use seamline_core::source::{SourceState, rejects_of};
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, RelationId, Result, SqlState};
@@ -23,6 +23,7 @@ use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::pages::Lease;
 use crate::read::access::Access;
 use crate::request::{Ask, Reply};
+use crate::sample::{SampleRead, combine};
 use crate::selection::{PageRead, Selector};
 use crate::{Caller, Host, Request, serve};
 
@@ -62,6 +63,32 @@ pub fn read_unchecked(
             .boxed()
     };
     owners(&selector, commit).into_iter().map(stream_of).collect()
+}
+
+/// About `rows` random rows of a relation at `commit`. One worker is asked, and others only if it has too few.
+pub async fn sample(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    commit: &Commit,
+    relation: RelationId,
+    columns: Vec<usize>,
+    rows: usize,
+) -> Result<Sample> {
+    let (reader, workers) = (Reader::new(host, caller), commit.members.len());
+    let partitions = |worker: usize| commit.ownership.partitions_of(worker).count();
+    let ask = async |worker: usize| {
+        let (member, arrangement, partitions) = (&commit.members[worker], rows_of(relation), partitions(worker));
+        let read = SampleRead { manifest: member.manifest, arrangement, columns: columns.clone(), rows, partitions };
+        match reader.ask(&mut Some(member.address.clone()), || Ask::Sample(read.clone())).await? {
+            Reply::Sample(sample) => Ok(sample),
+            _ => Err(SqlState::INTERNAL.error("the wrong reply to a request for a sample")),
+        }
+    };
+    let mut parts = vec![ask(0).await?];
+    let asked = rows.div_ceil(parts[0].relation_rows.max(1) as usize).min(workers);
+    parts.extend(try_join_all((1..asked).map(ask)).await?);
+    let share = (0..asked).map(partitions).sum::<usize>() as f64 / commit.ownership.partition_count() as f64;
+    Ok(combine(&parts, share))
 }
 
 /// Fails if the rows that `put` would replace can't be read at `commit`.

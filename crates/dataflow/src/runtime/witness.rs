@@ -100,7 +100,10 @@ impl Witness {
                 let (partition, mut then) = (range.start.partition(), Vec::new());
                 let whole = Key::start_of(partition)..Key::start_of(partition + 1);
                 for (now, since) in inputs {
-                    let since = since.page(&host.store, &whole, usize::MAX, Cut::Anywhere).await?.sorted(None);
+                    let since = since
+                        .page(&host.store, &since.layout().needed_for(&whole), usize::MAX, Cut::Anywhere)
+                        .await?
+                        .sorted(None);
                     then.push(now.with(&negate(now.layout(), &since)));
                 }
                 if *partners != whole {

@@ -305,6 +305,7 @@ impl Cluster {
             background: Handle::current(),
             threads: 2,
             memory_bytes: 1 << 30,
+            broadcasts: Default::default(),
             pages: Default::default(),
             processor_time: || seamline_model::PROCESSOR_TIME.get(),
             tuning: self.tuning,

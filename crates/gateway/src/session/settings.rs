@@ -35,6 +35,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("backfill_placement", "owner", Domain::OneOf(&["owner", "other"])),
     ("backfill_rate_limit", "unlimited", Domain::Rate),
     ("background_ddl", "off", Domain::Boolean),
+    ("broadcast_joins", "auto", Domain::OneOf(&["auto", "always", "never"])),
     ("client_min_messages", "notice", Domain::OneOf(MESSAGE_LEVELS)),
     ("default_transaction_isolation", "read committed", Domain::OneOf(ISOLATION_LEVELS)),
     ("default_transaction_read_only", "off", Domain::Boolean),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use seamline_core::Result;
 use seamline_core::cluster::Snapshot;
 use seamline_core::memory::measured;
-use seamline_sql::{Context, Parsed, Statement};
+use seamline_sql::{Context, Parsed, Statement, Statistics};
 use tokio::time::timeout;
 
 use super::{Parameter, Session};
@@ -26,18 +26,21 @@ impl Session {
         parameters: Vec<Parameter>,
     ) -> Result<((Statement, usize), Arc<dyn Snapshot>)> {
         let (parameters, mut has_told) = (Arc::<[_]>::from(parameters), false);
-        let planning = || {
+        let planning = |statistics: Option<Statistics>| {
             let (parsed, parameters) = (parsed.clone(), parameters.clone());
             move |context: &Context| {
-                let (statement, bytes) = measured(|| parsed.plan(context, &parameters));
+                let (statement, bytes) = measured(|| parsed.plan_with(context, &parameters, statistics.as_ref()));
                 Ok((statement?, bytes))
             }
         };
         loop {
             let snapshot = self.snapshot().await?;
             let catalog = snapshot.catalog().clone();
-            let (statement, bytes) = self.in_context(catalog.clone(), &*snapshot, planning()).await?;
+            let (mut statement, mut bytes) = self.in_context(catalog.clone(), &*snapshot, planning(None)).await?;
             self.login.require(&catalog, statement.role(self.login.name()))?;
+            if let Some(statistics) = statement.statistics(&*snapshot).await {
+                (statement, bytes) = self.in_context(catalog.clone(), &*snapshot, planning(Some(statistics))).await?;
+            }
             let Some(trailing) = snapshot.trailing().filter(|it| it.views().next().is_some()) else {
                 return Ok(((statement, bytes), snapshot));
             };
@@ -53,7 +56,7 @@ impl Session {
                 && relations.len() == 1
                 && let Some(whole) = snapshot.last_whole(view).await?
             {
-                return Ok((self.in_context(catalog.clone(), &*whole, planning()).await?, whole));
+                return Ok((self.in_context(catalog.clone(), &*whole, planning(None)).await?, whole));
             }
             if self.transaction().pin.as_ref().is_some_and(|pin| pin.is_used) {
                 if matches!(statement, Statement::Verify(_)) {
@@ -61,7 +64,7 @@ impl Session {
                 }
                 self.notice(notice("computing its query at this transaction's epoch"));
                 let plain = Arc::new(catalog.with_plain_views(trailing.views()));
-                return Ok((self.in_context(plain, &*snapshot, planning()).await?, snapshot));
+                return Ok((self.in_context(plain, &*snapshot, planning(None)).await?, snapshot));
             }
             if !std::mem::replace(&mut has_told, true) {
                 self.notice(notice("waiting for it to catch up"));

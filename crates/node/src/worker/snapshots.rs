@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use seamline_control::indexes;
 use seamline_control::{Horizon, Reads};
 use seamline_core::catalog::Kind;
-use seamline_core::cluster::{Read, Snapshot, Stored, Subject};
+use seamline_core::cluster::{Read, Sample, Snapshot, Stored, Subject};
 use seamline_core::index::Want;
 use seamline_core::subscription::News;
 use seamline_core::write::Put;
@@ -244,6 +244,15 @@ impl Snapshot for Pinned {
         let Snapshots { host, caller, .. } = &*self.pin.snapshots;
         let reading = seamline_dataflow::news(host, caller, &self.commit, &self.catalog, relation, since);
         Ok(self.pinning(reading.or_else(|error| self.pin.snapshots.judge(self.commit.epoch, error)).await?))
+    }
+
+    async fn sample(&self, relation: RelationId, columns: Vec<usize>, rows: usize) -> Result<Sample> {
+        let Snapshots { host, caller, .. } = &*self.pin.snapshots;
+        seamline_dataflow::sample(host, caller, &self.commit, relation, columns, rows).await
+    }
+
+    fn workers_and_threads(&self) -> (usize, usize) {
+        (self.commit.members.len(), self.pin.snapshots.host.threads)
     }
 
     fn explain(&self, subject: Subject) -> Vec<String> {

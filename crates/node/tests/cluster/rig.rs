@@ -121,6 +121,7 @@ impl Rig {
             background: Handle::current(),
             threads: 1,
             memory_bytes: 64 << 20,
+            broadcasts: Default::default(),
             pages: Default::default(),
             processor_time: || Duration::ZERO,
             tuning: Tuning::default(),

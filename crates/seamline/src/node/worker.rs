@@ -61,6 +61,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         threads,
         memory_bytes: resources.memory,
         processor_time: process::processor_time,
+        broadcasts: Default::default(),
         pages: Pages::default(),
         tuning,
     };

@@ -63,6 +63,7 @@ impl Audit {
             background: runtime.handle().clone(),
             threads: 1,
             memory_bytes: u64::MAX,
+            broadcasts: Default::default(),
             pages: Default::default(),
             processor_time: || std::time::Duration::ZERO,
             tuning: Tuning::default(),

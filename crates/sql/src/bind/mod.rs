@@ -23,11 +23,12 @@ use self::statement::copy;
 use crate::error::{INVALID_COLUMN_REFERENCE, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
 use crate::parse::{Syntax, fold, is_reserved};
 use crate::read::{Field, Query};
-use crate::rel::{Aggregate, Rel, Ties, Window};
+use crate::rel::{Aggregate, Broadcasts, JoinPlanner, Rel, Ties, Window};
 use crate::scalar::{Id, Ids, Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::explain::Explain;
 use crate::statement::write::CopyIn;
+use crate::statistics::Statistics;
 use crate::value::Type;
 
 /// Bounds on what is built, which keep every later pass within its stack and quick.
@@ -114,6 +115,8 @@ pub struct Binder<'a> {
     depth: usize,
     /// The relations named so far, if a view is being defined.
     references: Option<Vec<Reference>>,
+    /// What joins are planned from, if anything is known.
+    pub statistics: Option<&'a Statistics>,
 }
 
 /// A query named by `WITH`.
@@ -175,6 +178,7 @@ impl<'a> Binder<'a> {
             ctes,
             depth: 0,
             references: None,
+            statistics: None,
         }
     }
 
@@ -263,7 +267,15 @@ impl<'a> Binder<'a> {
     fn finish_with(&mut self, table: Table, ties: Ties) -> Query {
         let vars = table.vars();
         let fields = table.columns.into_iter().map(|column| Field { name: column.name, ty: column.var.ty }).collect();
-        let rel = table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars);
+        let broadcasts = match (self.context.setting)("broadcast_joins").as_deref() {
+            _ if !self.in_view => Broadcasts::Inapplicable,
+            Some("never") => Broadcasts::Never,
+            Some("always") => Broadcasts::Always,
+            _ => Broadcasts::ByCost,
+        };
+        let (catalog, unknown) = (self.context.catalog, Statistics::default());
+        let planner = JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts };
+        let rel = table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars, &planner);
         Query { rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel }, fields }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{JoinKind, Rel};
+use super::{JoinKind, JoinMethod, Rel};
 use crate::scalar::{Comparison, Function, Id, Node, Scalar};
 
 pub(super) fn reads_only(test: &Scalar, columns: &BTreeSet<Id>) -> bool {
@@ -31,13 +31,41 @@ pub(super) fn as_keys(test: &Scalar, left: &BTreeSet<Id>, right: &BTreeSet<Id>) 
     Some(vec![(a.is_null(), b.is_null()), (filled(a), filled(b))])
 }
 
-impl Rel {
-    pub(super) fn join_on_keys(self, kind: JoinKind, right: Self, mut tests: Vec<Scalar>) -> Self {
-        let (left_ids, right_ids, mut keys) = (self.ids(), right.ids(), Vec::new());
-        if let JoinKind::Compare(_) = kind {
-            keys.extend(tests.drain(..).map(|test| (test.arguments()[0].clone(), test.arguments()[1].clone())));
+/// Some tests, as the keys of a join between these columns and the tests that remain.
+pub(super) fn split(
+    mut tests: Vec<Scalar>,
+    left: &BTreeSet<Id>,
+    right: &BTreeSet<Id>,
+) -> (Vec<(Scalar, Scalar)>, Vec<Scalar>) {
+    let mut keys = Vec::new();
+    tests.retain(|test| as_keys(test, left, right).map(|found| keys.extend(found)).is_none());
+    (keys, tests)
+}
+
+/// The classes of values that `equalities` make equal.
+pub(super) fn classes(equalities: Vec<Scalar>) -> Vec<Vec<Scalar>> {
+    let mut classes = Vec::<Vec<Scalar>>::new();
+    for equality in equalities {
+        let sides = equality.arguments();
+        let mut merged =
+            classes.extract_if(.., |class| sides.iter().any(|side| class.contains(side))).collect::<Vec<_>>().concat();
+        for side in sides {
+            if !merged.contains(side) {
+                merged.push(side.clone());
+            }
         }
-        tests.retain(|test| as_keys(test, &left_ids, &right_ids).map(|found| keys.extend(found)).is_none());
-        Self::Join { left: Box::new(self), right: Box::new(right), kind, keys, tests }
+        classes.push(merged);
+    }
+    classes
+}
+
+impl Rel {
+    pub(super) fn join_on_keys(self, kind: JoinKind, right: Self, tests: Vec<Scalar>) -> Self {
+        let sides = |test: &Scalar| (test.arguments()[0].clone(), test.arguments()[1].clone());
+        let (keys, tests) = match kind {
+            JoinKind::Compare(_) => (tests.iter().map(sides).collect(), Vec::new()),
+            _ => split(tests, &self.ids(), &right.ids()),
+        };
+        Self::Join { left: Box::new(self), right: Box::new(right), kind, keys, tests, method: JoinMethod::Partitioned }
     }
 }

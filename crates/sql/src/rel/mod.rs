@@ -7,14 +7,16 @@
 mod as_of;
 mod decorrelate;
 mod guard;
+mod infer;
+mod joins;
 mod keys;
 mod lift;
 mod or_join;
-mod order;
 mod prune;
 mod push;
 mod range_join;
 mod reach;
+mod reduce;
 mod ties;
 mod unique;
 mod view;
@@ -28,6 +30,7 @@ use seamline_core::catalog::Relation;
 use seamline_core::plan::Ranking;
 
 pub use self::guard::Reach;
+pub use self::joins::{Broadcasts, JoinPlanner};
 pub use self::ties::Ties;
 use crate::introspect::pg_catalog::CatalogTable;
 use crate::introspect::system::SystemView;
@@ -57,6 +60,7 @@ pub enum Rel {
         kind: JoinKind,
         keys: Vec<(Scalar, Scalar)>,
         tests: Vec<Scalar>,
+        method: JoinMethod,
     },
     /// The input's columns and some more, whose windows have one partition and one order.
     Window(Box<Rel>, Vec<(Var, Window)>),
@@ -96,6 +100,15 @@ pub enum JoinKind {
     Mark(Var),
     /// In a view, each left row with -1, 0 or 1 for how it compares with the one right row, by their one key.
     Compare(Var),
+}
+
+/// How a view runs a join. `joins::cost` describes each.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum JoinMethod {
+    Partitioned,
+    Broadcast,
+    /// With the side that is reduced: 0 for the left, 1 for the right.
+    Reduced(usize),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -249,7 +262,14 @@ impl Rel {
     pub fn join(self, kind: JoinKind, right: Self, tests: Vec<Scalar>) -> Self {
         match kind {
             JoinKind::Inner if self.is_unit() => right.filter(tests),
-            _ => Self::Join { left: Box::new(self), right: Box::new(right), kind, keys: Vec::new(), tests },
+            _ => Self::Join {
+                left: Box::new(self),
+                right: Box::new(right),
+                kind,
+                keys: Vec::new(),
+                tests,
+                method: JoinMethod::Partitioned,
+            },
         }
     }
 
@@ -327,8 +347,10 @@ impl Rel {
 
     /// The same rows with just these columns, in a form that is ready to run: tests as early as they can be, joins
     /// with their keys, no column that isn't needed, and every key and operand a plain column.
-    pub fn optimize(self, ids: &mut Ids, columns: &[Var]) -> Self {
-        self.push(Vec::new()).prune_to(ids, keep(columns.iter().copied()))
+    pub fn optimize(self, ids: &mut Ids, columns: &[Var], planner: &JoinPlanner) -> Self {
+        let mut rel = self.push(Vec::new());
+        planner.plan(&mut rel);
+        rel.prune_to(ids, keep(columns.iter().copied()))
     }
 
     /// A view's optimized query, with the joins that would form far more pairs than they keep rewritten not to.

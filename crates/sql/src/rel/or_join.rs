@@ -6,7 +6,7 @@ use recursive::recursive;
 
 use super::keys::as_keys;
 use super::unique::covers;
-use super::{JoinKind, Rel, keep};
+use super::{JoinKind, JoinMethod, Rel, keep};
 use crate::scalar::{Function, Ids, Node, Scalar, Var};
 use crate::value::Type;
 
@@ -66,6 +66,7 @@ impl Rel {
                 kind,
                 keys: [&keys[..], &choice.keys].concat(),
                 tests,
+                method: JoinMethod::Partitioned,
             }
         };
         let pairs = || choices.iter().map(|choice| join((**left).clone(), JoinKind::Inner, choice));

@@ -1,12 +1,13 @@
 //! Drops the columns that nothing needs, and computes keys and operands ahead of the operators that use them.
 //!
-//! A scan is never dropped, however little is needed of it: reading a view may have to fail.
+//! The scan of a view is never dropped, however little is needed of it: reading a view may have to fail.
 
 use std::collections::BTreeSet;
 
 use recursive::recursive;
 
-use super::{Aggregate, Rel, keep};
+use super::unique::covers;
+use super::{Aggregate, JoinKind, Rel, keep};
 use crate::scalar::{Fold, Id, Ids, Scalar, Var};
 
 fn read_by<'a>(scalars: impl IntoIterator<Item = &'a Scalar>) -> BTreeSet<Id> {
@@ -56,10 +57,21 @@ impl Rel {
         self.prune_to(ids, [columns, computed].concat())
     }
 
+    /// Whether it is a left join that adds no `needed` column, repeats no row, and can't fail.
+    fn is_unused_join(&self, needed: &BTreeSet<Id>) -> bool {
+        let Self::Join { right, kind: JoinKind::Left, keys, .. } = self else { return false };
+        right.ids().is_disjoint(needed)
+            && covers(&right.unique_keys(), keys.iter().map(|key| &key.1))
+            && !self.scalars().into_iter().any(Scalar::can_fail)
+            && !right.can_fail()
+            && right.reads_only_plain_tables()
+    }
+
     /// At least the `needed` columns of this.
     #[recursive]
     fn prune(self, ids: &mut Ids, needed: &BTreeSet<Id>) -> Self {
         let is_needed = |var: &Var| needed.contains(&var.id);
+        let is_unused = self.is_unused_join(needed);
         match self {
             Self::Values(..) => self,
             Self::Scan(source, columns) => {
@@ -92,11 +104,12 @@ impl Rel {
                     .prune_with(ids, &BTreeSet::new(), keys.iter_mut().map(|key| &mut key.1).chain(operands))
                     .aggregate(keys, aggregates)
             }
-            Self::Join { left, right, kind, mut keys, tests } => {
+            Self::Join { left, .. } if is_unused => left.prune(ids, needed),
+            Self::Join { left, right, kind, mut keys, tests, method } => {
                 let needed = needed | &read_by(&tests);
                 let left = Box::new(left.prune_with(ids, &needed, keys.iter_mut().map(|key| &mut key.0)));
                 let right = Box::new(right.prune_with(ids, &needed, keys.iter_mut().map(|key| &mut key.1)));
-                Self::Join { left, right, kind, keys, tests }
+                Self::Join { left, right, kind, keys, tests, method }
             }
             Self::Unnest(input, kept, arrays) => {
                 let input = input.prune(ids, &(needed | &read_by(arrays.iter().map(|array| &array.1))));

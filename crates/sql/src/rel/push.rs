@@ -1,13 +1,11 @@
 //! Moves tests towards the scans.
 
-use std::collections::BTreeSet;
-
 use recursive::recursive;
 
-use super::keys::{as_keys, take};
-use super::order::join_all;
-use super::{JoinKind, Rel};
-use crate::scalar::{Function, Id, Node, Scalar, Var};
+use super::infer::{across_equalities, common_to_choices, implied_for, rejects_nulls};
+use super::keys::take;
+use super::{JoinKind, Rel, Source};
+use crate::scalar::{Node, Scalar, Var};
 
 /// Takes the tests that read only those `columns` that are mere renamings or widenings, and puts them in the input's terms.
 fn take_renamed(tests: &mut Vec<Scalar>, columns: &[(Var, Scalar)]) -> Vec<Scalar> {
@@ -21,12 +19,15 @@ fn take_renamed(tests: &mut Vec<Scalar>, columns: &[(Var, Scalar)]) -> Vec<Scala
     taken
 }
 
-/// `(a AND b) OR (a AND c)` implies `a`, which may be a join's key.
-fn implied(test: &Scalar) -> Vec<Scalar> {
-    let Node::Call(Function::Or, choices) = &test.node else { return Vec::new() };
-    let mut choices = choices.iter().map(|choice| choice.clone().conjuncts());
-    let first = choices.next().unwrap_or_default().into_iter().filter(|test| !test.can_fail()).collect();
-    choices.fold(first, |common: Vec<_>, choice| common.into_iter().filter(|test| choice.contains(test)).collect())
+/// `value`, with each call on constants replaced by its result.
+#[recursive]
+fn folded(value: Scalar) -> Scalar {
+    match value.node {
+        Node::Call(function, arguments) => {
+            Scalar::call(function, arguments.into_iter().map(folded).collect(), value.ty)
+        }
+        _ => value,
+    }
 }
 
 impl Rel {
@@ -36,10 +37,20 @@ impl Rel {
         let pushed = match self {
             Self::Values(..) | Self::Scan(..) => self,
             Self::Filter(input, own) => {
-                let common: Vec<_> = own.iter().flat_map(implied).collect();
+                let common: Vec<_> = own.iter().flat_map(common_to_choices).collect();
                 return input.push([common, own, tests].concat());
             }
-            Self::Project(input, columns) => input.push(take_renamed(&mut tests, &columns)).project(columns),
+            Self::Project(input, columns) => {
+                let constants = Vec::from_iter(columns.iter().filter(|(_, it)| it.as_literal().is_some()).cloned());
+                let ids = constants.iter().map(|(var, _)| var.id).collect();
+                let decided = Vec::from_iter(take(&mut tests, &ids).into_iter().flat_map(|mut test| {
+                    test.inline(&constants);
+                    folded(test).conjuncts()
+                }));
+                let below = take_renamed(&mut tests, &columns);
+                tests.extend(decided);
+                input.push(below).project(columns)
+            }
             Self::Aggregate { input, keys, aggregates } => {
                 input.push(take_renamed(&mut tests, &keys)).aggregate(keys, aggregates)
             }
@@ -50,7 +61,12 @@ impl Rel {
                         columns.iter().copied().zip(input.columns().into_iter().map(Scalar::from)).collect();
                     input.push(take_renamed(&mut shared.clone(), &own))
                 });
-                let inputs = inputs.collect();
+                let (void, mut inputs): (Vec<_>, Vec<_>) = inputs.partition(Self::is_void);
+                inputs.extend(void.into_iter().take(usize::from(inputs.is_empty())));
+                if inputs.len() == 1 {
+                    let own = inputs[0].columns().into_iter().map(Scalar::from);
+                    return inputs.remove(0).project(columns.into_iter().zip(own).collect()).filter(tests);
+                }
                 Self::Union(columns, inputs)
             }
             Self::Unnest(input, _, arrays) => {
@@ -67,44 +83,34 @@ impl Rel {
             Self::Join { kind: JoinKind::Inner, .. } => {
                 let (mut inputs, mut own) = (Vec::new(), Vec::new());
                 self.flatten(&mut inputs, &mut own);
-                return join_all(inputs, [own, tests].concat());
+                tests = [own, tests].concat();
+                tests.extend(across_equalities(&tests));
+                let inputs = inputs.into_iter().map(|input| {
+                    let ids = input.ids();
+                    let mut own = take(&mut tests, &ids);
+                    own.extend(tests.iter().filter_map(|test| implied_for(test, &ids)));
+                    input.push(own)
+                });
+                // The planner of joins finds their keys among the tests that are left.
+                inputs.reduce(|left, right| left.join_on_keys(JoinKind::Inner, right, Vec::new())).expect("two inputs")
             }
-            Self::Join { mut left, right, kind, tests: mut own, .. } => {
-                if let Some(host) = left.host_for(kind, &right, &own) {
-                    *host = std::mem::replace(host, Self::unit()).join(kind, *right, own);
-                    return left.push(tests);
+            Self::Join { left, right, kind: JoinKind::Left, tests: own, .. }
+                if tests.iter().any(|test| rejects_nulls(test, &right.ids()))
+                    && !tests.iter().any(Scalar::can_fail) =>
+            {
+                return left.join(JoinKind::Inner, *right, own).push(tests);
+            }
+            Self::Join { left, right, kind, tests: mut own, .. } => {
+                let for_left = if kind == JoinKind::Full { Vec::new() } else { take(&mut tests, &left.ids()) };
+                let mut for_right = Vec::new();
+                if let JoinKind::Left | JoinKind::Mark(_) = kind {
+                    let mut inferred = across_equalities(&[&own[..], &for_left].concat());
+                    for_right = [take(&mut own, &right.ids()), take(&mut inferred, &right.ids())].concat();
                 }
-                let (for_left, for_right) = match kind {
-                    JoinKind::Left | JoinKind::Mark(_) => (take(&mut tests, &left.ids()), take(&mut own, &right.ids())),
-                    JoinKind::Compare(_) => (take(&mut tests, &left.ids()), Vec::new()),
-                    _ => Default::default(),
-                };
                 left.push(for_left).join_on_keys(kind, right.push(for_right), own)
             }
         };
         pushed.filter(tests)
-    }
-
-    /// The one input of inner joins within this that a mark or a comparison is about. It is likely to filter that input,
-    /// and so is best done before them.
-    fn host_for(&mut self, kind: JoinKind, right: &Self, tests: &[Scalar]) -> Option<&mut Self> {
-        let (ids, right) = (self.ids(), right.ids());
-        let is_plain = |test: &Scalar| as_keys(test, &ids, &right).is_some() && !test.can_fail();
-        let is_cheap =
-            matches!(kind, JoinKind::Compare(_)) || matches!(kind, JoinKind::Mark(_)) && tests.iter().all(is_plain);
-        let read = &BTreeSet::from_iter(tests.iter().flat_map(Scalar::columns)) & &ids;
-        if is_cheap && !read.is_empty() { self.innermost_with(&read) } else { None }
-    }
-
-    fn innermost_with(&mut self, read: &BTreeSet<Id>) -> Option<&mut Self> {
-        match self {
-            Self::Filter(input, _) => input.innermost_with(read),
-            Self::Join { left, right, kind: JoinKind::Inner, .. } => {
-                [left, right].into_iter().find(|side| read.is_subset(&side.ids())).map(|side| &mut **side)
-            }
-            Self::Join { left, kind, .. } if *kind != JoinKind::Full => left.innermost_with(read),
-            _ => None,
-        }
     }
 
     fn flatten(self, inputs: &mut Vec<Self>, tests: &mut Vec<Scalar>) {
@@ -112,20 +118,35 @@ impl Rel {
             Self::Join { left, right, kind: JoinKind::Inner, tests: own, .. } => {
                 left.flatten(inputs, tests);
                 right.flatten(inputs, tests);
-                tests.extend(own);
+                tests.extend(own.iter().flat_map(common_to_choices).collect::<Vec<_>>().into_iter().chain(own));
             }
-            Self::Join { mut left, right, kind, tests: own, keys } => match left.host_for(kind, &right, &own) {
-                Some(host) => {
-                    *host = std::mem::replace(host, Self::unit()).join(kind, *right, own);
-                    left.flatten(inputs, tests);
-                }
-                None => inputs.push(Self::Join { left, right, kind, tests: own, keys }),
-            },
             Self::Filter(input, own) if !own.iter().any(Scalar::is_volatile) => {
                 input.flatten(inputs, tests);
-                tests.extend(own.iter().flat_map(implied).collect::<Vec<_>>().into_iter().chain(own));
+                tests.extend(own.iter().flat_map(common_to_choices).collect::<Vec<_>>().into_iter().chain(own));
             }
             other => inputs.push(other),
+        }
+    }
+
+    /// Whether it plainly has no rows, and may be left out. A view or a followed table is read even for no rows, as that
+    /// may have to fail.
+    fn is_void(&self) -> bool {
+        fn has_no_rows(rel: &Rel) -> bool {
+            match rel {
+                Rel::Filter(_, tests) if tests.contains(&Scalar::boolean(false)) => true,
+                Rel::Filter(input, _) | Rel::Project(input, _) => has_no_rows(input),
+                _ => false,
+            }
+        }
+        has_no_rows(self) && self.reads_only_plain_tables()
+    }
+
+    /// Whether all that it reads are tables that clients write, which can always be read.
+    #[recursive]
+    pub(super) fn reads_only_plain_tables(&self) -> bool {
+        match self {
+            Self::Scan(Source::Relation(_, relation), _) => relation.view().is_none() && relation.source.is_none(),
+            _ => self.inputs().into_iter().all(Self::reads_only_plain_tables),
         }
     }
 }

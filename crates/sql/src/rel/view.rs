@@ -7,8 +7,9 @@ use seamline_core::expr::Expr;
 use seamline_core::plan::{self, JoinStrategy, Operand, Plan, Ranking, SortKey};
 
 use super::reach::reach;
+use super::reduce::reduce;
 use super::unique::{UniqueKey, covers};
-use super::{Aggregate, JoinKind, Rel, Sort, Source, Window, keep, range_join};
+use super::{Aggregate, JoinKind, JoinMethod, Rel, Sort, Source, Window, keep, range_join};
 use crate::error::{too_complex, unmaintainable};
 use crate::scalar::{Comparison, Fold, Id, Scalar, Var, WindowFunction};
 use crate::value::Type;
@@ -74,7 +75,14 @@ fn window(input: &Rel, windows: &[(Var, Window)]) -> Result<Plan> {
     })
 }
 
-fn join(left: &Rel, right: &Rel, kind: JoinKind, keys: &[(Scalar, Scalar)], tests: &[Scalar]) -> Result<Plan> {
+fn join(
+    left: &Rel,
+    right: &Rel,
+    kind: JoinKind,
+    keys: &[(Scalar, Scalar)],
+    tests: &[Scalar],
+    method: JoinMethod,
+) -> Result<Plan> {
     let rows = [left.columns(), right.columns()];
     let on = Vec::from_iter(keys.iter().map(|(left, right)| (position(left, &rows[0]), position(right, &rows[1]))));
     let kind = match kind {
@@ -93,13 +101,26 @@ fn join(left: &Rel, right: &Rel, kind: JoinKind, keys: &[(Scalar, Scalar)], test
         JoinKind::Mark(_) => plan::JoinKind::Mark,
     };
     let condition = Scalar::all(tests.to_vec()).map(|test| test.encode(&rows.concat()));
-    let is_to_one = covers(&right.unique_keys(), keys.iter().map(|pair| &pair.1))
-        || covers(&left.unique_keys(), keys.iter().map(|pair| &pair.0));
-    if !is_to_one && let Some(ranges) = range_join::ranges(tests, &left.ids(), &right.ids()) {
-        return Ok(range_join::plan([left, right], [left.to_plan()?, right.to_plan()?], kind, on, ranges, tests));
+    let strategy = match covers(&right.unique_keys(), keys.iter().map(|pair| &pair.1)) {
+        is_to_one if method == JoinMethod::Broadcast && (is_to_one || kind == plan::JoinKind::Mark) => {
+            JoinStrategy::Broadcast
+        }
+        false if !covers(&left.unique_keys(), keys.iter().map(|pair| &pair.0)) => JoinStrategy::ManyToMany,
+        _ => JoinStrategy::ToOne,
+    };
+    let mut sides = [left.to_plan()?, right.to_plan()?];
+    if let JoinMethod::Reduced(side) = method {
+        let [key, other_key] = [side, 1 - side].map(|side| Vec::from_iter(on.iter().map(|&(a, b)| [a, b][side])));
+        let keys = Plan::Project(Box::new(sides[1 - side].clone()), other_key.into_iter().map(Expr::Column).collect());
+        reduce(&mut sides[side], key, keys);
     }
-    let strategy = if is_to_one { JoinStrategy::ToOne } else { JoinStrategy::ManyToMany };
-    Ok(Plan::Join { left: Box::new(left.to_plan()?), right: Box::new(right.to_plan()?), kind, on, condition, strategy })
+    if strategy == JoinStrategy::ManyToMany
+        && let Some(ranges) = range_join::ranges(tests, &left.ids(), &right.ids())
+    {
+        return Ok(range_join::plan([left, right], sides, kind, on, ranges, tests));
+    }
+    let [left, right] = sides.map(Box::new);
+    Ok(Plan::Join { left, right, kind, on, condition, strategy })
 }
 
 /// The left join, and the right rows that have no match.
@@ -110,6 +131,7 @@ fn full_join(left: &Rel, right: &Rel, keys: &[(Scalar, Scalar)], tests: &[Scalar
         kind,
         keys,
         tests: tests.to_vec(),
+        method: JoinMethod::Partitioned,
     };
     let (mark, swapped) =
         (Var { id: 0, ty: Type::Boolean }, keys.iter().map(|(a, b)| (b.clone(), a.clone())).collect());
@@ -191,7 +213,7 @@ impl Rel {
             Self::Join { kind: JoinKind::Full, .. } if self.nested_full_joins() > MAX_NESTED_FULL_JOINS => {
                 return Err(too_complex());
             }
-            Self::Join { left, right, kind, keys, tests } => join(left, right, *kind, keys, tests)?,
+            Self::Join { left, right, kind, keys, tests, method } => join(left, right, *kind, keys, tests, *method)?,
             Self::Unnest(input, kept, arrays) => {
                 let row = input.columns();
                 Plan::Unnest {

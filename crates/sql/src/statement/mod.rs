@@ -2,6 +2,7 @@
 
 pub mod claim;
 pub mod explain;
+mod sampling;
 pub mod verify;
 pub mod write;
 

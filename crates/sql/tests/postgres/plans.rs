@@ -80,7 +80,7 @@ async fn subqueries_and_joins_take_their_cheap_forms() {
         // As written, it would pair all customers of a region.
         (
             "SELECT 1 FROM customers a, customers b, orders o WHERE a.region = b.region AND a.id = o.customer AND b.id = o.id",
-            "Inner on 2(Inner on 1(customers, orders), customers)",
+            "Inner on 2(customers, Inner on 1(orders, customers))",
         ),
     ] {
         assert_eq!(outline(query).await, expected, "{query}");

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayData, ArrayRef, BooleanArray, GenericByteArray, NullArray, NullBufferBuilder, make_array};
+use arrow::array::{ArrayData, ArrayRef, BooleanArray, BooleanBufferBuilder, GenericByteArray, NullArray, make_array};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
 use seamline_core::{Changes, Partition};
@@ -91,14 +91,20 @@ impl<'a> Picked<'a> {
 
     fn nulls(&self, column: usize) -> Option<NullBuffer> {
         self.blocks.iter().find(|(block, _)| block.0.nulls[column].is_some())?;
-        let mut builder = NullBufferBuilder::new(self.len);
+        let mut builder = BooleanBufferBuilder::new(self.len);
         for (block, places) in &self.blocks {
-            match &block.0.nulls[column] {
-                None => builder.append_n_non_nulls(places.len()),
-                Some(nulls) => places.for_each(|row| builder.append(nulls.is_valid(row))),
+            match (&block.0.nulls[column], places) {
+                (None, _) => builder.append_n(places.len(), true),
+                (Some(nulls), Places::Rows(rows)) => {
+                    rows.iter().for_each(|&row| builder.append(nulls.is_valid(row as usize)))
+                }
+                (Some(nulls), Places::Ranges(ranges)) => ranges.iter().for_each(|rows| {
+                    builder
+                        .append_packed_range(nulls.offset() + rows.start..nulls.offset() + rows.end, nulls.validity())
+                }),
             }
         }
-        builder.finish()
+        Some(NullBuffer::new(builder.finish())).filter(|nulls| nulls.null_count() > 0)
     }
 
     fn narrow<T: Clone + Default>(&self, column: usize, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
+use arrow::buffer::BooleanBuffer;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
@@ -43,6 +44,7 @@ impl Trace {
     /// All that another worker needs to read `range`: where its segments lie, and a copy of its rows that are
     /// still in memory. Committed or not, nothing is left out.
     pub fn replica(&self, range: &Range<Key>) -> Self {
+        let range = &self.layout.needed_for(range);
         let narrow_entry = |entry: &Entry| match &entry.place {
             Place::Memory(block) => {
                 let rows = Page::of_block(&self.layout, block, range).sorted(None);
@@ -163,6 +165,22 @@ impl Page {
                 (keep.values().set_indices().map(|row| partitions[row]).collect(), changes.filter(&keep));
         }
         Sorted::in_partitions(&self.layout, &partitions, &changes)
+    }
+
+    /// Just the rows that `keep` marks, in the order of [`Self::changes`].
+    pub fn filter(&self, keep: &BooleanBuffer) -> Self {
+        let mut offset = 0;
+        let mut narrow = |(partition, rows): &(Partition, Range<u32>)| {
+            let marks = keep.slice(offset, rows.len());
+            offset += rows.len();
+            let kept = marks.set_slices().map(|(start, end)| rows.start + start as u32..rows.start + end as u32);
+            Vec::from_iter(kept.map(|rows| (*partition, rows)))
+        };
+        let picks = self.picks.iter().filter_map(|Pick { block, ranges }| {
+            let ranges = Vec::from_iter(ranges.iter().flat_map(&mut narrow));
+            (!ranges.is_empty()).then(|| Pick { block: block.clone(), ranges })
+        });
+        Self { picks: picks.collect(), ..Self::new(&self.layout, &(self.start.clone()..self.end.clone()), self.cut) }
     }
 
     /// Just the rows of these `keys`, which have the layout [`Layout::of_key`]. They are found in place.

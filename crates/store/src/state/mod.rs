@@ -86,6 +86,8 @@ pub struct State {
     fresh_bytes: u64,
     fresh_epochs: u32,
     tasks: JoinSet<Result<()>>,
+    /// Whether it has taken over any manifest.
+    has_adopted: bool,
 }
 
 struct Shared {
@@ -181,6 +183,7 @@ impl State {
             flushes,
             ingesting: Vec::new(),
             fresh_bytes: 0,
+            has_adopted: false,
             fresh_epochs: 0,
             tasks,
         }
@@ -192,15 +195,20 @@ impl State {
     }
 
     /// Takes over the partitions `kept` from a committed manifest, out of those that its worker `had`.
+    ///
+    /// Every manifest has all rows of a replicated arrangement, so those are taken from the first alone. Its backlog goes
+    /// back only as far as that worker's partitions needed, so each epoch is taken from the first manifest that has it.
     pub fn adopt(&mut self, manifest: &Manifest, kept: &BTreeSet<Partition>, had: &BTreeSet<Partition>) {
-        let objects = &self.shared.objects;
+        let (objects, is_first) = (&self.shared.objects, !std::mem::replace(&mut self.has_adopted, true));
+        let replica = BTreeSet::from([0]);
         let runs = |trace: &Trace| {
+            let (kept, had) = if trace.layout.is_replicated() { (&replica, &replica) } else { (kept, had) };
             Vec::from_iter(trace.runs.iter().filter_map(|run| run.restricted_to(kept, had)).map(|mut run| {
                 run.holds = run.objects.iter().map(|&(name, _)| objects.hold(name)).collect();
                 Arc::new(run)
             }))
         };
-        for (&id, trace) in &manifest.traces {
+        for (&id, trace) in manifest.traces.iter().filter(|(_, trace)| is_first || !trace.layout.is_replicated()) {
             let arrangement = self.arrangement(id);
             assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
             arrangement.runs.lock().stored.extend(runs(trace));
@@ -214,7 +222,9 @@ impl State {
         for (&id, epochs) in &manifest.backlogs {
             for (epoch, trace) in epochs {
                 let backlog = self.backlogs.entry(id).or_insert_with(|| Backlog::new(trace.layout.clone()));
-                runs(trace).into_iter().for_each(|run| backlog.push_stored(*epoch, run));
+                if !trace.layout.is_replicated() || backlog.last_through(*epoch) != Some(*epoch) {
+                    runs(trace).into_iter().for_each(|run| backlog.push_stored(*epoch, run));
+                }
             }
         }
     }

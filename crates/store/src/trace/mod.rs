@@ -56,6 +56,11 @@ impl Trace {
         self.runs.is_empty()
     }
 
+    /// Whether the two have the very same runs, and so the same rows. Two with the same rows may still differ in that.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.layout == other.layout && self.runs.iter().map(Arc::as_ptr).eq(other.runs.iter().map(Arc::as_ptr))
+    }
+
     /// Its one block, if that is all of it and is in memory.
     pub(crate) fn as_block(&self) -> Option<&Block> {
         let [run] = &self.runs[..] else { return None };

@@ -1,0 +1,173 @@
+//! Rows that can be found by key, a column of keys at a time.
+
+use arrow::array::{Array, ArrayRef};
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::datatypes::{ArrowNativeType, DataType};
+use arrow::row::{RowConverter, SortField};
+use foldhash::HashMap;
+use seamline_core::Changes;
+
+/// The row number that stands for no row.
+pub(crate) const NO_MATCH: u32 = u32::MAX;
+
+/// Integer keys are looked up in an array if it has at most this many slots, or this many for each row. Such an array is
+/// no larger than the processor's cache, or than a hash table.
+const DENSE_SLOTS: u64 = 1 << 18;
+const DENSE_SLOTS_PER_ROW: u64 = 16;
+
+pub(crate) struct HashTable {
+    pub rows: Changes,
+    /// The first row with each key.
+    firsts: Index,
+    /// For each row, the next with the same key; empty if no key repeats.
+    nexts: Vec<u32>,
+    /// Whether each key has one row, of weight 1.
+    pub is_unique: bool,
+    /// The size of its widest row, in bytes.
+    pub widest: usize,
+}
+
+enum Index {
+    /// For one integer column of a small range: a slot for each value from `least` up, and a last one that is empty.
+    Dense { least: i64, slots: Vec<u32> },
+    /// For any other integer column.
+    Integers(HashMap<i64, u32>),
+    /// For two integer columns.
+    Pairs(HashMap<(i64, i64), u32>),
+    /// For any other key, in Arrow's row format.
+    Bytes(RowConverter, HashMap<Box<[u8]>, u32>),
+}
+
+/// Calls `each` on every value of a column whose values are integers, NULL or not; `None` for any other column.
+fn map_integers<T>(column: &ArrayRef, each: impl FnMut(i64) -> T) -> Option<Vec<T>> {
+    fn map<N: ArrowNativeType + Into<i64>, T>(column: &ArrayRef, mut each: impl FnMut(i64) -> T) -> Vec<T> {
+        let data = column.to_data();
+        let values = ScalarBuffer::<N>::new(data.buffers()[0].clone(), data.offset(), data.len());
+        values.iter().map(|&value| each(value.into())).collect()
+    }
+    match column.data_type() {
+        DataType::Int16 => Some(map::<i16, T>(column, each)),
+        DataType::Int32 | DataType::Date32 => Some(map::<i32, T>(column, each)),
+        DataType::Int64 | DataType::Timestamp(..) => Some(map::<i64, T>(column, each)),
+        _ => None,
+    }
+}
+
+/// Calls `each` on the key of every row, as bytes. With no columns, every row has the empty key.
+fn map_bytes<T>(converter: &RowConverter, keys: &Changes, mut each: impl FnMut(&[u8]) -> T) -> Vec<T> {
+    if keys.columns.is_empty() {
+        return (0..keys.len()).map(|_| each(&[])).collect();
+    }
+    let encoded = converter.convert_columns(&keys.columns).expect("keys of the table's types");
+    encoded.iter().map(|key| each(key.data())).collect()
+}
+
+impl HashTable {
+    /// `rows` by their columns `key`, none of which has a NULL.
+    pub fn new(rows: Changes, key: &[usize]) -> Self {
+        let (keys, mut numbers) = (rows.project(key), 0..);
+        let mut link = |first: &mut u32| std::mem::replace(first, numbers.next().expect("endless numbers"));
+        let integers: Option<Vec<_>> = keys.columns.iter().map(|column| map_integers(column, |value| value)).collect();
+        let (firsts, mut nexts): (_, Vec<u32>) = match integers.as_deref() {
+            Some([values]) => {
+                let [least, most] = [values.iter().min(), values.iter().max()].map(|it| it.copied().unwrap_or(0));
+                if most.abs_diff(least) < DENSE_SLOTS.max(DENSE_SLOTS_PER_ROW * values.len() as u64) {
+                    let mut slots = vec![NO_MATCH; most.abs_diff(least) as usize + 2];
+                    let nexts = values.iter().map(|value| link(&mut slots[value.abs_diff(least) as usize])).collect();
+                    (Index::Dense { least, slots }, nexts)
+                } else {
+                    let mut map = HashMap::with_capacity_and_hasher(values.len(), Default::default());
+                    let nexts = values.iter().map(|&value| link(map.entry(value).or_insert(NO_MATCH))).collect();
+                    (Index::Integers(map), nexts)
+                }
+            }
+            Some([firsts, seconds]) => {
+                let mut map = HashMap::with_capacity_and_hasher(firsts.len(), Default::default());
+                let nexts =
+                    firsts.iter().zip(seconds).map(|(&a, &b)| link(map.entry((a, b)).or_insert(NO_MATCH))).collect();
+                (Index::Pairs(map), nexts)
+            }
+            _ => {
+                let fields = keys.columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
+                let (converter, mut map) = (RowConverter::new(fields).expect("stored types"), HashMap::default());
+                let nexts = map_bytes(&converter, &keys, |key| link(map.entry(key.into()).or_insert(NO_MATCH)));
+                (Index::Bytes(converter, map), nexts)
+            }
+        };
+        if nexts.iter().all(|&next| next == NO_MATCH) {
+            nexts = Vec::new();
+        }
+        let is_unique = nexts.is_empty() && rows.weights.iter().all(|&weight| weight == 1);
+        Self { widest: rows.row_bytes().into_iter().max().unwrap_or(0), rows, firsts, nexts, is_unique }
+    }
+
+    /// For each of `keys`, the first row that has it, or [`NO_MATCH`]. A key with a NULL matches nothing.
+    pub fn find(&self, keys: &Changes) -> Vec<u32> {
+        let found = match &self.firsts {
+            Index::Dense { least, slots } => {
+                // Copies, so that the loop keeps them in registers.
+                let (least, slots, last) = (*least, &slots[..], slots.len() as u64 - 1);
+                map_integers(&keys.columns[0], move |value| {
+                    slots[(value.wrapping_sub(least) as u64).min(last) as usize]
+                })
+            }
+            Index::Integers(map) => {
+                map_integers(&keys.columns[0], |value| map.get(&value).copied().unwrap_or(NO_MATCH))
+            }
+            Index::Pairs(map) => map_integers(&keys.columns[0], |value| value).and_then(|firsts| {
+                let mut firsts = firsts.into_iter();
+                map_integers(&keys.columns[1], |second| {
+                    map.get(&(firsts.next().expect("columns of one length"), second)).copied().unwrap_or(NO_MATCH)
+                })
+            }),
+            Index::Bytes(converter, map) => {
+                Some(map_bytes(converter, keys, |key| map.get(key).copied().unwrap_or(NO_MATCH)))
+            }
+        };
+        let mut found = found.expect("keys of the table's types");
+        for nulls in keys.columns.iter().filter_map(|column| column.nulls()) {
+            (!nulls.inner()).set_indices().for_each(|row| found[row] = NO_MATCH);
+        }
+        found
+    }
+
+    /// Which of `keys` it has.
+    pub fn contains(&self, keys: &Changes) -> BooleanBuffer {
+        let found = self.find(keys);
+        BooleanBuffer::collect_bool(found.len(), |row| found[row] != NO_MATCH)
+    }
+
+    /// All rows with the key of `first`, which [`Self::find`] gave.
+    pub fn chain(&self, first: u32) -> impl Iterator<Item = u32> {
+        let rows = std::iter::successors(Some(first), |&row| self.nexts.get(row as usize).copied());
+        rows.take_while(|&row| row != NO_MATCH)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{Int64Array, StringArray};
+
+    use super::*;
+
+    fn keys(values: &[Option<i64>], as_text: bool) -> Changes {
+        let column: ArrayRef = match as_text {
+            true => Arc::new(StringArray::from_iter(values.iter().map(|value| value.map(|it| it.to_string())))),
+            false => Arc::new(Int64Array::from(values.to_vec())),
+        };
+        Changes { columns: vec![column], weights: vec![1; values.len()].into() }
+    }
+
+    #[test]
+    fn each_kind_of_index_finds_just_the_rows_with_a_key() {
+        for (far, as_text) in [(9, false), (i64::MAX, false), (9, true)] {
+            let table = HashTable::new(keys(&[Some(0), Some(-3), Some(far), Some(-3)], as_text), &[0]);
+            let asked = keys(&[Some(-3), None, Some(far), Some(-4), Some(10), Some(i64::MIN), Some(0)], as_text);
+            let rows = table.find(&asked).into_iter().map(|first| Vec::from_iter(table.chain(first)));
+            assert_eq!(Vec::from_iter(rows), [vec![3, 1], vec![], vec![2], vec![], vec![], vec![], vec![0]]);
+            assert!(!table.is_unique);
+        }
+    }
+}

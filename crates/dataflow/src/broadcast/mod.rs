@@ -1,0 +1,75 @@
+//! What broadcast joins read: the hash table of a replicated input, and the scan that follows a change to one.
+//!
+//! Both are derived from immutable traces, and are kept only while some task uses them. So they are no state: tasks that
+//! run at the same time merely share the work.
+
+mod hash_table;
+mod rescan;
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use seamline_core::{Changes, Result};
+use seamline_store::{Cut, Key, Sorted, Store, Trace};
+use tokio::sync::OnceCell;
+
+pub(crate) use self::hash_table::{HashTable, NO_MATCH};
+pub(crate) use self::rescan::Rescan;
+use self::rescan::SharedRescan;
+
+/// The hash tables and the rescans that a worker's tasks are sharing at the moment.
+#[derive(Clone, Default)]
+pub struct Broadcasts {
+    tables: Arc<Mutex<Vec<Weak<Loaded>>>>,
+    /// Those that have yet to start, and so can take on more keys.
+    rescans: Arc<Mutex<Vec<Weak<SharedRescan>>>>,
+}
+
+/// A replicated input, with the hash table of all its rows once some task has built that.
+pub(crate) struct Loaded {
+    trace: Trace,
+    table: OnceCell<Arc<HashTable>>,
+}
+
+/// A replicated input as of one moment, and how it is to be probed.
+#[derive(Clone)]
+pub(crate) enum Replica {
+    /// Through a hash table of all its rows.
+    Loaded(Arc<Loaded>),
+    /// By looking up each batch's keys in its runs, which is cheaper for a few rows, and needs no memory.
+    Stored(Trace),
+}
+
+impl Broadcasts {
+    /// `trace`, to be probed through a hash table: the one that other tasks are using, if any are.
+    pub(crate) fn load(&self, trace: &Trace) -> Replica {
+        let mut tables = self.tables.lock();
+        tables.retain(|table| table.strong_count() > 0);
+        let known = tables.iter().filter_map(Weak::upgrade).find(|loaded| loaded.trace.is_same(trace));
+        Replica::Loaded(known.unwrap_or_else(|| {
+            let loaded = Arc::new(Loaded { trace: trace.clone(), table: OnceCell::new() });
+            tables.push(Arc::downgrade(&loaded));
+            loaded
+        }))
+    }
+}
+
+impl Replica {
+    /// A hash table that has all matches of `keys`, at least.
+    pub async fn table_for(&self, store: &Store, keys: &Changes) -> Result<Arc<HashTable>> {
+        match self {
+            Self::Loaded(loaded) => {
+                let build = async || {
+                    let page = loaded.trace.page(store, &Key::everything(), usize::MAX, Cut::Anywhere).await?;
+                    Ok(Arc::new(HashTable::new(page.present(None), &loaded.trace.layout().key_columns())))
+                };
+                loaded.table.get_or_try_init(build).await.cloned()
+            }
+            Self::Stored(trace) => {
+                let keys = Changes { columns: keys.columns.clone(), weights: vec![1; keys.len()].into() };
+                let found = trace.lookup(store, &Sorted::new(&trace.layout().of_key(), &keys, 1)).await?;
+                Ok(Arc::new(HashTable::new(found.changes, &trace.layout().key_columns())))
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! A scan whose rows go through broadcast joins, with nothing stored between one join and the next.
+//!
+//! The first input is scanned where it lies. The others are replicated, so every row finds its matches on its own worker:
+//! the sinks' [`Probe`](crate::output::Probe)s do that. The output is a sum over the rows of the first input, which can
+//! therefore be cut anywhere, and no key is too hot for it. With `L` and `R1`..`Rn` as they were, `l` the changes to `L`,
+//! and a prime for an input as it is now, the output `F` changes by
+//!
+//! ```text
+//! F(l, R1'..Rn')   +   for each Ri that changed:   F(L, R1..Ri', ..Rn') - F(L, R1..Ri, Ri+1'..Rn')
+//! ```
+//!
+//! Each of those differences is zero but for the rows of `L` that reach a changed key of `Ri`. Nothing is stored by that
+//! key, so they are found by a [`Rescan`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::BooleanArray;
+use seamline_core::{Changes, Result};
+use seamline_store::{Cut, Found, Key, Page, Sorted, Trace};
+use serde::{Deserialize, Serialize};
+
+use super::Update;
+use crate::Host;
+use crate::broadcast::{HashTable, Replica, Rescan};
+use crate::output::{Output, ProbeId, ProbeInputs};
+use crate::scalar::Scalar;
+
+/// Looking a key up in runs costs about as much as putting this many rows in a hash table.
+const LOOKUP_ROWS: usize = 4;
+/// A step scans about this many pages at least, all against the same hash tables.
+const PAGES_PER_STEP: usize = 8;
+/// One hash table, or the rows that a shared rescan finds, may take this fraction of the memory for output.
+const MEMORY_FRACTION: u64 = 16;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pipeline {
+    /// The columns of the first input that its sinks read.
+    pub columns: Vec<usize>,
+    /// One for each further input.
+    pub probes: Vec<Probed>,
+}
+
+/// What a pipeline knows of one of its sinks' probes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probed {
+    pub id: ProbeId,
+    /// Its key, as functions of the first input that can't fail, if it is such. If not, a rescan must run every row through
+    /// the transforms before the probe.
+    pub key: Option<Vec<Scalar>>,
+    /// Whether it asks only if a key has any rows.
+    pub is_test_of_existence: bool,
+}
+
+/// How to probe `trace` for about this many `rows`.
+fn replica(host: &Host, trace: &Trace, rows: usize) -> Replica {
+    let fits = trace.unpacked_bytes() <= host.tuning.output_bytes / MEMORY_FRACTION;
+    match fits && trace.stored_rows() <= rows.saturating_mul(LOOKUP_ROWS) as u64 {
+        true => host.broadcasts.load(trace),
+        false => Replica::Stored(trace.clone()),
+    }
+}
+
+impl Pipeline {
+    pub(super) async fn scan(&self, inputs: &[Trace], page: &Page, output: &mut Output<'_>) -> Result<()> {
+        let probed = self.probed(output.host, inputs[1..].iter(), page.rows().saturating_mul(PAGES_PER_STEP));
+        output.keep_loaded(&probed);
+        output.emit_probing(&page.changes(Some(&self.columns)), &probed).await
+    }
+
+    pub(super) async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {
+        let (Update { before, changes, region }, host) = (update, output.host);
+        let (left, old) = (&before[0], &before[1..]);
+        let right_changes =
+            Vec::from_iter(old.iter().zip(&changes[1..]).map(|(it, parts)| Sorted::merge(it.layout(), parts)));
+        let new = Vec::from_iter(old.iter().zip(&right_changes).map(|(input, changes)| input.with(changes)));
+
+        let mut changed = Vec::new();
+        for (index, probe) in self.probes.iter().enumerate().filter(|(index, _)| !right_changes[*index].is_empty()) {
+            let keys = probe.changed_keys(host, &old[index], &right_changes[index]).await?;
+            changed.extend((!keys.is_empty()).then_some((index, keys)));
+        }
+        let (store, compiler) = (&host.store, &*host.compiler);
+        let page_rows = host.tuning.batch_rows.min(left.rows_in(host.tuning.batch_bytes));
+        let rescan = |index: usize| {
+            Some(Rescan { store, compiler, trace: left, key: self.probes[index].key.as_deref()?, page_rows })
+        };
+        let share = |(index, keys): &(usize, Changes)| {
+            Some(rescan(*index).filter(|_| region.is_everything())?.share(&host.broadcasts, keys, &self.columns))
+        };
+        let shared = Vec::from_iter(changed.iter().map(share));
+
+        for part in changes[0].iter().map(|part| region.select(left.layout(), part)) {
+            output.emit_probing(part.changes(), &self.probed(host, new.iter(), part.len())).await?;
+        }
+        for ((index, keys), shared) in changed.into_iter().zip(shared) {
+            // Lets the epoch's other flows join the shared rescan before it starts.
+            tokio::task::yield_now().await;
+            let keys = Arc::new(HashTable::new(keys.clone(), &Vec::from_iter(0..keys.columns.len())));
+            let difference = Difference { pipeline: self, old, new: &new, index, keys };
+            let max_bytes = (host.tuning.output_bytes / MEMORY_FRACTION) as usize;
+            if let Some((shared, rescan)) = shared.as_ref().zip(rescan(index))
+                && let Some(found) = shared.rows(&rescan, max_bytes).await?
+            {
+                difference.emit_all(found.to_vec(), output).await?;
+                continue;
+            }
+            for range in region.clip(&Key::everything()) {
+                difference.emit_range(left, range, rescan(index), page_rows, output).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The probes' inputs, given a trace for each, and about how many `rows` will be probed.
+    fn probed<'a>(&self, host: &Host, traces: impl Iterator<Item = &'a Trace>, rows: usize) -> ProbeInputs {
+        let replicas = self.probes.iter().zip(traces).map(|(probe, trace)| (probe.id, replica(host, trace, rows)));
+        ProbeInputs { replicas: replicas.collect(), only: None }
+    }
+}
+
+impl Probed {
+    /// The keys for which `changes` to its input may change the output.
+    async fn changed_keys(&self, host: &Host, input: &Trace, changes: &Sorted) -> Result<Changes> {
+        let (keys, _) = Found::of(input.layout(), changes);
+        if !self.is_test_of_existence {
+            return Ok(keys.changes().clone());
+        }
+        let before = input.locate(&host.store, &keys).await?;
+        let (was, is) = (before.weights(), before.with(&keys, changes).weights());
+        Ok(keys
+            .changes()
+            .filter(&BooleanArray::from_iter(was.iter().zip(is).map(|(&was, is)| (was != 0) != (is != 0)))))
+    }
+}
+
+/// One term of an update: what the changes to the input of one probe do to the output.
+struct Difference<'a> {
+    pipeline: &'a Pipeline,
+    /// The replicated inputs, as they were and as they are.
+    old: &'a [Trace],
+    new: &'a [Trace],
+    /// Which of them has changed, and in which keys.
+    index: usize,
+    keys: Arc<HashTable>,
+}
+
+impl Difference<'_> {
+    /// Emits its part for a range of the first input.
+    async fn emit_range(
+        &self,
+        left: &Trace,
+        mut range: Range<Key>,
+        rescan: Option<Rescan<'_>>,
+        page_rows: usize,
+        output: &mut Output<'_>,
+    ) -> Result<()> {
+        let (columns, mut found) = (&self.pipeline.columns, Vec::new());
+        while !range.is_empty() {
+            found.extend(match &rescan {
+                Some(rescan) => rescan.next(&mut range, &self.keys, columns).await?,
+                None => {
+                    let page = left.page(&output.host.store, &range, page_rows, Cut::Anywhere).await?;
+                    range.start = page.end.clone();
+                    (page.rows() > 0).then(|| page.changes(Some(columns)))
+                }
+            });
+            if range.is_empty() || found.iter().map(Changes::len).sum::<usize>() >= page_rows / 2 {
+                self.emit_all(std::mem::take(&mut found), output).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Emits its part for some rows of the first input. Small batches are put together, as each costs lookups.
+    async fn emit_all(&self, batches: Vec<Changes>, output: &mut Output<'_>) -> Result<()> {
+        let host = output.host;
+        for group in seamline_core::batches::cut(batches.iter().map(Changes::bytes), host.tuning.batch_bytes / 4) {
+            let rows = Changes::concat(&batches[group]);
+            for (rows, first_new) in [(rows.negated(), self.index + 1), (rows, self.index)] {
+                let traces = self.old[..first_new].iter().chain(&self.new[first_new..]);
+                let only = Some((self.pipeline.probes[self.index].id, self.keys.clone()));
+                let probed = ProbeInputs { only, ..self.pipeline.probed(host, traces, rows.len()) };
+                output.keep_loaded(&probed);
+                output.emit_probing(&rows, &probed).await?;
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+}

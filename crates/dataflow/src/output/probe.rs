@@ -1,0 +1,117 @@
+//! The probe of a broadcast join: a transform that joins each row with a replicated arrangement.
+//!
+//! Given that arrangement as of one moment, it treats each row by itself, as every transform does. Which moment that is,
+//! the flow's operator says each time that it emits: see `operator::pipeline`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, NullArray, UInt32Array, new_null_array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::take;
+use seamline_core::Changes;
+use seamline_core::plan::JoinKind;
+use seamline_store::ArrangementId;
+use serde::{Deserialize, Serialize};
+
+use crate::broadcast::{HashTable, NO_MATCH, Replica};
+use crate::scalar::Scalar;
+
+/// The number of a probe within its view. Sinks that have the same probe have the same transforms before it.
+pub(crate) type ProbeId = u32;
+
+/// Adds the columns of each match to a row; or in a mark join, whether it has any.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub id: ProbeId,
+    /// The replicated arrangement.
+    pub right: ArrangementId,
+    pub kind: JoinKind,
+    /// The row's columns that must equal that arrangement's key.
+    pub key: Vec<usize>,
+    /// How many columns the row has.
+    pub width: usize,
+    /// What else a match needs, over the columns of both.
+    pub condition: Option<Scalar>,
+}
+
+/// What a flow's probes see while some rows are emitted.
+#[derive(Default)]
+pub(crate) struct ProbeInputs {
+    pub replicas: BTreeMap<ProbeId, Replica>,
+    /// If this is set, rows go only to the sinks that have this probe, and only if their key there is one of these.
+    pub only: Option<(ProbeId, Arc<HashTable>)>,
+}
+
+/// `columns` at `rows`, but only NULLs of no type for those that nobody reads. The first of them has the index `first`.
+fn gather(columns: &[ArrayRef], rows: &UInt32Array, first: usize, is_read: &dyn Fn(usize) -> bool) -> Vec<ArrayRef> {
+    let gather = |(column, index): (&ArrayRef, usize)| match is_read(index) {
+        false => Arc::new(NullArray::new(rows.len())) as ArrayRef,
+        true if column.is_empty() => new_null_array(column.data_type(), rows.len()),
+        true => take(column, rows, None).expect("rows in range"),
+    };
+    columns.iter().zip(first..).map(gather).collect()
+}
+
+impl Probe {
+    /// The join of `left` with `table`, which has all its matches. Columns that are not read later may be left out, and
+    /// `test` evaluates the condition.
+    pub(super) fn join(
+        &self,
+        mut left: Changes,
+        table: &HashTable,
+        is_read_later: &dyn Fn(usize) -> bool,
+        test: impl FnOnce(&Scalar, &Changes) -> BooleanArray,
+    ) -> Changes {
+        let found = table.find(&left.project(&self.key));
+        let mut is_matched = BooleanBuffer::collect_bool(found.len(), |row| found[row] != NO_MATCH);
+        let tested = self.condition.as_ref().map_or(&[][..], |condition| condition.expr().columns());
+        let is_read = |column| is_read_later(column) || tested.contains(&column);
+        let pairs_of = |left: &Changes, left_rows: &UInt32Array, right_rows: &UInt32Array| {
+            let of_left = gather(&left.columns, left_rows, 0, &is_read);
+            [of_left, gather(&table.rows.columns, right_rows, self.width, &is_read)].concat()
+        };
+
+        // The usual case: a row has one match at most, and keeps its weight.
+        if self.condition.is_none() && (table.is_unique || self.kind == JoinKind::Mark) {
+            if self.kind == JoinKind::Mark {
+                left.columns.push(Arc::new(BooleanArray::from(is_matched)));
+            } else if self.kind == JoinKind::Left || is_matched.count_set_bits() == left.len() {
+                let nulls = Some(NullBuffer::new(is_matched)).filter(|nulls| nulls.null_count() > 0);
+                let rows = found.into_iter().map(|row| if row == NO_MATCH { 0 } else { row }).collect();
+                left.columns.extend(gather(&table.rows.columns, &UInt32Array::new(rows, nulls), self.width, &is_read));
+            } else {
+                let left_rows = UInt32Array::from(Vec::from_iter(is_matched.set_indices_u32()));
+                let right_rows = Vec::from_iter(left_rows.values().iter().map(|&row| found[row as usize]));
+                let weights = left_rows.values().iter().map(|&row| left.weights[row as usize]).collect();
+                left = Changes { columns: pairs_of(&left, &left_rows, &right_rows.into()), weights };
+            }
+            return left;
+        }
+
+        let pairs = (0..).zip(&found).flat_map(|(row, &first)| table.chain(first).map(move |other| (row, other)));
+        let (mut left_rows, mut right_rows): (Vec<u32>, Vec<u32>) = pairs.unzip();
+        let weigh =
+            |(&row, &other): (&u32, &u32)| left.weights[row as usize].wrapping_mul(table.rows.weights[other as usize]);
+        let mut weights = Vec::from_iter(left_rows.iter().zip(&right_rows).map(weigh));
+        if let Some(condition) = &self.condition {
+            let columns = pairs_of(&left, &left_rows.clone().into(), &right_rows.clone().into());
+            let holds = test(condition, &Changes { columns, weights: weights.clone().into() });
+            let kept = || holds.values().set_indices();
+            (left_rows, right_rows) = kept().map(|pair| (left_rows[pair], right_rows[pair])).unzip();
+            weights = kept().map(|pair| weights[pair]).collect();
+            let mut marks = vec![false; left.len()];
+            left_rows.iter().for_each(|&row| marks[row as usize] = true);
+            is_matched = marks.into();
+        }
+        if self.kind == JoinKind::Mark {
+            left.columns.push(Arc::new(BooleanArray::from(is_matched)));
+            return left;
+        }
+        let padded = Vec::from_iter((!&is_matched).set_indices_u32().filter(|_| self.kind == JoinKind::Left));
+        weights.extend(padded.iter().map(|&row| left.weights[row as usize]));
+        let right_rows = right_rows.into_iter().map(Some).chain(padded.iter().map(|_| None)).collect();
+        left_rows.extend(padded);
+        Changes { columns: pairs_of(&left, &left_rows.into(), &right_rows), weights: weights.into() }
+    }
+}

@@ -1,0 +1,60 @@
+//! Random samples of a relation, for the planner.
+//!
+//! Rows are hash-partitioned, so a few whole partitions are a random sample of the keys. Those are read, and thinned out
+//! evenly. Of a partition too large to read quickly only the first rows are seen, and they have its lowest keys.
+
+use arrow::array::UInt32Array;
+use seamline_core::cluster::Sample;
+use seamline_core::{Changes, Extent, Result};
+use seamline_store::{ArrangementId, Cut, Key};
+use serde::{Deserialize, Serialize};
+
+use crate::Host;
+use crate::host::run_on;
+
+/// The most bytes of rows that are read for one sample, counting all their columns.
+const MAX_READ_BYTES: usize = 64 << 20;
+/// The most bytes in a sample, likewise.
+const MAX_SAMPLE_BYTES: usize = 16 << 20;
+
+/// A request for about `rows` rows of one worker's part of an arrangement.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SampleRead {
+    pub manifest: Extent,
+    pub arrangement: ArrangementId,
+    pub columns: Vec<usize>,
+    pub rows: usize,
+    /// How many partitions that worker has.
+    pub partitions: usize,
+}
+
+impl SampleRead {
+    /// The sample, with the size of that worker's part.
+    pub async fn run(self, host: &Host) -> Result<Sample> {
+        let manifest = host.store.manifest(self.manifest).await?;
+        let Some(trace) = manifest.traces.get(&self.arrangement).cloned() else { return Ok(Sample::default()) };
+        let store = host.store.clone();
+        run_on(&host.foreground, async move {
+            let wanted = self.rows.min(trace.rows_in(MAX_SAMPLE_BYTES));
+            // A page ends between partitions if it can, so room for two is sure to give a whole one.
+            let partition_rows = trace.stored_rows() as usize / self.partitions.max(1);
+            let max_rows = (2 * partition_rows.max(wanted)).min(trace.rows_in(MAX_READ_BYTES));
+            let page = trace.page(&store, &Key::everything(), max_rows, Cut::Anywhere).await?;
+            let rows = if page.rows() > 0 { page.present(Some(&self.columns)) } else { trace.layout().nothing() };
+            let (rows, count) = (rows.project(&self.columns), rows.len().min(wanted));
+            let places = UInt32Array::from_iter_values((0..count).map(|place| (place * rows.len() / count) as u32));
+            Ok(Sample { rows: rows.take(&places), relation_rows: trace.net_rows() })
+        })
+        .await
+    }
+}
+
+/// One sample from those of some workers, who have this `share` of all partitions.
+pub(crate) fn combine(parts: &[Sample], share: f64) -> Sample {
+    let parts = Vec::from_iter(parts.iter().filter(|part| part.relation_rows > 0));
+    if parts.is_empty() {
+        return Sample::default();
+    }
+    let relation_rows = (parts.iter().map(|part| part.relation_rows as f64).sum::<f64>() / share) as u64;
+    Sample { rows: Changes::concat(parts.iter().map(|part| &part.rows)), relation_rows }
+}

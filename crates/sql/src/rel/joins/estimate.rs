@@ -1,0 +1,226 @@
+//! Cardinality estimation, by running a query's expressions on samples of its tables.
+//!
+//! A filter's selectivity is the share of the sample that passes it, so it needs no rule for each function, and sees
+//! correlated columns. A join's selectivity is the share of all pairs of two samples that match, so it sees skew, and
+//! keys that only one side has. Fixed guesses are used only where no sample has the columns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::compute::filter;
+use arrow::row::{Row, RowConverter, Rows, SortField};
+use foldhash::HashMap;
+
+use crate::rel::{JoinKind, Rel, Source};
+use crate::scalar::{Id, Scalar, Var};
+use crate::statistics::Statistics;
+
+/// The share of rows that is assumed to pass a test which can't be run on a sample.
+pub(super) const UNKNOWN_SELECTIVITY: f64 = 0.25;
+/// How many rows are assumed to share each value of a column that has no sample.
+const UNKNOWN_ROWS_PER_VALUE: f64 = 10.0;
+/// Fewer matches than this between two samples say only that there are few.
+const FEWEST_MATCHES: f64 = 4.0;
+
+/// What is expected of an operator's rows.
+#[derive(Clone)]
+pub(super) struct Estimate {
+    /// How many there are; always above 0.
+    pub rows: f64,
+    /// How many there would be without filters.
+    unfiltered_rows: f64,
+    /// The scan that they come from, if nothing is stored between it and them.
+    pub scan: Option<Scan>,
+    /// If they are the groups of an aggregate over such a scan: that scan, and how many of its rows are grouped.
+    pub grouped: Option<(Scan, f64)>,
+    /// One for each table that contributes columns.
+    samples: Vec<Sample>,
+}
+
+/// A scan that broadcast joins can be added to.
+#[derive(Clone, Copy)]
+pub(super) struct Scan {
+    /// How many rows it reads.
+    pub rows: f64,
+    /// Whether it reads tables or views, and not an intermediate result.
+    pub is_of_relations: bool,
+}
+
+/// Some random rows out of `population`, as far as their columns are known.
+#[derive(Clone)]
+struct Sample {
+    columns: BTreeMap<Id, ArrayRef>,
+    len: usize,
+    population: f64,
+}
+
+impl Sample {
+    /// The values of `scalar`, if it reads only these columns, and fails on none of these rows.
+    fn evaluate(&self, scalar: &Scalar) -> Option<ArrayRef> {
+        let (ids, closed) = scalar.close();
+        let columns: Vec<_> = ids.iter().map(|id| self.columns.get(id).cloned()).collect::<Option<_>>()?;
+        (!ids.is_empty()).then(|| closed.evaluate(&columns, self.len).ok())?
+    }
+
+    /// The values of all `scalars`, in a form that can be hashed.
+    fn keys<'a>(&self, scalars: impl Iterator<Item = &'a Scalar>) -> Option<Keys> {
+        Keys::of(&scalars.map(|scalar| self.evaluate(scalar)).collect::<Option<Vec<_>>>()?)
+    }
+
+    /// How many distinct values the population has of those `ids` that the sample has; `None` if it has none.
+    fn distinct(&self, ids: &BTreeSet<Id>) -> Option<f64> {
+        let columns = Vec::from_iter(ids.iter().filter_map(|id| self.columns.get(id).cloned()));
+        Some(Keys::of(&columns)?.distinct_in(self.population))
+    }
+}
+
+/// The values of some columns, row by row.
+struct Keys {
+    rows: Rows,
+    has_null: Vec<bool>,
+}
+
+impl Keys {
+    fn of(columns: &[ArrayRef]) -> Option<Self> {
+        let has_null = (0..columns.first()?.len()).map(|row| columns.iter().any(|it| it.is_null(row))).collect();
+        let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
+        Some(Self { rows: RowConverter::new(fields).ok()?.convert_columns(columns).ok()?, has_null })
+    }
+
+    /// How often each value without a NULL occurs.
+    fn counts(&self) -> HashMap<Row<'_>, u32> {
+        let mut counts = HashMap::default();
+        for (row, _) in self.rows.iter().zip(&self.has_null).filter(|(_, has_null)| !**has_null) {
+            *counts.entry(row).or_default() += 1;
+        }
+        counts
+    }
+
+    /// The estimator of Haas and Stokes: the more values occur just once in a sample, the more it has missed.
+    fn distinct_in(&self, population: f64) -> f64 {
+        let (counts, len) = (self.counts(), self.has_null.len() as f64);
+        let singles = counts.values().filter(|&&count| count == 1).count() as f64;
+        (len * counts.len() as f64 / (len - singles + singles * len / population.max(len))).max(1.0)
+    }
+}
+
+impl Estimate {
+    /// The estimate for an operator, given those for its inputs.
+    pub fn of(rel: &Rel, mut inputs: Vec<Self>, statistics: &Statistics) -> Self {
+        let stored = |input: Self, rows: f64| Self { rows, unfiltered_rows: rows, scan: None, grouped: None, ..input };
+        match rel {
+            Rel::Scan(Source::Relation(id, _), columns) => {
+                let rows = statistics.rows(*id);
+                let sampled = |(var, index): &(Var, usize)| Some((var.id, statistics.sample(*id, *index)?.clone()));
+                let columns = BTreeMap::from_iter(columns.iter().filter_map(sampled));
+                let len = columns.values().next().map(|column| column.len());
+                let samples = Vec::from_iter(len.map(|len| Sample { columns, len, population: rows }));
+                Self { samples, scan: Some(Scan { rows, is_of_relations: true }), ..Self::exactly(rows) }
+            }
+            Rel::Scan(Source::Clock, _) => Self::exactly(1.0),
+            &Rel::Scan(Source::Series { start, stop, step }, _) => {
+                Self::exactly(((stop as f64 - start as f64) / step as f64).max(0.0) + 1.0)
+            }
+            Rel::Scan(..) => Self::exactly(Statistics::UNKNOWN_ROWS),
+            Rel::Values(_, rows) => Self::exactly(rows.len().max(1) as f64),
+            Rel::Filter(_, tests) => tests.iter().fold(inputs.remove(0), Self::filter),
+            Rel::Project(_, columns) => inputs.remove(0).project(columns),
+            Rel::Aggregate { keys, .. } => {
+                let input = inputs.remove(0).project(keys);
+                let rows =
+                    input.distinct(&keys.iter().filter(|key| key.1.as_literal().is_none()).map(|it| it.0.id).collect());
+                Self { grouped: input.scan.map(|scan| (scan, input.rows)), ..stored(input, rows) }
+            }
+            Rel::Union(columns, branches) => {
+                let rows = inputs.iter().map(|input| input.rows).sum();
+                let add = |a: Scan, b: Scan| Scan {
+                    rows: a.rows + b.rows,
+                    is_of_relations: a.is_of_relations && b.is_of_relations,
+                };
+                let scan = inputs.iter().map(|input| input.scan).reduce(|a, b| Some(add(a?, b?))).flatten();
+                let largest = inputs.into_iter().zip(branches).max_by(|a, b| a.0.rows.total_cmp(&b.0.rows));
+                let (largest, branch) = largest.expect("a union has inputs");
+                let renaming = columns.iter().copied().zip(branch.columns().into_iter().map(Scalar::from));
+                Self { scan, ..stored(largest.project(&Vec::from_iter(renaming)), rows) }
+            }
+            Rel::Unnest(..) => {
+                let input = inputs.remove(0);
+                Self { rows: input.rows * UNKNOWN_ROWS_PER_VALUE, grouped: None, ..input }
+            }
+            Rel::Sort { limit: Some(limit), .. } => {
+                let rows = inputs[0].rows.min(1.max(*limit) as f64);
+                stored(inputs.remove(0), rows)
+            }
+            Rel::Join { kind: JoinKind::Full, .. } => {
+                Self::of_joins(inputs.iter().map(|input| input.rows).sum(), None, inputs.iter())
+            }
+            _ => Self { scan: None, grouped: None, ..inputs.remove(0) },
+        }
+    }
+
+    /// The estimate for joins of `inputs` that have this many rows.
+    pub fn of_joins<'a>(rows: f64, scan: Option<Scan>, inputs: impl Iterator<Item = &'a Self>) -> Self {
+        Self { samples: inputs.flat_map(|input| input.samples.clone()).collect(), scan, ..Self::exactly(rows) }
+    }
+
+    fn exactly(rows: f64) -> Self {
+        Self { rows, unfiltered_rows: rows, scan: None, grouped: None, samples: Vec::new() }
+    }
+
+    pub fn filter(mut self, test: &Scalar) -> Self {
+        let tested = self.samples.iter_mut().find_map(|sample| Some((sample.evaluate(test)?, sample)));
+        self.rows *= match tested {
+            Some((passes, sample)) if sample.len > 0 => {
+                let passes: &BooleanArray = passes.as_boolean();
+                // A test that no sampled row passes is taken to pass half a row of the sample.
+                let share = (passes.true_count() as f64).max(0.5) / sample.len as f64;
+                sample.columns.values_mut().for_each(|it| *it = filter(it, passes).expect("a verdict for each row"));
+                (sample.len, sample.population) = (passes.true_count(), sample.population * share);
+                share
+            }
+            _ => UNKNOWN_SELECTIVITY,
+        };
+        self
+    }
+
+    fn project(mut self, columns: &[(Var, Scalar)]) -> Self {
+        for sample in &mut self.samples {
+            sample.columns =
+                columns.iter().filter_map(|(var, value)| Some((var.id, sample.evaluate(value)?))).collect();
+        }
+        self.samples.retain(|sample| !sample.columns.is_empty());
+        self
+    }
+
+    /// How many distinct combinations of these columns it has. Those of different tables count as independent.
+    pub fn distinct(&self, ids: &BTreeSet<Id>) -> f64 {
+        let sampled: f64 = self.samples.iter().filter_map(|sample| sample.distinct(ids)).product();
+        let is_sampled = |id| self.samples.iter().any(|sample| sample.columns.contains_key(id));
+        let floor = if ids.iter().all(is_sampled) { 1.0 } else { self.rows / UNKNOWN_ROWS_PER_VALUE };
+        sampled.max(floor).min(self.rows.max(1.0))
+    }
+
+    /// The share of all pairs of the two sides' rows that have equal values `on`, given which sides are unique in them.
+    pub fn selectivity(sides: [&Self; 2], on: &[(Scalar, Scalar)], are_unique: [bool; 2]) -> f64 {
+        let values = |side: usize| on.iter().map(move |(left, right)| [left, right][side]);
+        let domain = |side: usize| match are_unique[side] {
+            true => sides[side].unfiltered_rows,
+            false => sides[side].distinct(&values(side).flat_map(Scalar::columns).collect()),
+        };
+        let guess = || 1.0 / domain(0).max(domain(1));
+        let [left, right] = [0, 1].map(|side| sides[side].samples.iter().find_map(|sample| sample.keys(values(side))));
+        let share = match left.zip(right) {
+            Some((left, right)) => {
+                let (ours, theirs) = (left.counts(), right.counts());
+                let pairs = (left.has_null.len() * right.has_null.len()) as f64;
+                let matches =
+                    ours.iter().filter_map(|(key, &count)| Some(u64::from(count) * u64::from(*theirs.get(key)?)));
+                let matches = matches.sum::<u64>() as f64;
+                if matches >= FEWEST_MATCHES { matches / pairs } else { guess().min(FEWEST_MATCHES / pairs) }
+            }
+            None => guess(),
+        };
+        // A row matches one row at most of a side that is unique.
+        (0..2).filter(|&side| are_unique[side]).map(|side| 1.0 / sides[side].rows).fold(share, f64::min)
+    }
+}

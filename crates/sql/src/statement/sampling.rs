@@ -1,0 +1,65 @@
+//! Which statistics a statement's joins need.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::RelationId;
+use seamline_core::cluster::{Command, Snapshot};
+use seamline_core::plan::Plan;
+
+use super::Statement;
+use super::explain::Explain;
+use crate::rel::{Rel, Source};
+use crate::statistics::Statistics;
+
+impl Statement {
+    /// The statistics with which it should be planned again, or `None` if they would make no difference.
+    pub async fn statistics(&self, snapshot: &dyn Snapshot) -> Option<Statistics> {
+        Statistics::gather(Some(Reads::of(self)).filter(|reads| reads.joins > 0)?.columns, snapshot).await
+    }
+}
+
+/// The joins of a statement, and the columns that it reads of each relation.
+#[derive(Default)]
+struct Reads {
+    joins: usize,
+    columns: BTreeMap<RelationId, BTreeSet<usize>>,
+}
+
+impl Reads {
+    fn of(statement: &Statement) -> Self {
+        let mut reads = Self::default();
+        match statement {
+            Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation))
+            | Statement::Explain(Explain::View(relation)) => {
+                relation.view().iter().for_each(|it| reads.add_plan(&it.plan))
+            }
+            Statement::Query(query) | Statement::Explain(Explain::Query(query)) => reads.add_rel(&query.rel),
+            Statement::Verify(verification) => reads.add_rel(&verification.query.rel),
+            Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return Self::of(rows),
+            _ => {}
+        }
+        reads
+    }
+
+    #[recursive::recursive]
+    fn add_plan(&mut self, plan: &Plan) {
+        match plan {
+            Plan::Scan { relation, columns } => self.columns.entry(*relation).or_default().extend(columns),
+            Plan::Join { .. } | Plan::RangeJoin(_) => self.joins += 1,
+            _ => {}
+        }
+        plan.inputs().into_iter().for_each(|input| self.add_plan(input));
+    }
+
+    #[recursive::recursive]
+    fn add_rel(&mut self, rel: &Rel) {
+        match rel {
+            Rel::Scan(Source::Relation(id, _), columns) => {
+                self.columns.entry(*id).or_default().extend(columns.iter().map(|column| column.1))
+            }
+            Rel::Join { .. } => self.joins += 1,
+            _ => {}
+        }
+        rel.inputs().into_iter().for_each(|input| self.add_rel(input));
+    }
+}

@@ -1,0 +1,77 @@
+//! What the planner knows of the data: the size of each relation that a statement joins, and a random sample of its rows.
+//!
+//! Samples are taken when a statement is planned, in a few milliseconds, so there is nothing to maintain and nothing
+//! that can be out of date. A statement is therefore planned twice: without statistics, to learn which columns it reads,
+//! and then with them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use arrow::array::ArrayRef;
+use futures::future::join_all;
+use seamline_core::RelationId;
+use seamline_core::cluster::{Sample, Snapshot};
+
+/// How many rows of each relation are sampled. Two such samples have several matches even on a key with 50M values.
+const SAMPLE_ROWS: usize = 1 << 14;
+/// While every relation has fewer rows than this, any plan is quick, and their sizes say little about the data to come.
+const MIN_TELLING_ROWS: u64 = 10_000;
+
+/// Samples of some relations, and the size of the cluster. The default knows nothing.
+#[derive(Default)]
+pub struct Statistics {
+    /// Each with the indices of its sample's columns.
+    relations: BTreeMap<RelationId, (Vec<usize>, Sample)>,
+    workers: usize,
+    threads: usize,
+}
+
+impl Statistics {
+    /// The rows that every relation is assumed to have when nothing is known.
+    pub(crate) const UNKNOWN_ROWS: f64 = 1000.0;
+
+    /// Samples these columns of some relations; `None` if that tells nothing. A relation that can't be sampled is left
+    /// out: reading it will tell the user why.
+    pub(crate) async fn gather(
+        columns: BTreeMap<RelationId, BTreeSet<usize>>,
+        snapshot: &dyn Snapshot,
+    ) -> Option<Self> {
+        let samples = columns.into_iter().map(|(id, columns)| async move {
+            let columns = Vec::from_iter(columns);
+            let sample = snapshot.sample(id, columns.clone(), SAMPLE_ROWS).await.ok()?;
+            (sample.relation_rows > 0).then_some((id, (columns, sample)))
+        });
+        let (workers, threads) = snapshot.workers_and_threads();
+        let statistics = Self { relations: join_all(samples).await.into_iter().flatten().collect(), workers, threads };
+        (statistics.largest()? >= MIN_TELLING_ROWS).then_some(statistics)
+    }
+
+    fn largest(&self) -> Option<u64> {
+        self.relations.values().map(|(_, sample)| sample.relation_rows).max()
+    }
+
+    /// How many rows a relation has. One that is empty or unfinished is assumed to become as large as the largest, so
+    /// that no plan relies on its being small.
+    pub(crate) fn rows(&self, relation: RelationId) -> f64 {
+        let rows = self.relations.get(&relation).map(|(_, sample)| sample.relation_rows).or_else(|| self.largest());
+        rows.map_or(Self::UNKNOWN_ROWS, |rows| rows as f64)
+    }
+
+    /// The columns of a relation that the statement reads, if it has been sampled.
+    pub(crate) fn columns(&self, relation: RelationId) -> impl Iterator<Item = usize> {
+        self.relations.get(&relation).into_iter().flat_map(|(columns, _)| columns.iter().copied())
+    }
+
+    pub(crate) fn sample(&self, relation: RelationId, column: usize) -> Option<&ArrayRef> {
+        let (columns, sample) = self.relations.get(&relation)?;
+        sample.rows.columns.get(columns.iter().position(|&sampled| sampled == column)?)
+    }
+
+    pub(crate) fn workers(&self) -> f64 {
+        self.workers.max(1) as f64
+    }
+
+    /// The threads of all workers together; 0 if nothing is known.
+    pub(crate) fn threads(&self) -> f64 {
+        (self.workers * self.threads) as f64
+    }
+}

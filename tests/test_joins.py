@@ -1,0 +1,90 @@
+"""The planning of joins from statistics, and broadcast joins while both their sides change."""
+
+import itertools
+import re
+
+import pytest
+
+from harness import churn
+from shop import CUSTOMERS, ORDERS
+
+#: Each has a broadcast join when those are forced.
+BROADCAST = {
+    "lookup": "SELECT o.id, c.region FROM orders o JOIN customers c ON c.id = o.customer WHERE c.tier > 1",
+    "padded": "SELECT o.id, c.region FROM orders o LEFT JOIN customers c ON c.id = o.customer AND c.tier < o.quantity",
+    "star": """SELECT a.region, b.tier, count(*), min(o.price) FROM orders o, customers a, customers b
+        WHERE a.id = o.customer AND b.id = o.quantity GROUP BY ROLLUP (a.region, b.tier)""",
+    "snowflake": """SELECT o.id, b.region FROM orders o LEFT JOIN customers a ON a.id = o.customer
+        LEFT JOIN customers b ON b.id = a.tier""",
+    "wider_key": "SELECT a.id, b.status FROM orders a JOIN orders b ON b.id = a.quantity",
+    "anti": "SELECT id FROM orders o WHERE NOT EXISTS (SELECT FROM customers WHERE tier = o.quantity AND region = 'west')",
+    "of_groups": """SELECT region, n FROM (SELECT customer, status, count(*) n FROM orders GROUP BY 1, 2) g
+        LEFT JOIN customers c ON c.id = g.customer""",
+    "reduced": "SELECT o.id, c.id AS c FROM orders o JOIN customers c ON c.tier = o.quantity WHERE c.region = 'east'",
+    "reduced_groups": """SELECT o.id FROM orders o JOIN (SELECT customer, status, avg(price) mean FROM orders GROUP BY 1, 2) g
+        USING (customer, status) WHERE o.price > g.mean AND o.rush""",
+}
+
+
+def explain(cluster, query, *settings):
+    return "\n".join(line for [line] in cluster.sql(*settings, f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query}"))
+
+
+@pytest.mark.parametrize("placement", ["owner", "other"])
+def test_broadcast_joins_are_right_while_both_sides_change(cluster, oracle, placement):
+    feeds = oracle.load(ORDERS, CUSTOMERS)
+    for query in BROADCAST.values():
+        assert "broadcast by" in explain(cluster, query, "SET broadcast_joins = always"), query
+    with churn(*feeds):
+        oracle.create_views(BROADCAST, rate=1000, placement=placement, broadcast_joins="always")
+        oracle.check_as_writes_flow()
+    oracle.check_at_rest()
+
+
+@pytest.fixture
+def shop(cluster):
+    cluster.sql(
+        "CREATE TABLE orders (id int PRIMARY KEY, product int, day int)",
+        "CREATE TABLE clicks (id int PRIMARY KEY, product int)",
+        "CREATE TABLE promos (id int PRIMARY KEY, product int)",
+        "CREATE TABLE products (id int PRIMARY KEY, kind int)",
+        "INSERT INTO orders SELECT n, n % 2000, n % 7 FROM generate_series(1, 200000) n",
+        "INSERT INTO clicks SELECT n, n % 2000 FROM generate_series(1, 150000) n",
+        "INSERT INTO promos VALUES (1, 77)",
+        "INSERT INTO products SELECT n, n % 50 FROM generate_series(0, 1999) n",
+    )
+    return cluster
+
+
+def test_the_order_in_which_joins_are_written_does_not_matter(shop):
+    for a, b, c in itertools.permutations(["orders", "clicks", "promos"]):
+        query = f"""SELECT orders.id, clicks.id AS click FROM {a} JOIN {b} ON {b}.product = {a}.product
+            JOIN {c} ON {c}.product = {b}.product"""
+        first_join = re.search(r"inner join: .*", explain(shop, query, "SET share_indexes = off"))[0]
+        feeders = re.findall(r"scan (\w+)\n(?:    ->.*\n)*?    ->.*into (state \d+)", explain(shop, query, "SET share_indexes = off") + "\n")
+        assert any(table == "promos" and re.search(rf"{state}\b", first_join) for table, state in feeders), (a, b, c)
+    shop.sql(f"CREATE MATERIALIZED VIEW v AS {query}")
+    assert shop.sql("SELECT count(*) FROM v") == [(100 * 75,)]
+
+
+def test_a_small_side_is_broadcast_but_a_table_that_is_still_empty_is_not(shop):
+    query = "SELECT o.id FROM orders o JOIN products p ON p.id = o.product WHERE p.kind = 3"
+    assert "broadcast by (id)" in explain(shop, query)
+    assert "broadcast" not in explain(shop, query, "SET broadcast_joins = never")
+    shop.sql(f"CREATE MATERIALIZED VIEW v AS {query}", "UPDATE products SET kind = 3 WHERE id = 4")
+    assert shop.sql("SELECT count(*) FROM v") == [(41 * 100,)]
+    shop.sql("DELETE FROM products")
+    assert shop.sql("SELECT count(*) FROM v") == [(0,)]
+    assert "broadcast" not in explain(shop, "SELECT o.id FROM orders o JOIN products p ON p.id = o.product")
+
+
+def test_views_have_keys_as_tables_do(shop):
+    shop.sql("CREATE MATERIALIZED VIEW popular AS SELECT product, count(*) n FROM clicks WHERE product < 50 GROUP BY 1")
+    assert "inner join on (product) with" in explain(shop, "SELECT id, n FROM orders JOIN popular USING (product)")
+
+
+def test_filters_cross_equalities_and_unused_outer_joins_go(shop):
+    crossed = explain(shop, "SELECT 1 FROM orders o JOIN clicks c ON c.product = o.product WHERE o.product < 3")
+    assert len(re.findall(r"filter on \(product\)", crossed)) == 2, crossed
+    assert "products" not in explain(shop, "SELECT o.id FROM orders o LEFT JOIN products p ON p.id = o.product")
+    assert "clicks" in explain(shop, "SELECT o.id FROM orders o LEFT JOIN clicks c ON c.product = o.product")
