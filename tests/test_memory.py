@@ -172,7 +172,7 @@ def test_a_partition_of_a_running_window_need_not_fit_in_memory(cluster):
         patiently(cluster.sql, wide.format(first + 1, first + 4000))
     cluster.sql(f"CREATE MATERIALIZED VIEW after AS {running}", "DELETE FROM t WHERE id = 59000")
     for view in ["before", "after"]:
-        query = f"SELECT count(*), max(n), sum(id - n), sum(id - lag) FROM {view}"
+        query = f"SELECT count(*), max(n), sum(id - n) AS shifted, sum(id - lag) AS gaps FROM {view}"
         until(lambda: cluster.sql(query) == [(59_999, 59_999, 1000, 59_999)], f"{view} has the deletion")
 
 
