@@ -315,7 +315,7 @@ async fn without_idle_time_a_merge_goes_only_as_far_as_writes_have_paid_for() {
 #[tokio::test(start_paused = true)]
 async fn an_arrangement_that_is_searched_much_is_kept_in_fewer_layers() {
     let mut layers = Vec::new();
-    for readers in [0, 100] {
+    for readers in [0, 800] {
         let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
         let mut state =
             State::new(store.clone(), (Generation(1), 0), Sizes::default(), &Handle::current(), &Handle::current());

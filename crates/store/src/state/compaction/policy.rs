@@ -5,8 +5,7 @@
 //! 2. **Dead rows.** Tiers alone would leave deleted rows in the largest layer for ever. So all layers are merged once
 //!    enough of their rows are retractions.
 //! 3. **Lookups.** An index that a hundred views search pays a hundred times for each layer. So the smallest layers are
-//!    merged once the searches that one layer would have saved outnumber their rows. A search costs no less than merging
-//!    a row, so this never costs more than those searches already have.
+//!    merged once the searches that one layer would have saved have cost as much as that merge will.
 //! 4. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten.
 //!
 //! It looks at runs, and at the segments of small ones only, so its cost doesn't follow the size of the state.
@@ -34,6 +33,9 @@ const FIRST_TIER_ROWS: u64 = 256;
 const SMALL_ROWS_PER_RETRACTION: u64 = 4;
 /// The same for a large one, whose size matters: it stays within 4/3 of its live rows.
 const LARGE_ROWS_PER_RETRACTION: u64 = 8;
+
+/// To merge, pack and upload a row costs about as much as this many searches of a run for a key.
+const PROBES_PER_MERGED_ROW: u64 = 8;
 
 /// The bytes that small runs have in each object. A large run shares few objects, so it needn't be counted.
 #[derive(Default)]
@@ -103,7 +105,7 @@ fn much_searched(
         (all_probes, most_probes) = (all_probes + probes[layer], most_probes.max(probes[layer]));
         let fits =
             if is_small { total.rows < sizes.small_merge_rows } else { total.unpacked_bytes <= sizes.slice_bytes };
-        if fits && all_probes - most_probes >= total.rows {
+        if fits && all_probes - most_probes >= PROBES_PER_MERGED_ROW * total.rows {
             count = Some(index + 1);
         }
     }
