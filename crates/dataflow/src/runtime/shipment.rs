@@ -100,7 +100,10 @@ impl Shipper {
             memory_bytes = memory_bytes.saturating_sub(state.unflushed_bytes_of(id));
         }
         let (host, exchange, writer) = (self.host.clone(), self.exchange.clone(), state.run_writer());
-        run_on(&self.host.background, Transfer { host, exchange, writer, graphs, outgoing, memory_bytes }.run()).boxed()
+        // Each round waits for all workers, and in the background for their steps too. Only bulk is worth that.
+        let is_bulk = outgoing.iter().flatten().map(Piece::bytes).sum::<u64>() > memory_bytes;
+        let pool = if is_bulk { &self.host.background } else { &self.host.storing };
+        run_on(pool, Transfer { host, exchange, writer, graphs, outgoing, memory_bytes }.run()).boxed()
     }
 }
 
@@ -185,7 +188,9 @@ impl Transfer {
     async fn store(&self, arrived: BTreeMap<ArrangementId, Arrived>) -> Result<Vec<(ArrangementId, Trace)>> {
         let ids = Vec::from_iter(arrived.keys().copied());
         let sums = arrived.into_iter().map(|(id, it)| (self.layout(id).clone(), it.into_blocks(self.layout(id), 0)));
-        Ok(ids.into_iter().zip(self.writer.write(sums.collect()).await?).collect())
+        let (writer, sums) = (self.writer.clone(), sums.collect());
+        let stored = run_on(&self.host.background, async move { writer.write(sums).await }).await?;
+        Ok(ids.into_iter().zip(stored).collect())
     }
 
     fn layout(&self, id: ArrangementId) -> &Arc<Layout> {
