@@ -109,13 +109,13 @@ async fn measure(folder: &Path, shape: &str, rows: u64, block_kib: usize) {
     let store = open("cache").caching_at_most(trace.bytes_in_bucket() / 16);
     print!("| {:.1} ", nanoseconds(scan(&store, &trace)).await / rows);
     look_up(&store, &trace, &batches[..10]).await;
-    let (before, time) = (store.reads(), nanoseconds(look_up(&store, &trace, &batches[10..])).await);
-    let (reads, bytes) = (store.reads().from_disk - before.from_disk, store.reads().disk_bytes - before.disk_bytes);
+    let (before, time) = (store.stats(), nanoseconds(look_up(&store, &trace, &batches[10..])).await);
+    let (reads, bytes) = (store.stats().disk_reads - before.disk_reads, store.stats().disk_bytes - before.disk_bytes);
     print!("| {:.0} | {:.2} | {:.0} ", time / keys, reads as f64 / keys, bytes as f64 / keys / 1024.0);
 
     let store = open("empty");
     look_up(&store, &trace, &[batches[0].slice(1000..1001)]).await;
-    println!("| {} |", store.reads().from_bucket);
+    println!("| {} |", store.stats().bucket_reads);
 }
 
 #[tokio::main(flavor = "multi_thread", worker_threads = 1)]

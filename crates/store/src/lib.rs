@@ -43,7 +43,7 @@ pub use read::matches::Matches;
 pub use read::page::{Cut, Page};
 pub use state::{RunWriter, Sizes, State};
 pub use storage::catalogs::Catalogs;
-pub use storage::store::{Reads, Store};
+pub use storage::store::Store;
 pub use storage::warmth::Warmth;
 pub use task::{joined, persevere};
 pub use trace::Trace;

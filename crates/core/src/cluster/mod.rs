@@ -17,7 +17,9 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::{Command, Outcome};
-pub use self::status::{CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus};
+pub use self::status::{
+    CacheStats, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus,
+};
 use crate::catalog::Relation;
 use crate::expr::Selection;
 use crate::subscription::News;
@@ -51,6 +53,11 @@ pub trait Cluster: Send + Sync {
     /// What each view costs, as of a moment ago. It is empty while that can't be learnt quickly.
     async fn costs(&self) -> Arc<Costs> {
         Arc::default()
+    }
+
+    /// How this worker's caches are doing.
+    fn cache_stats(&self) -> CacheStats {
+        CacheStats::default()
     }
 }
 

@@ -141,3 +141,18 @@ pub struct Stored {
     /// The bytes of all else that it keeps, to maintain them.
     pub state_bytes: u64,
 }
+
+/// One worker's caches, since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CacheStats {
+    /// What its memory cache holds now.
+    pub memory_bytes: u64,
+    /// The blocks and indexes that were read from its disk cache.
+    pub disk_reads: u64,
+    /// Their size.
+    pub disk_bytes: u64,
+    /// The segments or lone blocks that were fetched from the bucket. Neighbours may have come in one request.
+    pub bucket_reads: u64,
+    /// Their size.
+    pub bucket_bytes: u64,
+}

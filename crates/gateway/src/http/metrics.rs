@@ -13,7 +13,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use seamline_core::Catalog;
 use seamline_core::catalog::ViewState;
-use seamline_core::cluster::{Costs, Snapshot, Status};
+use seamline_core::cluster::{CacheStats, Costs, Snapshot, Status};
 use seamline_core::user::Role;
 use seamline_sql::{rejected, unreadable};
 use tokio::time::timeout;
@@ -31,6 +31,7 @@ type Labels = Vec<(&'static str, String)>;
 pub(super) async fn scrape(State(site): State<Arc<Site>>, login: Login) -> Result<impl IntoResponse, Refusal> {
     let (cluster, mut metrics) = (&site.gateway.cluster, Metrics(Registry::default()));
     metrics.of_process();
+    metrics.of_caches(cluster.cache_stats());
     let (snapshot, status, costs) = tokio::join!(
         timeout(PROBE_TIMEOUT, cluster.snapshot()),
         timeout(PROBE_TIMEOUT, cluster.status()),
@@ -73,6 +74,19 @@ impl Metrics {
             .lines()
             .find_map(|line| line.strip_prefix("RssAnon:")?.split_whitespace().next()?.parse::<f64>().ok());
         self.gauge("seamline_memory_bytes", "Resident memory", kib.unwrap_or(f64::NAN) * 1024.0);
+    }
+
+    fn of_caches(&mut self, stats: CacheStats) {
+        let by_source = |disk: u64, bucket: u64| {
+            [("disk", disk), ("bucket", bucket)].map(|(from, it)| (vec![label("from", from)], it as f64))
+        };
+        self.gauge("seamline_cache_memory_bytes", "What the memory cache holds", stats.memory_bytes as f64);
+        self.counters(
+            "seamline_cache_reads",
+            "Reads that missed the memory cache",
+            by_source(stats.disk_reads, stats.bucket_reads),
+        );
+        self.counters("seamline_cache_read_bytes", "Their size", by_source(stats.disk_bytes, stats.bucket_bytes));
     }
 
     fn of_cluster(&mut self, Status { nodes, commits, .. }: &Status) {

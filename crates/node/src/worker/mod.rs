@@ -27,7 +27,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
 use seamline_core::catalog::Kind;
-use seamline_core::cluster::{Cluster, Command, Costs, Outcome, PartitionScan, Producer, Snapshot, Status};
+use seamline_core::cluster::{CacheStats, Cluster, Command, Costs, Outcome, PartitionScan, Producer, Snapshot, Status};
 use seamline_core::write::Write;
 use seamline_core::{Addresses, Epoch, Error, Generation, RelationId, Result, SqlState};
 use seamline_dataflow::Host;
@@ -286,6 +286,10 @@ impl Cluster for Worker {
 
     async fn scans(&self) -> Result<Vec<PartitionScan>> {
         self.0.patiently(|| self.0.listed_scans()).await
+    }
+
+    fn cache_stats(&self) -> CacheStats {
+        self.0.host.store.stats()
     }
 
     async fn costs(&self) -> Arc<Costs> {

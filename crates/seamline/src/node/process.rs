@@ -93,7 +93,7 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     };
     std::thread::Builder::new().name("memory".into()).spawn(move || {
         while let Some(bytes) = held() {
-            let spare_bytes = (watched.cached_bytes() + high_water).saturating_sub(bytes);
+            let spare_bytes = (watched.stats().memory_bytes + high_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
             if bytes > high_water {
                 // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.

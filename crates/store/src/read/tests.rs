@@ -116,8 +116,8 @@ async fn a_restarted_store_finds_a_wide_row_among_twenty_runs_in_three_reads_and
             let key = rows(keys, &[number], 15).1.keys(&trace.layout);
             assert_eq!(trace.lookup(&store, &key).await.unwrap().keys, [0]);
         }
-        let reads = store.reads();
-        assert!(reads.from_disk <= 300 && reads.from_bucket == 0, "{reads:?}");
+        let reads = store.stats();
+        assert!(reads.disk_reads <= 300 && reads.bucket_reads == 0, "{reads:?}");
     }
 }
 
@@ -127,7 +127,23 @@ async fn a_point_read_fetches_one_segment_though_all_keys_share_a_long_prefix() 
     let trace = stored(&Store::new(bucket.clone(), None).unwrap(), &all, 10, 500).await;
     let store = Store::new(bucket, None).unwrap();
     assert_eq!(trace.lookup(&store, &rows(URLS, &[777], 1).1.keys(&all.0)).await.unwrap().keys, [0]);
-    assert_eq!(store.reads().from_bucket, 1);
+    assert_eq!(store.stats().bucket_reads, 1);
+}
+
+#[tokio::test]
+async fn a_full_disk_cache_fetches_a_block_and_not_its_segment() {
+    let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &Vec::from_iter(0..30_000), 1));
+    let trace = stored(&Store::new(bucket.clone(), None).unwrap(), &all, 30_000, 1_000).await;
+    let store = Store::new(bucket, Some((folder.path().into(), trace.bytes_in_bucket()))).unwrap();
+    let segment = trace.runs[0].entries[0].segment().unwrap();
+    store.read(&[segment.root()]).await.unwrap();
+    let root = store.cached(segment.root()).unwrap();
+    let store = store.caching_at_most(1 << 20);
+    store.keep(segment.root().extent, root);
+    std::fs::remove_file(folder.path().join(segment.extent.object.to_string())).unwrap();
+
+    assert_eq!(trace.lookup(&store, &rows(PLAIN, &[777], 1).1.keys(&all.0)).await.unwrap().keys, [0]);
+    assert!((1..2_000).contains(&(store.stats().bucket_bytes - segment.extent.len)), "{:?}", store.stats());
 }
 
 #[tokio::test]
@@ -137,7 +153,7 @@ async fn the_first_rows_and_the_count_of_a_large_key_cost_a_few_reads() {
     let store = start(&bucket, folder.path());
     let located = trace.locate(&store, &all.1.keys(&all.0)).await.unwrap();
     assert_eq!((located.weights(), located.first(5).await.unwrap().keys.len()), (vec![100_000], 5));
-    assert!(store.reads().from_disk <= 8, "{:?}", store.reads());
+    assert!(store.stats().disk_reads <= 8, "{:?}", store.stats());
 }
 
 /// A filter whose bits meant something else, after an upgrade of its crate or of the hash, would hide stored rows.

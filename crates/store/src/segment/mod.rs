@@ -151,6 +151,12 @@ impl Stored {
 }
 
 impl Address {
+    /// A block of a segment, as if it were a segment of its own. A root is never fetched alone, so that a cache that
+    /// has one can be taken to have the rest.
+    pub fn as_segment(self) -> Option<Stored> {
+        (self.extent != self.segment.root().extent).then_some(Stored { extent: self.extent, index: None })
+    }
+
     /// The part here, from `bytes` that have passed its checksum.
     pub fn open(self, bytes: Bytes) -> Result<Part> {
         if self.segment.index.is_some() && self.extent == self.segment.root().extent {

@@ -127,6 +127,11 @@ impl DiskCache {
         last.is_some_and(|(_, &end)| extent.offset + extent.len <= end)
     }
 
+    /// Whether it has so little room that writes will soon evict something, if they don't already.
+    pub fn is_full(&self) -> bool {
+        self.index.lock().bytes > self.capacity_bytes / 8 * 7
+    }
+
     pub fn spare(&self, name: ObjectName) -> Spared {
         self.index.lock().touch(name).spared.clone()
     }

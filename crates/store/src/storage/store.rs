@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use seamline_core::cluster::CacheStats;
 use seamline_core::{Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 
@@ -31,25 +32,12 @@ pub struct Store {
     bucket: Bucket,
     memory: Arc<MemoryCache>,
     pub(crate) disk: Arc<DiskCache>,
-    reads: Arc<Mutex<Reads>>,
+    reads: Arc<Mutex<CacheStats>>,
     manifests: Arc<Mutex<RecentManifests>>,
     fetcher: Arc<Fetcher>,
     background_fetcher: Arc<Fetcher>,
     /// About the most bytes that one lookup or scan reads at a time.
     pub(crate) fetch_bytes: u64,
-}
-
-/// The reads that missed the memory cache.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Reads {
-    /// The blocks and indexes that the disk cache had.
-    pub from_disk: u64,
-    /// Their size.
-    pub disk_bytes: u64,
-    /// The segments that were wanted from the bucket. Neighbours may have come in one request.
-    pub from_bucket: u64,
-    /// Their size.
-    pub bucket_bytes: u64,
 }
 
 /// The newest first.
@@ -85,11 +73,6 @@ impl Store {
         Self { memory: Arc::new(MemoryCache::new(bytes)), ..self }
     }
 
-    /// The bytes that are in the memory cache.
-    pub fn cached_bytes(&self) -> u64 {
-        self.memory.used_bytes()
-    }
-
     /// Sets the capacity of the memory cache, and evicts what no longer fits.
     pub fn resize_cache(&self, bytes: u64) {
         self.memory.set_capacity(bytes);
@@ -122,9 +105,9 @@ impl Store {
         addresses.take(READS_AT_ONCE).take_while(fits).count().max(1)
     }
 
-    /// What has been read since it was made.
-    pub fn reads(&self) -> Reads {
-        *self.reads.lock()
+    /// What its memory cache holds, and what has missed it so far.
+    pub fn stats(&self) -> CacheStats {
+        CacheStats { memory_bytes: self.memory.used_bytes(), ..*self.reads.lock() }
     }
 
     /// The bucket itself.
@@ -213,7 +196,7 @@ impl Store {
         let on_disk = self.disk.read(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
         {
             let mut reads = self.reads.lock();
-            reads.from_disk += on_disk.iter().flatten().count() as u64;
+            reads.disk_reads += on_disk.iter().flatten().count() as u64;
             reads.disk_bytes += on_disk.iter().flatten().map(|bytes| bytes.len() as u64).sum::<u64>();
         }
         for (at, (address, bytes)) in addresses.iter().zip(on_disk).enumerate() {
@@ -221,6 +204,11 @@ impl Store {
                 Some(bytes) => self.keep(address.extent, parts[at].insert(address.open(bytes)?).clone()),
                 None => absent.entry(address.segment).or_default().push(at),
             }
+        }
+        if self.disk.is_full() && std::env::var_os("WHOLE").is_none() {
+            // The rest of a segment would only push out another, so a lone block is fetched by itself.
+            let lone = |wanted: &[usize]| addresses[wanted[0]].as_segment().filter(|_| wanted.len() == 1);
+            absent = absent.into_iter().map(|(segment, wanted)| (lone(&wanted).unwrap_or(segment), wanted)).collect();
         }
         let at_once = self.fetches_at_once(absent.keys().map(|segment| segment.extent));
         let fetch = |(segment, wanted)| async move { self.fetch(segment).await.map(|all| (all, wanted)) };
@@ -267,7 +255,7 @@ impl Store {
     async fn fetch(&self, segment: Stored) -> Result<Parts> {
         let parts = self.fetcher.fetch(segment, self.fetch_bytes).await?;
         let mut reads = self.reads.lock();
-        reads.from_bucket += 1;
+        reads.bucket_reads += 1;
         reads.bucket_bytes += segment.extent.len;
         Ok(parts)
     }
