@@ -128,11 +128,14 @@ impl Key {
             self.0.truncate(start + width);
             self.0[start] ^= 0x80;
         } else {
-            for &byte in column.values.bytes(row) {
-                self.0.push(byte);
-                if byte == 0 {
-                    self.0.push(ESCAPE);
-                }
+            let string = column.values.bytes(row);
+            self.0.reserve(string.len() + 2);
+            if string.contains(&0) {
+                string.iter().for_each(|&byte| {
+                    self.0.extend(if byte == 0 { &[0, ESCAPE] } else { std::slice::from_ref(&byte) })
+                });
+            } else {
+                self.0.extend_from_slice(string);
             }
             self.0.extend([0, 0]);
         }

@@ -2,6 +2,9 @@
 
 use foldhash::HashMap;
 
+/// So many distinct strings are always worth a dictionary; more, only while most rows repeat one.
+pub(crate) const SMALL_DICTIONARY: usize = 256;
+
 /// A string that has the rest of its buffer after it, so that a fixed number of bytes can be read whatever its length.
 #[derive(Clone, Copy)]
 pub(crate) struct Prefix<'a> {
@@ -38,6 +41,8 @@ pub(crate) struct Dictionary<'a> {
 type Short = (u64, u64, u8);
 
 const RECENT: usize = 128;
+/// A dictionary that passes this many entries is given room for [`SMALL_DICTIONARY`] more.
+const FEW_ENTRIES: usize = 14;
 
 impl<'a> Dictionary<'a> {
     pub fn new() -> Self {
@@ -66,6 +71,10 @@ impl<'a> Dictionary<'a> {
 
     fn look_up(&mut self, string: &'a [u8], short: Option<Short>) -> u32 {
         let next = self.entries.len() as u32;
+        if self.entries.len() == FEW_ENTRIES {
+            // A block is small, so growing the tables step by step would be much of what packing it costs.
+            if short.is_some() { self.short.reserve(SMALL_DICTIONARY) } else { self.long.reserve(SMALL_DICTIONARY) }
+        }
         let code = *match short {
             Some(short) => self.short.entry(short).or_insert(next),
             None => self.long.entry(string).or_insert(next),

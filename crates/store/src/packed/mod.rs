@@ -6,8 +6,8 @@ mod integers;
 mod places;
 mod strings;
 
-pub(crate) use dictionary::{Dictionary, Prefix};
+pub(crate) use dictionary::{Dictionary, Prefix, SMALL_DICTIONARY};
 pub(crate) use grid::Grid;
 pub(crate) use integers::{Integers, Plane};
 pub(crate) use places::{FEW_ROWS, Places};
-pub(crate) use strings::{SMALL_DICTIONARY, StringPlanes, Strings};
+pub(crate) use strings::{StringPlanes, Strings};

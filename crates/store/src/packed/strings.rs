@@ -8,9 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::integers::{Integers, Plane};
 use super::places::Places;
 
-/// So many distinct strings are always worth a dictionary; more, only while most rows repeat one.
-pub(crate) const SMALL_DICTIONARY: usize = 256;
-
 /// Where some packed strings lie in a block.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct StringPlanes {

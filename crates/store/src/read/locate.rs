@@ -31,19 +31,15 @@ impl Trace {
         let mut search = Search { store, keys, places, probes, hashes, located, missing: Vec::new() };
         self.runs.iter().filter(|_| !keys.is_empty()).for_each(|run| search.visit_run(run));
 
-        let mut bytes_read = 0;
         while !search.missing.is_empty() {
             let count = store.reads_at_once(search.missing.iter().rev().map(|(address, ..)| address));
             let batch = search.missing.split_off(search.missing.len() - count);
             let addresses = Vec::from_iter(batch.iter().map(|(address, ..)| *address));
             let picks_before = search.located.picks.len();
-            for (part, (address, entry, wanted)) in store.read(&addresses).await?.into_iter().zip(batch) {
-                bytes_read += address.extent.len;
+            for (part, (_, entry, wanted)) in store.read(&addresses).await?.into_iter().zip(batch) {
                 search.visit_part(part, entry, wanted);
             }
-            if bytes_read > store.fetch_bytes {
-                search.copy_out(picks_before);
-            }
+            search.copy_out(picks_before);
         }
         Ok(search.located)
     }
@@ -118,11 +114,14 @@ impl<'a> Search<'a> {
     }
 
     /// Copies the rows of the picks from `first` on into a block of their own, where they are few among their blocks' rows.
-    /// A lookup of scattered keys would otherwise hold a block in memory for each.
+    /// A lookup of scattered keys would otherwise hold a block in memory for each, whether or not the cache does.
     fn copy_out(&mut self, first: usize) {
         let is_sparse =
             |pick: &mut Pick<u32>| pick.rows().map(|rows| rows.len()).sum::<usize>() * 2 < pick.block.rows();
         let sparse = Vec::from_iter(self.located.picks.extract_if(first.., is_sparse));
+        if sparse.is_empty() {
+            return;
+        }
         let (found, mut end) = (self.located.add_up(&sparse, None, false), 0);
         let rows_of = |same: &[u32]| {
             end += same.len() as u32;

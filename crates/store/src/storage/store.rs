@@ -24,7 +24,7 @@ const FETCHED_MANIFESTS_KEPT: usize = 8;
 /// The capacity of the memory cache, unless another is given.
 const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
 /// The most reads that one reader has the disk work on at a time. That fills the queue of any device.
-const READS_AT_ONCE: usize = 256;
+const READS_AT_ONCE: usize = 128;
 
 /// A worker's way to stored data. It outlives generations, and clones share their caches.
 #[derive(Clone)]
