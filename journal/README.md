@@ -27,6 +27,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [state-store](state-store.md) | weighted columnar runs |
 | [compaction](compaction.md) | merges that writes pay for, in slices; why epochs grew dearer; objects for a commit |
 | [dead-rows](dead-rows.md) | `min` and top N under retention |
+| [paged-storage](paged-storage.md) | small checksummed blocks and a cache of our own, instead of mapped files |
 | [commit-log](commit-log.md) | where commits are decided |
 | [recovery](recovery.md) | generations, and how long a failure takes |
 | [rebalancing](rebalancing.md) | workers that join and leave |

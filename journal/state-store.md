@@ -39,7 +39,7 @@ a stable encoding. It also can't encode a single row cheaply, which a binary sea
 `arrow-row` is the reference that it is tested against.
 
 **The cache is never trusted.** Checksums live in the manifest, and a block is checked once, before its first use. A
-stale, damaged or foreign cache folder is then no special case. We thought of hard links for the folder store, to save
+stale, damaged or foreign cache folder is then no special case. (Once was not enough: it is now [checked on every read](paged-storage.md).) We thought of hard links for the folder store, to save
 a copy, and dropped it: damage to a node's folder would then reach committed data.
 
 **A moved partition is a mask on the old owner's blocks,** so a change of ownership reads no rows. A first draft masked

@@ -205,7 +205,7 @@ impl Store {
                 None => absent.entry(address.segment).or_default().push(at),
             }
         }
-        if self.disk.is_full() && std::env::var_os("WHOLE").is_none() {
+        if self.disk.is_full() {
             // The rest of a segment would only push out another, so a lone block is fetched by itself.
             let lone = |wanted: &[usize]| addresses[wanted[0]].as_segment().filter(|_| wanted.len() == 1);
             absent = absent.into_iter().map(|(segment, wanted)| (lone(&wanted).unwrap_or(segment), wanted)).collect();
