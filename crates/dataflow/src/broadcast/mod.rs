@@ -33,7 +33,7 @@ pub(crate) struct Loaded {
 
 /// A replicated input as of one moment, and how it is to be probed.
 #[derive(Clone)]
-pub(crate) enum Replica {
+pub(crate) enum BuildSide {
     /// Through a hash table of all its rows.
     Loaded(Arc<Loaded>),
     /// By looking up each batch's keys in its runs, which is cheaper for a few rows, and needs no memory.
@@ -42,11 +42,11 @@ pub(crate) enum Replica {
 
 impl Broadcasts {
     /// `trace`, to be probed through a hash table: the one that other tasks are using, if any are.
-    pub(crate) fn load(&self, trace: &Trace) -> Replica {
+    pub(crate) fn load(&self, trace: &Trace) -> BuildSide {
         let mut tables = self.tables.lock();
         tables.retain(|table| table.strong_count() > 0);
         let known = tables.iter().filter_map(Weak::upgrade).find(|loaded| loaded.trace.is_same(trace));
-        Replica::Loaded(known.unwrap_or_else(|| {
+        BuildSide::Loaded(known.unwrap_or_else(|| {
             let loaded = Arc::new(Loaded { trace: trace.clone(), table: OnceCell::new() });
             tables.push(Arc::downgrade(&loaded));
             loaded
@@ -54,7 +54,7 @@ impl Broadcasts {
     }
 }
 
-impl Replica {
+impl BuildSide {
     /// A hash table that has all matches of `keys`, at least.
     pub async fn table_for(&self, store: &Store, keys: &Changes) -> Result<Arc<HashTable>> {
         match self {

@@ -50,12 +50,13 @@ impl Lowering<'_> {
 
     /// The rows of `plan` on every worker, by `key`. Joins that need the same rows share them.
     fn replicate(&mut self, plan: &Plan, key: Vec<usize>) -> ArrangementId {
-        if let Some((.., id)) = self.replicas.iter().find(|(known, known_key, _)| known == plan && *known_key == key) {
+        if let Some((.., id)) = self.replicated.iter().find(|(known, known_key, _)| known == plan && *known_key == key)
+        {
             return *id;
         }
         let rows = self.lower(plan).then(Transform::NotNull(key.clone()));
         let id = self.arrange(&rows, Layout::new(rows.types.clone(), &key, &[]).replicated());
-        self.replicas.push((plan.clone(), key, id));
+        self.replicated.push((plan.clone(), key, id));
         id
     }
 

@@ -31,7 +31,7 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         supplies: &view.wants,
         wants: Vec::new(),
         pair_counts: Vec::new(),
-        replicas: Vec::new(),
+        replicated: Vec::new(),
         probe_count: 0,
     };
 
@@ -120,7 +120,7 @@ pub(super) struct Lowering<'a> {
     /// For each many-to-many join so far, the number of pairs that each of its keys has.
     pub pair_counts: Vec<Stream>,
     /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
-    pub replicas: Vec<(Plan, Vec<usize>, ArrangementId)>,
+    pub replicated: Vec<(Plan, Vec<usize>, ArrangementId)>,
     pub probe_count: ProbeId,
 }
 

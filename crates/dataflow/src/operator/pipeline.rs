@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Update;
 use crate::Host;
-use crate::broadcast::{HashTable, Replica, Rescan};
+use crate::broadcast::{BuildSide, HashTable, Rescan};
 use crate::output::{Output, ProbeId, ProbeInputs};
 use crate::scalar::Scalar;
 
@@ -53,11 +53,11 @@ pub(crate) struct Probed {
 }
 
 /// How to probe `trace` for about this many `rows`.
-fn replica(host: &Host, trace: &Trace, rows: usize) -> Replica {
+fn build_side(host: &Host, trace: &Trace, rows: usize) -> BuildSide {
     let fits = trace.unpacked_bytes() <= host.tuning.output_bytes / MEMORY_FRACTION;
     match fits && trace.stored_rows() <= rows.saturating_mul(LOOKUP_ROWS) as u64 {
         true => host.broadcasts.load(trace),
-        false => Replica::Stored(trace.clone()),
+        false => BuildSide::Stored(trace.clone()),
     }
 }
 
@@ -114,8 +114,9 @@ impl Pipeline {
 
     /// The probes' inputs, given a trace for each, and about how many `rows` will be probed.
     fn probed<'a>(&self, host: &Host, traces: impl Iterator<Item = &'a Trace>, rows: usize) -> ProbeInputs {
-        let replicas = self.probes.iter().zip(traces).map(|(probe, trace)| (probe.id, replica(host, trace, rows)));
-        ProbeInputs { replicas: replicas.collect(), only: None }
+        let build_sides =
+            self.probes.iter().zip(traces).map(|(probe, trace)| (probe.id, build_side(host, trace, rows)));
+        ProbeInputs { build_sides: build_sides.collect(), only: None }
     }
 }
 

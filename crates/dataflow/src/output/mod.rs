@@ -26,7 +26,7 @@ use seamline_store::{ArrangementId, Combiner, Layout, Pigeonholes, Sorted};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::probe::{Probe, ProbeId, ProbeInputs};
-use crate::broadcast::Replica;
+use crate::broadcast::BuildSide;
 use crate::exchange::Piece;
 use crate::host::meter::Meter;
 use crate::scalar::{Scalar, bytes_of, truth};
@@ -101,7 +101,7 @@ pub(crate) struct Output<'a> {
     errors: Errors,
     pieces: Vec<Piece>,
     /// The hash tables that were last probed, which are thus kept for the next batch and for other tasks.
-    loaded: [Vec<Replica>; 2],
+    loaded: [Vec<BuildSide>; 2],
 }
 
 /// A sink's rows that are not yet in pieces.
@@ -169,7 +169,7 @@ impl<'a> Output<'a> {
     /// Keeps the hash tables of these inputs and of the ones before them, as an update alternates between two.
     pub fn keep_loaded(&mut self, probed: &ProbeInputs) {
         self.loaded.swap(0, 1);
-        self.loaded[0] = probed.replicas.values().cloned().collect();
+        self.loaded[0] = probed.build_sides.values().cloned().collect();
     }
 
     /// Takes rows through the transforms of some sinks, from the one at `place` on. Sinks that begin alike share the work.
@@ -209,7 +209,7 @@ impl<'a> Output<'a> {
                         }
                     }
                     let table =
-                        probed.replicas[&probe.id].table_for(&self.host.store, &changes.project(&probe.key)).await?;
+                        probed.build_sides[&probe.id].table_for(&self.host.store, &changes.project(&probe.key)).await?;
                     let fitting = (max_bytes / table.widest.max(1)).max(1);
                     if fitting < len / 2 {
                         return self.run_parts(sinks, place, slices(changes, fitting), probed).await;

@@ -14,7 +14,7 @@ use seamline_core::plan::JoinKind;
 use seamline_store::ArrangementId;
 use serde::{Deserialize, Serialize};
 
-use crate::broadcast::{HashTable, NO_MATCH, Replica};
+use crate::broadcast::{BuildSide, HashTable, NO_MATCH};
 use crate::scalar::Scalar;
 
 /// The number of a probe within its view. Sinks that have the same probe have the same transforms before it.
@@ -38,7 +38,7 @@ pub(crate) struct Probe {
 /// What a flow's probes see while some rows are emitted.
 #[derive(Default)]
 pub(crate) struct ProbeInputs {
-    pub replicas: BTreeMap<ProbeId, Replica>,
+    pub build_sides: BTreeMap<ProbeId, BuildSide>,
     /// If this is set, rows go only to the sinks that have this probe, and only if their key there is one of these.
     pub only: Option<(ProbeId, Arc<HashTable>)>,
 }

@@ -241,6 +241,8 @@ impl<'a> CostModel<'a> {
         let right_cost = right_cost - right_in_place.map_or(0.0, |_| right_rows);
         let joined = MERGED_ROW * (left_rows + rows) + grouping.map_or(0.0, |(grouping, _)| grouping.row_cost * rows);
         let stage = STAGE * self.planner.statistics.threads();
+        // Rows with few keys between them go to few threads, for which the others wait.
+        let skew = if is_to_one { 1.0 + self.planner.statistics.threads() / right_rows.max(1.0) } else { 1.0 };
         let left_cost = match (grouping, left_in_place) {
             (Some((grouping, true)), _) => {
                 let own = &grouping.keys & &self.graph.ids(sides[0].set);
@@ -249,7 +251,7 @@ impl<'a> CostModel<'a> {
                 stage + GROUPED_ROW * left_rows + groups + joined * groups / left_rows
             }
             (_, Some(scanned)) => right_in_place.map_or(stage, |_| 0.0) + PROBED_ROW * scanned + joined,
-            (_, None) => stage + left_rows + joined,
+            (_, None) => stage + skew * (left_rows + joined),
         };
         left_cost + right_cost
     }

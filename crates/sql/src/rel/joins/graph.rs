@@ -235,7 +235,7 @@ impl Test {
     /// The join keys that it amounts to between these sets, each with the value of `left` first.
     pub fn keys(&self, left: Set, right: Set) -> Option<Vec<(Scalar, Scalar)>> {
         let ([a, b], keys) = self.equality.as_ref()?;
-        match (a & !left | b & !right, a & !right | b & !left) {
+        match ((a & !left) | (b & !right), (a & !right) | (b & !left)) {
             (0, _) => Some(keys.clone()),
             (_, 0) => Some(keys.iter().map(|(a, b)| (b.clone(), a.clone())).collect()),
             _ => None,
