@@ -49,7 +49,7 @@ tested against made-up reports, and we have not compared it with real backfills.
 | ways out of a large epoch | a recovery and a rebuild | trailing |
 | constants that decide whether a view may be in the epochs | 22 | 9 |
 | lines that do (admission, fan-out, surplus; admission, budget) | 345 | 228 |
-| new: sweeps, a step's limits, reads that wait, the ETA | | 337 lines, 10 constants |
+| new: sweeps, a step's limits, reads that wait, the ETA | | 337 lines, 8 constants |
 
 ## Figures
 
