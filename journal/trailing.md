@@ -64,6 +64,10 @@ machine of 32 cores, three runs each. All were exact. This was before shipments:
 | `hot-dimension`: one update changes 51M rows | 2.53, 2.71, 2.53 | back in step after 21.6, 22.0, 19.0 s |
 
 Nine short runs of `seamline chaos --faults 5`, which now makes a view trail every few seconds, had no violation there.
+The simulation catches five new planted mistakes of trailing, each within its first 26 seeds.
+
+Left alone, the view with 150,000 rows of one key caught up with its 22 billion pairs, and was right. That took 273 s of one thread, which on
+a crowded machine was 540 s: close to the ten minutes after which it would have failed.
 
 On a machine with a load average of 100, an earlier build took the first scenario to **24.8 s**, with `DROP` in 7.5 s, and one run of
 `seamline chaos` to 7.1 s. The budget is processor time, so it lasts longer by whatever share of a core the worker lacks. That build also
