@@ -89,6 +89,9 @@ pub struct Options {
     /// How many changes come from the --source
     #[arg(long, default_value_t = 20_000_000, requires = "source", value_parser = RangedU64ValueParser::<u64>::new().range(1..))]
     changes: u64,
+    /// Have clients move on from a worker that opens no session within a second, for drills in which machines are lost
+    #[arg(long)]
+    health_checks: bool,
     /// Start the cluster with --protection off, as a control
     #[arg(long, conflicts_with = "connect")]
     unprotected: bool,
@@ -155,7 +158,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
         let memory = if scenario == Scenario::SmallMemory { "1GiB" } else { &options.memory };
         let flags = [
             (scenario == Scenario::SlowStore, "--slow-store"),
-            (scenario == Scenario::KillLeader, "--coordinators=2"),
+            (matches!(scenario, Scenario::KillLeader | Scenario::SilentLeader), "--coordinators=2"),
             (options.unprotected, "--protection=off"),
         ];
         let flags = flags.into_iter().filter_map(|(is_wanted, flag)| is_wanted.then_some(flag.to_owned()));
@@ -234,6 +237,8 @@ async fn measure(
         fill(&cluster, &workload, &standing, options).await?;
     }
 
+    let has_health_checks = options.health_checks || options.scenario == Scenario::SilentWorker;
+    let cluster = if has_health_checks { cluster.with_health_checks() } else { cluster };
     let sample: Vec<_> = match options.scenario {
         Scenario::Standard if !options.check_one_copy => standing.iter().collect(),
         _ => families.iter().map(|family| &family[seed as usize % family.len()]).collect(),

@@ -107,7 +107,7 @@ impl Staleness {
                 }
                 Ok(())
             };
-            let outcome: Result<()> = reads.await;
+            let outcome: Result<()> = cluster.unless_silent(worker, reads).await;
             let was_dropped = |error: &_| !trailing.is_empty() && state(error) == Some(&SqlState::UNDEFINED_TABLE);
             if !outcome.as_ref().is_err_and(|error| is_passing(error) || was_dropped(error)) {
                 return outcome.context("reading views to measure staleness");

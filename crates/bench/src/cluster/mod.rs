@@ -1,6 +1,7 @@
 //! The cluster from outside: its workers' SQL and Flight ports, and one of our own if none is given.
 
 mod cores;
+mod health;
 mod local;
 mod processes;
 mod producer;
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use cores::Cores;
+use health::{Health, Silent};
 pub use local::{Local, Size};
 pub(crate) use processes::Processes;
 pub(crate) use producer::{Producer, Progress};
@@ -25,6 +27,8 @@ const RETRY: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Cluster {
     workers: Vec<Target>,
+    /// One for each worker, or none.
+    health: Vec<Health>,
     processes: Option<Arc<Processes>>,
 }
 
@@ -39,7 +43,22 @@ impl Cluster {
             workers.push(given.sibling(text(&row, 0)?, text(&row, 1)?)?);
         }
         ensure!(!workers.is_empty(), "the cluster at {given} has no workers");
-        Ok(Self { workers, processes: None })
+        Ok(Self { workers, health: Vec::new(), processes: None })
+    }
+
+    /// The same, with clients that move on from a worker that falls silent.
+    pub(crate) fn with_health_checks(self) -> Self {
+        Self { health: self.workers.iter().cloned().map(Health::check).collect(), ..self }
+    }
+
+    /// Does `work` on a worker, unless that is or falls silent.
+    pub(crate) async fn unless_silent<T>(&self, worker: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let Some(health) = self.health.get(worker % self.workers.len()) else { return work.await };
+        tokio::select! {
+            biased;
+            () = health.until_silent() => Err(Silent.into()),
+            outcome = work => outcome,
+        }
     }
 
     /// Its processes, if it is our own.
@@ -61,7 +80,7 @@ impl Cluster {
     pub async fn retrying<T>(&self, mut worker: usize, work: impl AsyncFn(&Client) -> Result<T>) -> Result<T> {
         let began = Instant::now();
         loop {
-            match async { work(&self.session(worker).await?).await }.await {
+            match self.unless_silent(worker, async { work(&self.session(worker).await?).await }).await {
                 Err(error) if is_passing(&error) && began.elapsed() < OUTAGE => tokio::time::sleep(RETRY).await,
                 outcome => return outcome,
             }
@@ -95,7 +114,9 @@ pub(crate) fn state(error: &anyhow::Error) -> Option<&SqlState> {
 
 /// Whether the error is a lost connection, or a node's word that it can't serve now.
 pub(crate) fn is_passing(error: &anyhow::Error) -> bool {
-    error.is::<tokio_postgres::Error>() && state(error).is_none_or(|state| *state == SqlState::CANNOT_CONNECT_NOW)
+    error.is::<Silent>()
+        || error.is::<tokio_postgres::Error>()
+            && state(error).is_none_or(|state| *state == SqlState::CANNOT_CONNECT_NOW)
 }
 
 /// Waits until `check` holds, which it must within ten minutes.

@@ -87,6 +87,13 @@ impl Processes {
         Ok(bytes)
     }
 
+    /// Freezes a node, with its connections open, as when its machine is lost.
+    pub(crate) fn silence(&self, name: &str) -> Result<()> {
+        let pid = self.running.lock().get(name).with_context(|| format!("{name} is not running"))?.pid;
+        // SAFETY: a plain system call, to a process that was this node when it was last looked at, a moment ago.
+        Ok(check(unsafe { libc::kill(pid as i32, libc::SIGSTOP) })?)
+    }
+
     /// Sends a node a signal, and waits until it has ended.
     pub(crate) async fn stop(&self, name: &str, signal: libc::c_int) -> Result<Node> {
         let node = self.running.lock().remove(name).with_context(|| format!("{name} is not running"))?;

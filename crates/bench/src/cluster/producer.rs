@@ -51,7 +51,11 @@ impl Producer {
         loop {
             let acknowledged = self.progress.acknowledged.load(Relaxed);
             let target = &cluster.workers[worker % cluster.workers.len()];
-            let Err(status) = self.stream(target, acknowledged, after(acknowledged)).await else { return Ok(()) };
+            let streaming = self.stream(target, acknowledged, after(acknowledged)).map(Ok);
+            let ended = cluster.unless_silent(worker, streaming).await;
+            let Err(status) = ended.unwrap_or_else(|silent| Err(Status::unavailable(silent.to_string()))) else {
+                return Ok(());
+            };
             if self.progress.acknowledged.load(Relaxed) > acknowledged {
                 moved_at = Instant::now();
             }

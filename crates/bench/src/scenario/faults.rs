@@ -25,6 +25,9 @@ const JITTER: Duration = Duration::from_millis(2500);
 pub(super) enum Fault {
     KillWorker,
     KillLeader,
+    /// It is frozen until the cluster has recovered, and only then killed.
+    SilenceWorker,
+    SilenceLeader,
     Drain,
 }
 
@@ -99,11 +102,16 @@ struct Drill<'a> {
 impl Drill<'_> {
     async fn inject(&mut self, number: usize) -> Result<Cost> {
         let (run, processes) = (self.run, self.processes);
-        let which = if self.fault == Fault::KillLeader { "is_leader" } else { "role = 'worker'" };
+        let which = if matches!(self.fault, Fault::KillLeader | Fault::SilenceLeader) {
+            "is_leader"
+        } else {
+            "role = 'worker'"
+        };
         let nodes = run.cluster.query(&format!("SELECT name FROM seamline.nodes WHERE {which} ORDER BY name")).await?;
         let name = text(&nodes[number % nodes.len()], 0)?;
         let (signal, fate) = match self.fault {
             Fault::KillWorker | Fault::KillLeader => (libc::SIGKILL, "killed"),
+            Fault::SilenceWorker | Fault::SilenceLeader => (libc::SIGKILL, "silenced"),
             Fault::Drain => (libc::SIGTERM, "drained"),
         };
         self.watch(JITTER.mul_f64(rand::random())).await?;
@@ -111,7 +119,15 @@ impl Drill<'_> {
 
         let left = Instant::now();
         let resumed = async { run.catch_up().await.map(|()| left.elapsed()) };
-        let (node, resumed) = self.during(async { tokio::try_join!(processes.stop(name, signal), resumed) }).await?;
+        let is_silent = matches!(self.fault, Fault::SilenceWorker | Fault::SilenceLeader);
+        let stopped = async {
+            if is_silent {
+                processes.silence(name)?;
+                run.catch_up().await?;
+            }
+            processes.stop(name, signal).await
+        };
+        let (node, resumed) = self.during(async { tokio::try_join!(stopped, resumed) }).await?;
         self.watch(AFTERMATH).await?;
         let mut cost = Cost { resumed, ..Cost::default() };
         for (rows, work) in self.samples.values().map(|samples| setback(samples, left)) {

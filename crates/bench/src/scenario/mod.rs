@@ -74,6 +74,10 @@ pub enum Scenario {
     KillWorker,
     /// The same, but the leader is killed, and a standby takes over
     KillLeader,
+    /// The same, but each worker in turn falls silent, as when its machine is lost. Implies --health-checks
+    SilentWorker,
+    /// The same, but the leader falls silent
+    SilentLeader,
     /// The same, but each worker in turn drains, and joins again
     JoinDrain,
 }
@@ -115,6 +119,8 @@ impl Scenario {
                 | Self::SlowStore
                 | Self::KillWorker
                 | Self::KillLeader
+                | Self::SilentWorker
+                | Self::SilentLeader
                 | Self::JoinDrain
                 | Self::Scanners
                 | Self::ColdCache
@@ -196,6 +202,8 @@ impl Scenario {
             Self::HugeReads => hostile::reads(run).await?,
             Self::KillWorker => return faults::repeat(run, views, Fault::KillWorker, details.faults).await,
             Self::KillLeader => return faults::repeat(run, views, Fault::KillLeader, details.faults).await,
+            Self::SilentWorker => return faults::repeat(run, views, Fault::SilenceWorker, details.faults).await,
+            Self::SilentLeader => return faults::repeat(run, views, Fault::SilenceLeader, details.faults).await,
             Self::JoinDrain => return faults::repeat(run, views, Fault::Drain, details.faults).await,
         }
         create().await
