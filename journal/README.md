@@ -30,6 +30,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [paged-storage](paged-storage.md) | small checksummed blocks and a cache of our own, instead of mapped files |
 | [commit-log](commit-log.md) | where commits are decided |
 | [recovery](recovery.md) | generations, and how long a failure takes |
+| [failover](failover.md) | noticing a lost node sooner, and a warm second home for each partition |
 | [rebalancing](rebalancing.md) | workers that join and leave |
 
 | size | |

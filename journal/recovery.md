@@ -43,6 +43,8 @@ timeout in each statement if one was gone. **Left out:** with a single member an
 any commit, so it is tried again for 6 s, and then fails with `57P03`. With one, but no word of the commit, the log is
 asked; only if that doesn't show it is the answer `40003`.
 
+These waits have since been shortened: see [failover](failover.md).
+
 ## Measured
 
 Seconds from the fault until a `FLUSH` sent 0.15 s later returned. Three workers and two coordinators on one machine,

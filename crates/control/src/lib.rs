@@ -43,6 +43,8 @@ pub struct Settings {
     pub freshness: Duration,
     /// Whether standing views are protected from new ones. Turning that off shows what it is good for.
     pub protection: bool,
+    /// Whether each partition is also kept in the cache of the worker that would get it if its owner failed.
+    pub second_homes: bool,
 }
 
 impl Settings {
@@ -63,6 +65,7 @@ impl Default for Settings {
             early_commit: true,
             freshness: Duration::from_secs(1),
             protection: true,
+            second_homes: true,
         }
     }
 }
@@ -89,8 +92,10 @@ pub enum Event {
     Arrived(LinkId, Introduction),
     /// It has said something.
     Heard(LinkId, ToLeader),
-    /// Its link has closed, or its heartbeats have stopped.
+    /// Its link has closed. It may be restarting.
     Lost(LinkId),
+    /// Its heartbeats have stopped.
+    Silent(LinkId),
     /// Whether the store is so short of room that it keeps a reserve.
     Reserve(bool),
     /// The log has taken an [`Action::Raise`].

@@ -122,6 +122,8 @@ pub enum FromLeader {
     Status(Ticket, Status),
     /// These partitions are about to come to it.
     Warm(Ticket, Vec<Partition>),
+    /// It would get these partitions if their owners failed, so it is to keep them in its cache.
+    SecondHome(Vec<Partition>),
     /// Dial the workers at these addresses, and have them dial back.
     Check(Vec<String>),
     /// The addresses of the workers that are worth dialling. Nothing should wait for any other.

@@ -20,6 +20,9 @@ pub use network::{Connection, Network, Tcp, Tls};
 pub use seamline_control::Settings;
 pub use worker::Worker;
 
+/// How often a node that has, or is, a leader looks whether the log names another.
+const SUCCESSION_POLL: Duration = Duration::from_millis(500);
+
 /// The world, as a node is given it.
 #[derive(Clone)]
 pub struct Environment {
@@ -58,10 +61,10 @@ impl Hooks {
 }
 
 impl Environment {
-    /// Waits until the log names a leader other than this one.
-    async fn succession(&self, leader: &Incumbent) {
+    /// Waits until the log names a leader other than this one, looking at `every` interval.
+    async fn succession(&self, leader: &Incumbent, every: Duration) {
         loop {
-            tokio::time::sleep(Duration::from_millis(500)).await;
+            tokio::time::sleep(every).await;
             if matches!(self.log.latest().await, Ok(Some(entry)) if entry.leader != *leader) {
                 return;
             }

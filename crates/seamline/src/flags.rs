@@ -90,6 +90,9 @@ pub struct Cadence {
     /// Whether new views are throttled or refused to keep the others fresh. Off is only for comparison
     #[arg(long, value_enum, default_value_t = Switch::On)]
     protection: Switch,
+    /// Whether each partition is also kept in the disk cache of the worker that would take it over [default: on with a bucket]
+    #[arg(long, value_enum)]
+    second_homes: Option<Switch>,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -99,8 +102,9 @@ enum Switch {
 }
 
 impl Cadence {
-    pub fn settings(&self, expected_workers: usize) -> Settings {
-        let Self { partitions, barrier_interval, commit_every, early_commit, freshness, protection } = *self;
+    pub fn settings(&self, expected_workers: usize, is_store_remote: bool) -> Settings {
+        let Self { partitions, barrier_interval, commit_every, early_commit, freshness, protection, second_homes } =
+            *self;
         Settings {
             partitions,
             expected_workers,
@@ -109,6 +113,7 @@ impl Cadence {
             early_commit: early_commit == Switch::On,
             freshness,
             protection: protection == Switch::On,
+            second_homes: second_homes.map_or(is_store_remote, |switch| switch == Switch::On),
         }
     }
 
@@ -119,6 +124,7 @@ impl Cadence {
             .flag("early-commit", if self.early_commit == Switch::On { "on" } else { "off" })
             .flag("freshness", humantime::format_duration(self.freshness))
             .flag("protection", if self.protection == Switch::On { "on" } else { "off" })
+            .optional("second-homes", self.second_homes.map(|it| if it == Switch::On { "on" } else { "off" }))
     }
 }
 

@@ -103,6 +103,11 @@ impl Bucket {
         Self { slowed: Some(Arc::default()), ..self }
     }
 
+    /// Whether a read of it takes much longer than one of the disk cache.
+    pub fn is_remote(&self) -> bool {
+        self.folder.is_none() || self.slowed.is_some()
+    }
+
     /// The room that is left on its disk, if it is on one.
     pub fn free_bytes(&self) -> Option<u64> {
         let disk = rustix::fs::statvfs(self.folder.as_deref()?).ok()?;

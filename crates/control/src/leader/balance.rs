@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use seamline_core::{Ownership, WorkerIndex};
+use seamline_core::{Ownership, Partition, WorkerIndex};
 
 /// Shares the partitions among `workers`. `owners[p]` is the one that has partition `p` now, if any does.
 pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> Ownership {
@@ -19,8 +19,10 @@ pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> O
     }
     let counts: Vec<usize> = held.iter().map(|ranges| ranges.iter().map(Range::len).sum()).collect();
 
-    // The odd partitions go to those that have most, as they needn't move then.
+    // The odd partitions go to those that have most, as they needn't move then. Among equals they go to those after the
+    // first gap, or the same few workers would be the second home of all partitions.
     let mut richest: Vec<_> = (0..workers).collect();
+    richest.rotate_left(owners.iter().position(Option::is_none).unwrap_or(0) * workers / owners.len());
     richest.sort_by_key(|&worker| Reverse(counts[worker]));
     let mut shares = vec![owners.len() / workers; workers];
     richest.iter().take(owners.len() % workers).for_each(|&worker| shares[worker] += 1);
@@ -52,6 +54,21 @@ pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> O
     Ownership::new(owners.into_iter().map(|owner| owner.or_else(|| takers.next()).expect("shares add up")).collect())
 }
 
+/// For each worker, the partitions that [`balance`] gives it if their owner alone is lost. A worker's partitions are
+/// spread over all others, as far as there are enough, and so is the work of taking them over.
+pub(crate) fn second_homes(ownership: &Ownership, workers: usize) -> Vec<Vec<Partition>> {
+    let mut homes = vec![Vec::new(); workers];
+    for lost in (0..workers).filter(|_| workers > 1) {
+        let survivor = |owner: WorkerIndex| (owner != lost).then(|| owner - usize::from(owner > lost));
+        let owners = (0..).take(ownership.partition_count()).map(|partition| survivor(ownership.owner(partition)));
+        let after = balance(owners.collect(), workers - 1);
+        for partition in ownership.partitions_of(lost) {
+            homes[after.owner(partition) + usize::from(after.owner(partition) >= lost)].push(partition);
+        }
+    }
+    homes
+}
+
 fn ranges<T: Copy + PartialEq>(owners: &[T]) -> impl Iterator<Item = (T, Range<usize>)> {
     owners.chunk_by(T::eq).scan(0, |end, chunk| {
         *end += chunk.len();
@@ -76,6 +93,19 @@ mod tests {
         assert_eq!(after("aaaabbbbcccc", "ac"), "aaaaaacccccc");
         assert_eq!(after("aaaaaacccccc", "abc"), "aaaabbbbcccc");
         assert_eq!(after("ab", "abc"), "ab");
+    }
+
+    #[test]
+    fn each_partition_has_one_second_home_and_no_worker_has_many() {
+        for workers in [2, 3, 8, 50, 120] {
+            let ownership = balance(vec![None; 1024], workers);
+            let homes = second_homes(&ownership, workers);
+            assert_eq!(homes.concat().len(), 1024);
+            for (worker, partitions) in homes.iter().enumerate() {
+                assert!(partitions.iter().all(|&partition| ownership.owner(partition) != worker));
+                assert!(partitions.len() <= 5 * 1024 / workers, "{} of 1024 among {workers}", partitions.len());
+            }
+        }
     }
 
     #[test]

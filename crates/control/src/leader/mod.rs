@@ -14,7 +14,7 @@ mod handover;
 mod reachability;
 mod roster;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
 use seamline_core::{Catalog, Commit, Error, Generation, RelationId, SqlState};
 
 use crate::builds::Builds;
-use crate::leader::balance::balance;
+use crate::leader::balance::{balance, second_homes};
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::{DRAIN_PATIENCE, Handover, JOIN_PATIENCE};
 use crate::leader::roster::Roster;
@@ -69,6 +69,8 @@ pub struct Leader {
     attempts: u32,
     phase: Phase,
     roster: Roster,
+    /// The nodes that have fallen silent since the last commit. They are not restarting, so nobody waits for them.
+    silent: BTreeSet<String>,
     handover: Handover,
     builds: Builds,
     /// Commands that can't be dealt with yet, and when they came.
@@ -100,6 +102,7 @@ impl Leader {
             recent_commits: VecDeque::new(),
             attempts: 0,
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
+            silent: BTreeSet::new(),
             handover: Handover::default(),
             builds: Builds::default(),
             commands: Vec::new(),
@@ -135,7 +138,9 @@ impl Leader {
             Event::Tick => self.tick(now.elapsed, &mut out),
             Event::Arrived(link, introduction) => self.arrived(now.elapsed, link, introduction, &mut out),
             Event::Heard(link, message) => self.heard(now, link, message, &mut out),
-            Event::Lost(link) => {
+            Event::Lost(link) | Event::Silent(link) => {
+                let silent = self.roster.nodes.get(&link).filter(|_| matches!(event, Event::Silent(_)));
+                self.silent.extend(silent.map(|node| node.introduction.name.clone()));
                 self.lost(now.elapsed, link);
                 self.announce_live_peers(now.elapsed, &mut out);
             }
@@ -337,6 +342,10 @@ impl Leader {
         let terms =
             Start { generation: self.generation, workers, ownership, commit: self.commit.clone(), suspects_damage };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
+        if self.settings.second_homes {
+            let homes = links.iter().zip(second_homes(&terms.ownership, links.len()));
+            out.extend(homes.map(|(link, partitions)| Action::Send(vec![*link], FromLeader::SecondHome(partitions))));
+        }
         self.attempts += 1;
         self.handover.end();
         self.roster.enlist(&links, self.generation);
@@ -357,6 +366,7 @@ impl Leader {
         self.builds.retain(&live.catalog);
         self.builds.committed(&catalog, &commit.trailing);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
+        self.silent.clear();
         if self.recent_commits.len() == RECENT_COMMITS {
             self.recent_commits.pop_front();
         }
@@ -383,7 +393,10 @@ impl Leader {
                 let Some(waited) = since.map(|since| now.elapsed - since) else { return };
                 let is_back = |name| self.roster.find(name).is_some_and(|(_, node)| node.has_same_store);
                 let gathered = match &self.commit {
-                    Some(commit) => waited >= *wait || commit.members.iter().all(|member| is_back(&member.name)),
+                    Some(commit) => {
+                        waited >= *wait
+                            || commit.members.iter().all(|it| is_back(&it.name) || self.silent.contains(&it.name))
+                    }
                     None => candidates >= self.settings.expected_workers,
                 };
                 if gathered && waited >= TICK * self.attempts.min(20) {

@@ -282,7 +282,7 @@ impl Story {
                 };
                 return vec![Event::Heard(to[0], ToLeader::Checked(peers.iter().map(dials).collect()))];
             }
-            FromLeader::LivePeers(_) => {}
+            FromLeader::LivePeers(_) | FromLeader::SecondHome(_) => {}
             FromLeader::Released => self.trace.push(format!("release {}", self.names[to[0].0 as usize])),
             FromLeader::Leading => self.reassured_at = self.now,
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
 use seamline_core::{Commit, Partition, RelationId, Result, SqlState, Upload};
-use seamline_store::{Catalogs, persevere};
+use seamline_store::persevere;
 
 use super::Dataflow;
 use crate::backfill::{Backfill, Progress};
@@ -32,7 +32,7 @@ impl Dataflow {
     /// Takes over each of this worker's partitions from the manifest of its last owner, which may be itself.
     pub(super) async fn resume(&mut self, commit: &Commit) -> Result<()> {
         let store = self.host.store.clone();
-        let catalog = persevere(|| async { Catalogs::default().read(store.bucket(), &commit.catalog).await });
+        let catalog = persevere(|| store.catalog(&commit.catalog));
         self.catalog = Arc::unwrap_or_clone(catalog.await?);
         for id in self.catalog.iter().map(|(id, _)| id).collect::<Vec<_>>() {
             self.follow_catalog(id);

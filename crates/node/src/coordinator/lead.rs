@@ -17,8 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Coordinator;
 use super::collect::{Collector, Published};
-use crate::Environment;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
+use crate::{Environment, SUCCESSION_POLL};
 
 const RESERVE_EVERY: Duration = Duration::from_secs(1);
 /// The pause after the bucket has refused a catalog, or a copy of an entry.
@@ -48,7 +48,7 @@ impl Coordinator {
         tokio::select! {
             biased;
             () = self.record(entry, catalogs, records, &events, &published) => {}
-            () = self.environment.succession(&self.me) => {}
+            () = self.environment.succession(&self.me, SUCCESSION_POLL) => {}
             never = self.decide(leader, inputs, to_record, &reads) => match never {},
             never = self.keep_reserve(&events) => match never {},
             never = self.trim_mirror() => match never {},
@@ -73,7 +73,7 @@ impl Coordinator {
             let now = Now { elapsed: start.elapsed(), wall: (self.environment.clock)() };
             match &event {
                 Event::Arrived(link, _) => links.extend(sender.map(|sender| (*link, sender))),
-                Event::Lost(link) => drop(links.remove(link)),
+                Event::Lost(link) | Event::Silent(link) => drop(links.remove(link)),
                 Event::Tick => _ = reads.send_replace(leader.reads(now)),
                 _ => {}
             }
@@ -107,6 +107,7 @@ impl Coordinator {
         events: &mpsc::Sender<Input>,
         published: &watch::Sender<Option<Arc<Published>>>,
     ) {
+        let mut last_generation = Generation(0);
         while let Some(record) = records.recv().await {
             entry.number += 1;
             let mut commit = None;
@@ -125,6 +126,9 @@ impl Coordinator {
                 return;
             }
             let event = commit.map_or(Event::Raised, |(commit, holdings)| {
+                if std::mem::replace(&mut last_generation, commit.generation) != commit.generation {
+                    tracing::info!("generation {} has committed", commit.generation);
+                }
                 published.send_replace(Some(Arc::new((commit.clone(), holdings))));
                 Event::Published(commit)
             });
@@ -156,11 +160,20 @@ impl Coordinator {
     }
 
     async fn welcome(&self, events: &mpsc::Sender<Input>) -> Infallible {
+        // Otherwise a worker that is given up wrongly costs all the time that its successors take to fill their caches.
+        let is_failover_cheap = self.settings.second_homes || !self.bucket.is_remote();
         let (mut followers, mut id) = (JoinSet::new(), LinkId(0));
         loop {
             let connection = self.environment.accept().await;
             id.0 += 1;
-            followers.spawn(hear(self.environment.clone(), self.me.clone(), connection, id, events.clone()));
+            followers.spawn(hear(
+                self.environment.clone(),
+                self.me.clone(),
+                is_failover_cheap,
+                connection,
+                id,
+                events.clone(),
+            ));
             while followers.try_join_next().is_some() {}
         }
     }
@@ -170,6 +183,7 @@ impl Coordinator {
 async fn hear(
     environment: Environment,
     me: Incumbent,
+    is_failover_cheap: bool,
     connection: Box<dyn Connection>,
     id: LinkId,
     events: mpsc::Sender<Input>,
@@ -180,13 +194,16 @@ async fn hear(
         _ => return None,
     };
     let name = introduction.name.clone();
-    events.send((Event::Arrived(id, introduction), Some(sender))).await.ok()?;
+    if is_failover_cheap {
+        sender.give_up_sooner();
+    }
+    events.send((Event::Arrived(id, introduction), Some(sender.clone()))).await.ok()?;
     while let Ok(message) = receiver.recv().await {
         if let ToLeader::Progress(generation, Progress::Failed(reason)) = &message {
             tracing::warn!("{name} can't go on with generation {generation}: {reason}");
         }
         events.send((Event::Heard(id, message), None)).await.ok()?;
     }
-    tracing::info!("{name} is gone");
-    events.send((Event::Lost(id), None)).await.ok()
+    tracing::info!("{name} is gone{}", if sender.fell_silent() { ": it has fallen silent" } else { "" });
+    events.send((if sender.fell_silent() { Event::Silent(id) } else { Event::Lost(id) }, None)).await.ok()
 }

@@ -4,13 +4,12 @@
 
 mod collect;
 mod lead;
+mod standby;
 
-use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use seamline_control::Settings;
-use seamline_control::message::{FromLeader, Introduction, Role};
+use seamline_control::message::{Introduction, Role};
 use seamline_core::{Addresses, Error, Generation, Result, SqlState};
 use seamline_store::log::{Entry, Incumbent, Mirror};
 use seamline_store::{Bucket, Catalogs};
@@ -18,13 +17,7 @@ use tokio::time::sleep;
 
 use crate::Environment;
 use crate::network::{Purpose, unavailable};
-
-/// How often a standby looks for signs of life, and how many looks in a row must find none.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-const LOOKS: u32 = 12;
-/// A new leader writes nothing while it waits for a missing worker. One that was deposed because nobody can reach it
-/// must not take the log back in that time, or the two would take turns for ever.
-const LOOKS_AT_A_SUCCESSOR: u32 = 20;
+use standby::LOOK_EVERY;
 
 /// A coordinator, in charge or not.
 pub struct Coordinator {
@@ -96,57 +89,6 @@ impl Coordinator {
     fn introduction(&self) -> Introduction {
         let addresses = Addresses { peer: self.me.address.clone(), ..Addresses::default() };
         Introduction { name: self.me.name.clone(), role: Role::Standby, addresses }
-    }
-
-    /// Returns the log's latest entry, once its writer seems gone.
-    async fn stand_by(&self, has_led: bool) -> Result<Option<Entry>> {
-        loop {
-            let Some(mut entry) = self.environment.log.latest().await? else { return Ok(None) };
-            // That was this coordinator before it restarted; or a twin, to whom it will yield next time.
-            if entry.leader.name == self.me.name && !has_led {
-                return Ok(Some(entry));
-            }
-            let leader = entry.leader.clone();
-            let quiet_looks = AtomicU32::new(0);
-            let watch = async {
-                let mut looks = if has_led { LOOKS_AT_A_SUCCESSOR } else { LOOKS };
-                while entry.leader == leader && quiet_looks.fetch_add(1, Ordering::Relaxed) < looks {
-                    sleep(LOOK_EVERY).await;
-                    if let Some(latest) = self.environment.log.latest().await?.filter(|latest| *latest != entry) {
-                        (entry, looks) = (latest, LOOKS);
-                        quiet_looks.store(0, Ordering::Relaxed);
-                    }
-                }
-                Ok::<_, Error>(())
-            };
-            tokio::select! {
-                biased;
-                never = self.listen_to(&leader, || quiet_looks.store(0, Ordering::Relaxed)) => match never {},
-                watched = watch => watched?,
-            }
-            if entry.leader == leader {
-                return Ok(Some(entry));
-            }
-        }
-    }
-
-    async fn listen_to(&self, leader: &Incumbent, reassure: impl Fn()) -> Infallible {
-        loop {
-            let purpose = Purpose::Follow(leader.clone(), self.introduction());
-            if let Ok(mut link) = self.environment.dial(&leader.address, purpose).await {
-                while let Ok(FromLeader::Leading) = link.receiver.recv().await {
-                    reassure();
-                }
-            }
-            sleep(LOOK_EVERY).await;
-        }
-    }
-
-    /// Nodes that still take this one for the leader should learn better at once.
-    async fn turn_away(&self) -> Infallible {
-        loop {
-            drop(self.environment.accept().await);
-        }
     }
 
     /// Tries to take the log over from the writer of `last`. Returns the new entry, and its commit's catalog.

@@ -7,6 +7,8 @@
 //! Messages are encoded and decoded by their callers. The task behind a link only moves bytes.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,11 +24,17 @@ use tokio_util::sync::CancellationToken;
 use super::{Connection, unavailable};
 use crate::Hooks;
 
-const HEARTBEAT: Duration = Duration::from_millis(500);
+/// How long an end is idle before it sends a heartbeat.
+const HEARTBEAT: Duration = Duration::from_millis(250);
 
-/// Silence is counted in waits rather than read from the clock. A stall of this node, however long, is one wait, so
-/// it doesn't blame its peers for that.
-const MISSED_HEARTBEATS: u32 = 6;
+/// Silence is counted in waits of this length rather than read from the clock. A stall of this node, however long, is
+/// one wait, so it doesn't blame its peers for that.
+const WAIT: Duration = Duration::from_millis(500);
+/// The silent waits after which a link is broken off.
+const SILENT_WAITS: u32 = 6;
+/// The same, for a link to or from the leader. It is shorter, so that the leader is the first to know of a lost node and
+/// can tell all others. It still outlasts two retransmissions of a heartbeat, which come after 0.2 and 0.6 s.
+const SILENT_WAITS_AT_THE_LEADER: u32 = 3;
 
 const MAX_MESSAGE_BYTES: usize = 2 << 30;
 
@@ -45,7 +53,8 @@ impl Link {
         let (outgoing, to_write) = mpsc::channel(OUTGOING_MESSAGES);
         let (read, incoming) = mpsc::channel(hooks.slots(INCOMING_MESSAGES));
         let broken = CancellationToken::new();
-        let sender = Sender { outgoing, broken: broken.clone() };
+        let silence = Arc::new(Silence::default());
+        let sender = Sender { outgoing, broken: broken.clone(), silence: silence.clone() };
         runtime.spawn(async move {
             let _on_exit = broken.drop_guard_ref();
             let (reader, writer) = tokio::io::split(connection);
@@ -58,7 +67,7 @@ impl Link {
                 biased;
                 () = broken.cancelled() => {}
                 () = writing => {}
-                _ = read_messages(BufReader::new(reader), &read) => {}
+                _ = read_messages(BufReader::new(reader), &read, &silence) => {}
             }
         });
         Self { sender, receiver: Receiver(incoming) }
@@ -81,10 +90,18 @@ impl Encoded {
     }
 }
 
+/// What a link does about a silent peer, and whether it has met one.
+#[derive(Default)]
+struct Silence {
+    gives_up_sooner: AtomicBool,
+    has_given_up: AtomicBool,
+}
+
 #[derive(Clone)]
 pub(crate) struct Sender {
     outgoing: mpsc::Sender<Encoded>,
     broken: CancellationToken,
+    silence: Arc<Silence>,
 }
 
 impl Sender {
@@ -106,6 +123,16 @@ impl Sender {
         if self.is_broken() || self.outgoing.try_send(message).is_err() {
             self.break_off();
         }
+    }
+
+    /// Has the link break after [`SILENT_WAITS_AT_THE_LEADER`].
+    pub(crate) fn give_up_sooner(&self) {
+        self.silence.gives_up_sooner.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the link was broken off because its peer fell silent, rather than closed.
+    pub(crate) fn fell_silent(&self) -> bool {
+        self.silence.has_given_up.load(Ordering::Relaxed)
     }
 
     pub(crate) fn break_off(&self) {
@@ -146,28 +173,37 @@ async fn write_messages(mut writer: impl AsyncWrite + Unpin, mut messages: mpsc:
     }
 }
 
-async fn read_messages(mut reader: impl AsyncRead + Unpin, messages: &mpsc::Sender<Vec<u8>>) -> io::Result<()> {
+async fn read_messages(
+    mut reader: impl AsyncRead + Unpin,
+    messages: &mpsc::Sender<Vec<u8>>,
+    silence: &Silence,
+) -> io::Result<()> {
     loop {
-        let len = u32::from_le_bytes(read(&mut reader, 4).await?.try_into().expect("four bytes")) as usize;
+        let len = u32::from_le_bytes(read(&mut reader, 4, silence).await?.try_into().expect("four bytes")) as usize;
         if len > MAX_MESSAGE_BYTES {
             return Err(io::ErrorKind::InvalidData.into());
         }
         if len > 0 {
             // If nobody listens any more, messages may still be on their way out.
-            let _ = messages.send(read(&mut reader, len).await?).await;
+            let _ = messages.send(read(&mut reader, len, silence).await?).await;
         }
     }
 }
 
-async fn read(reader: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Vec<u8>> {
+async fn read(reader: &mut (impl AsyncRead + Unpin), len: usize, silence: &Silence) -> io::Result<Vec<u8>> {
     let (mut reader, mut bytes, mut missed) = (reader.take(len as u64), Vec::with_capacity(len), 0);
     while bytes.len() < len {
-        missed = match timeout(HEARTBEAT, reader.read_buf(&mut bytes)).await {
+        missed = match timeout(WAIT, reader.read_buf(&mut bytes)).await {
             Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(read) => read.map(|_| 0)?,
-            Err(silence) if missed + 1 == MISSED_HEARTBEATS => return Err(silence.into()),
             Err(_) => missed + 1,
         };
+        if missed
+            >= if silence.gives_up_sooner.load(Ordering::Relaxed) { SILENT_WAITS_AT_THE_LEADER } else { SILENT_WAITS }
+        {
+            silence.has_given_up.store(true, Ordering::Relaxed);
+            return Err(io::ErrorKind::TimedOut.into());
+        }
     }
     Ok(bytes)
 }

@@ -63,6 +63,8 @@ pub(crate) enum Purpose {
     Locate,
     /// To learn whether a worker can dial this address.
     DialBack(String),
+    /// To learn whether a worker has a link to a leader.
+    HasLeader,
 }
 
 /// What frames are exchanged for. Each has links of its own, so that an epoch's frame never waits behind a shipment's.

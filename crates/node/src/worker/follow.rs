@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::{Seat, Shared, recovering};
+use crate::SUCCESSION_POLL;
 use crate::network::{Link, Purpose, Sender, unavailable};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
@@ -64,11 +65,10 @@ impl Shared {
         let mut last_trouble = None;
         loop {
             let trouble = match self.environment.log.latest().await {
-                Ok(Some(entry)) => tokio::select! {
-                    biased;
-                    Err(trouble) = self.obey(&entry.leader) => trouble,
-                    () = self.succession(&entry.leader) => unavailable("another coordinator has taken over"),
-                },
+                Ok(Some(entry)) => {
+                    let Err(trouble) = self.follow_one(&entry.leader).await;
+                    trouble
+                }
                 Ok(None) => unavailable("no coordinator has started yet"),
                 Err(trouble) => trouble,
             };
@@ -86,6 +86,22 @@ impl Shared {
         }
     }
 
+    /// Follows `leader` until it is lost or replaced.
+    async fn follow_one(self: &Arc<Self>, leader: &Incumbent) -> Result<Infallible> {
+        let replaced = || unavailable("another coordinator has taken over");
+        // A dial to a silent leader hangs, and its successor is waiting for this worker meanwhile.
+        let link = tokio::select! {
+            biased;
+            link = self.environment.dial(&leader.address, Purpose::Follow(leader.clone(), self.me.clone())) => link?,
+            () = self.environment.succession(leader, RECONNECT_AFTER) => return Err(replaced()),
+        };
+        tokio::select! {
+            biased;
+            trouble = self.obey(link) => trouble,
+            () = self.succession(leader) => Err(replaced()),
+        }
+    }
+
     /// Nobody replaces a leader that commits, so the log is left alone for as long as this one says that it does. Each
     /// worker would otherwise be reading a record that lists all workers, twice a second.
     async fn succession(&self, leader: &Incumbent) {
@@ -93,7 +109,7 @@ impl Shared {
             tokio::select! {
                 biased;
                 () = self.announced.notified() => while timeout(QUIET, self.announced.notified()).await.is_ok() {},
-                () = self.environment.succession(leader) => return,
+                () = self.environment.succession(leader, SUCCESSION_POLL) => return,
             }
         }
     }
@@ -143,9 +159,8 @@ impl Shared {
         foreign.or(self.host.store.bucket().trouble())
     }
 
-    async fn obey(self: &Arc<Self>, leader: &Incumbent) -> Result<Infallible> {
-        let purpose = Purpose::Follow(leader.clone(), self.me.clone());
-        let Link { sender, mut receiver } = self.environment.dial(&leader.address, purpose).await?;
+    async fn obey(self: &Arc<Self>, Link { sender, mut receiver }: Link) -> Result<Infallible> {
+        sender.give_up_sooner();
         let (tickets, askers, heard_of) = Default::default();
         let line = Arc::new(LeaderLink { sender, tickets, askers, heard_of });
         if *self.store_proof.lock() == StoreProof::Passed {
@@ -205,6 +220,7 @@ impl Shared {
                     leader.post(&ToLeader::Checked(outcomes));
                 });
             }
+            FromLeader::SecondHome(partitions) => drop(self.second_home.send_replace(partitions)),
             FromLeader::LivePeers(addresses) => self.calls.live_peers.set(addresses),
             FromLeader::Released => self.released.cancel(),
             FromLeader::Leading => {}

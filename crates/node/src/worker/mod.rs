@@ -13,12 +13,12 @@ mod grid;
 mod inbox;
 mod inlet;
 mod peers;
+mod prefetch;
 mod producers;
 mod reporter;
 mod seat;
 mod snapshots;
 mod status;
-mod warm;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +29,7 @@ use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
 use seamline_core::catalog::Kind;
 use seamline_core::cluster::{CacheStats, Cluster, Command, Costs, Outcome, PartitionScan, Producer, Snapshot, Status};
 use seamline_core::write::Write;
-use seamline_core::{Addresses, Epoch, Error, Generation, RelationId, Result, SqlState};
+use seamline_core::{Addresses, Epoch, Error, Generation, Partition, RelationId, Result, SqlState};
 use seamline_dataflow::Host;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -71,6 +71,8 @@ struct Shared {
     costs: LatestCosts,
     /// From the news of a join or a drain, until the next change of seat.
     warming: Mutex<Option<AbortOnDropHandle<()>>>,
+    /// The partitions that it would get if their owners failed.
+    second_home: watch::Sender<Vec<Partition>>,
     store_proof: Mutex<StoreProof>,
     draining: CancellationToken,
     released: CancellationToken,
@@ -106,6 +108,7 @@ impl Worker {
             calls,
             costs: LatestCosts::default(),
             warming: Mutex::default(),
+            second_home: watch::Sender::default(),
             store_proof: Mutex::new(StoreProof::Pending),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
@@ -113,6 +116,7 @@ impl Worker {
         shared.environment.runtime.spawn(shared.clone().follow());
         shared.environment.runtime.spawn(shared.clone().probe_store());
         shared.environment.runtime.spawn(shared.clone().listen());
+        shared.host.storing.spawn(shared.clone().keep_second_home());
         Self(shared)
     }
 
@@ -203,6 +207,7 @@ impl Shared {
             Purpose::Call => self.answer_calls(link).await?,
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
             Purpose::DialBack(address) => self.environment.dial_back(&address, link).await?,
+            Purpose::HasLeader => link.sender.send(&self.leader().is_ok()).await?,
             Purpose::Follow(..) => {}
         }
         Ok(())

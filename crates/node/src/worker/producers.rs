@@ -53,7 +53,8 @@ impl Shared {
     pub(super) async fn produce(&self, key: Key) -> Result<Box<dyn Producer>> {
         let home_in =
             |ownership: &Ownership| ownership.owner(offsets::home(key.0, &key.1, ownership.partition_count()));
-        let mut link = if self.is_scanner() || self.seat().is_err() {
+        let peers = self.calls.live_peers.clone();
+        let (address, mut link) = if self.is_scanner() || self.seat().is_err() {
             // Without a seat, it still passes streams on to a generation that is running without it.
             let latest = self.snapshots.latest().await?;
             let commit = &latest.commit;
@@ -61,19 +62,25 @@ impl Shared {
                 return Err(recovering());
             }
             let home = &commit.members[home_in(&commit.ownership)];
-            self.environment.dial(&home.address, Purpose::Produce(commit.generation, key.0, key.1)).await?
+            let dialling = self.environment.dial(&home.address, Purpose::Produce(commit.generation, key.0, key.1));
+            (home.address.clone(), peers.unless_gone(&home.address, dialling).await?)
         } else {
             let seat = self.seat()?;
             let home = home_in(&seat.terms.ownership);
             if home == seat.me {
                 return Ok(Box::new(self.open_at_home(seat, key).await?));
             }
-            seat.dial(&self.environment, home, Purpose::Produce(seat.terms.generation, key.0, key.1)).await?
+            let dialling = seat.dial(&self.environment, home, Purpose::Produce(seat.terms.generation, key.0, key.1));
+            let link = seat.ended.run_until_cancelled(dialling).await.ok_or_else(recovering)??;
+            (seat.terms.workers[home].1.clone(), link)
         };
-        let FromHome::Admitted(opened) = link.receiver.recv().await? else { return Err(recovering()) };
+        let FromHome::Admitted(opened) = peers.unless_gone(&address, link.receiver.recv()).await? else {
+            return Err(recovering());
+        };
         opened?;
         let (batches, to_forward) = mpsc::channel(1);
-        self.serving.spawn(forward(link, to_forward));
+        // The producer hears that its home is gone as soon as the leader knows.
+        self.serving.spawn(async move { peers.unless_gone(&address, forward(link, to_forward).map(Ok)).await });
         Ok(Box::new(Away(batches)))
     }
 

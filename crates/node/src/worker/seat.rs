@@ -13,6 +13,7 @@ use seamline_core::{Barrier, Epoch, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Assignment, Dataflow, Host, Scans, Spending};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::exchange::{Arrivals, Arriving, Mesh};
@@ -66,7 +67,9 @@ impl Seat {
         let (this, host, environment) = (seat.clone(), worker.host.clone(), worker.environment.clone());
         let calls = worker.calls.clone();
         seat.spawn(&worker.host.foreground, async move {
+            let began = Instant::now();
             let dataflow = this.open(&host, &environment, calls, arriving).await?;
+            tracing::info!("generation {} is open after {:.0?}", this.terms.generation, began.elapsed());
             this.spending.get_or_init(|| dataflow.spending());
             match this.run(&host, &environment.hooks, dataflow, to_run).await? {}
         });

@@ -25,7 +25,6 @@ use seamline_core::subscription::News;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState, Trailing};
 use seamline_dataflow::{Caller, Host, explain, list_wants};
-use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -122,9 +121,9 @@ impl Snapshots {
     }
 
     async fn answer(self: Arc<Self>, mut asking: mpsc::Receiver<Asker>) {
-        let (mut askers, mut catalogs) = (Vec::new(), Catalogs::default());
+        let mut askers = Vec::new();
         while asking.recv_many(&mut askers, QUEUED_ASKERS).await > 0 {
-            let learnt = timeout(PATIENCE / 2, self.learn(&mut catalogs)).await;
+            let learnt = timeout(PATIENCE / 2, self.learn()).await;
             let learnt = learnt.unwrap_or_else(|_| Err(unavailable("the commit log or the store doesn't answer")));
             askers.drain(..).for_each(|asker| drop(asker.send(learnt.clone())));
         }
@@ -149,14 +148,14 @@ impl Snapshots {
         Ok(entry)
     }
 
-    async fn learn(self: &Arc<Self>, catalogs: &mut Catalogs) -> Result<Arc<Pinned>> {
+    async fn learn(self: &Arc<Self>) -> Result<Arc<Pinned>> {
         // Keeps the floor from passing whatever the log is about to say.
         let _meanwhile = self.pin(None);
         let Some(Entry { commit: Some(commit), generation, .. }) = self.latest_entry().await? else {
             return Err(unavailable("the cluster is still starting"));
         };
         self.hear_of(commit.epoch);
-        let reading = catalogs.read(self.host.store.bucket(), &commit.catalog);
+        let reading = self.host.store.catalog(&commit.catalog);
         let catalog = reading.or_else(|error| self.judge(commit.epoch, error)).await?;
         Ok(Arc::new(Pinned { pin: Arc::new(self.pin(Some(&commit))), commit, catalog, generation }))
     }

@@ -25,7 +25,8 @@ pub fn run(Options { workers, identity, cadence }: Options) -> Result<()> {
     let (peers, clients) = (Pool::Peers.start(2)?, Pool::Clients.start(1)?);
     let Footing { doors: [_, _, http], peer_address, bucket, environment, .. } =
         identity.settle(ports::DEFAULT - ports::PER_NODE, peers.handle(), clients.handle())?;
-    let coordinator = Coordinator::new(identity.name, peer_address, cadence.settings(workers), bucket, environment);
+    let settings = cadence.settings(workers, bucket.is_remote());
+    let coordinator = Coordinator::new(identity.name, peer_address, settings, bucket, environment);
     let coordinator = &*Box::leak(Box::new(coordinator));
     let find_worker = || coordinator.find_worker().map_ok(|worker| worker.http.unwrap_or_default()).boxed();
     clients.spawn(seamline_gateway::serve_signpost(http, find_worker));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::CacheStats;
-use seamline_core::{Epoch, Extent, ObjectName, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::segment::{Address, Part, Stored};
@@ -15,7 +15,7 @@ use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::MemoryCache;
 use crate::trace::run::{Entry, FETCHES_AT_ONCE};
-use crate::{ArrangementId, Bucket, History, Manifest, Trace};
+use crate::{ArrangementId, Bucket, Catalogs, History, Manifest, Trace};
 
 /// Enough for the commit in flight, the latest, and reads that began just before that.
 const OWN_MANIFESTS_KEPT: usize = 3;
@@ -34,6 +34,7 @@ pub struct Store {
     pub(crate) disk: Arc<DiskCache>,
     reads: Arc<Mutex<CacheStats>>,
     manifests: Arc<Mutex<RecentManifests>>,
+    catalogs: Arc<tokio::sync::Mutex<Catalogs>>,
     fetcher: Arc<Fetcher>,
     background_fetcher: Arc<Fetcher>,
     /// About the most bytes that one lookup or scan reads at a time.
@@ -62,6 +63,7 @@ impl Store {
             disk,
             reads: Arc::default(),
             manifests: Arc::default(),
+            catalogs: Arc::default(),
             fetcher,
             background_fetcher,
             fetch_bytes: u64::MAX,
@@ -113,6 +115,11 @@ impl Store {
     /// The bucket itself.
     pub fn bucket(&self) -> &Bucket {
         &self.bucket
+    }
+
+    /// The catalog that a commit's `layers` make. The last one is remembered.
+    pub async fn catalog(&self, layers: &[Extent]) -> Result<Arc<Catalog>> {
+        self.catalogs.lock().await.read(&self.bucket, layers).await
     }
 
     /// The manifest stored at `extent`.

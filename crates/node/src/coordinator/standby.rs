@@ -1,0 +1,123 @@
+//! A coordinator that stands by, and decides when the leader is gone.
+//!
+//! There are two signs. If the standby's own link to the leader breaks and the workers have lost theirs too, the
+//! generation is over anyway, so taking over at once costs nothing. This is Raft's pre-vote. Otherwise the standby waits
+//! until the log has stood still and the leader has been quiet for some seconds, as one is that can't commit.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use seamline_control::message::FromLeader;
+use seamline_core::{Error, Member, Result};
+use seamline_store::log::{Entry, Incumbent};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Coordinator;
+use crate::network::Purpose;
+
+/// How often a standby looks for signs of life, and how many looks in a row must find none.
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOKS: u32 = 12;
+/// A new leader writes nothing while it waits for a missing worker. One that was deposed because nobody can reach it
+/// must not take the log back in that time, or the two would take turns for ever.
+const LOOKS_AT_A_SUCCESSOR: u32 = 20;
+
+/// How many workers are asked whether they have a leader. A majority of them decides.
+const VOTERS: usize = 3;
+/// The pause between two such polls.
+const POLL_EVERY: Duration = Duration::from_millis(50);
+
+impl Coordinator {
+    /// Returns the log's latest entry, once its writer seems gone.
+    pub(super) async fn stand_by(&self, has_led: bool) -> Result<Option<Entry>> {
+        loop {
+            let Some(entry) = self.environment.log.latest().await? else { return Ok(None) };
+            // That was this coordinator before it restarted; or a twin, to whom it will yield next time.
+            if entry.leader.name == self.me.name && !has_led {
+                return Ok(Some(entry));
+            }
+            let (leader, latest) = (entry.leader.clone(), watch::Sender::new(entry));
+            let (quiet_looks, has_lost_leader) = (AtomicU32::new(0), watch::Sender::new(false));
+            let watch_log = async {
+                let mut looks = if has_led { LOOKS_AT_A_SUCCESSOR } else { LOOKS };
+                while latest.borrow().leader == leader && quiet_looks.fetch_add(1, Ordering::Relaxed) < looks {
+                    sleep(LOOK_EVERY).await;
+                    if let Some(entry) = self.environment.log.latest().await?.filter(|it| *it != *latest.borrow()) {
+                        latest.send_replace(entry);
+                        looks = LOOKS;
+                        quiet_looks.store(0, Ordering::Relaxed);
+                    }
+                }
+                Ok::<_, Error>(())
+            };
+            let poll_workers = async {
+                loop {
+                    let _ = has_lost_leader.subscribe().wait_for(|has_lost| *has_lost).await;
+                    let commit = latest.borrow().commit.clone();
+                    let poll = self.are_leaderless(commit.as_ref().map_or(&[], |commit| &commit.members));
+                    if timeout(4 * LOOK_EVERY, poll).await == Ok(true) && *has_lost_leader.borrow() {
+                        return self.environment.log.latest().await;
+                    }
+                    sleep(POLL_EVERY).await;
+                }
+            };
+            let reassure = || quiet_looks.store(0, Ordering::Relaxed);
+            let entry = tokio::select! {
+                biased;
+                never = self.listen_to(&leader, reassure, &has_lost_leader) => match never {},
+                watched = watch_log => watched.map(|()| Some(latest.borrow().clone()))?,
+                entry = poll_workers => entry?,
+            };
+            if entry.as_ref().is_none_or(|entry| entry.leader == leader) {
+                return Ok(entry);
+            }
+        }
+    }
+
+    /// Sets `has_lost` while a leader that has been heard is out of reach. One that has never been heard may be new, and
+    /// its workers on their way to it.
+    async fn listen_to(&self, leader: &Incumbent, reassure: impl Fn(), has_lost: &watch::Sender<bool>) -> Infallible {
+        let mut has_heard = false;
+        loop {
+            let purpose = Purpose::Follow(leader.clone(), self.introduction());
+            if let Ok(mut link) = self.environment.dial(&leader.address, purpose).await {
+                link.sender.give_up_sooner();
+                while let Ok(FromLeader::Leading) = link.receiver.recv().await {
+                    reassure();
+                    has_heard = true;
+                    has_lost.send_replace(false);
+                }
+            }
+            has_lost.send_replace(has_heard);
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Whether most of some `members`, spread over the list, say that they have no leader.
+    async fn are_leaderless(&self, members: &[Member]) -> bool {
+        let voters = members.iter().step_by((members.len() / VOTERS).max(1)).take(VOTERS);
+        let ask = async |member: &Member| {
+            self.environment.dial(&member.address, Purpose::HasLeader).await?.receiver.recv::<bool>().await
+        };
+        let mut answers = FuturesUnordered::from_iter(voters.map(ask));
+        let mut votes_needed = answers.len() / 2 + 1;
+        while let Some(has_leader) = answers.next().await {
+            votes_needed -= usize::from(has_leader == Ok(false));
+            if votes_needed == 0 {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Nodes that still take this one for the leader should learn better at once.
+    pub(super) async fn turn_away(&self) -> Infallible {
+        loop {
+            drop(self.environment.accept().await);
+        }
+    }
+}
