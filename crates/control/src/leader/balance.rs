@@ -19,11 +19,11 @@ pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> O
     }
     let counts: Vec<usize> = held.iter().map(|ranges| ranges.iter().map(Range::len).sum()).collect();
 
-    // The odd partitions go to those that have most, as they needn't move then. Among equals they go to those after the
-    // first gap, or the same few workers would be the second home of all partitions.
+    // The odd partitions go to those that have most, as they needn't move then. Among equals they go by a hash of where
+    // the first gap is, or the same few workers would be the second home of all partitions.
+    let seed = (owners.iter().position(Option::is_none).unwrap_or(0) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let mut richest: Vec<_> = (0..workers).collect();
-    richest.rotate_left(owners.iter().position(Option::is_none).unwrap_or(0) * workers / owners.len());
-    richest.sort_by_key(|&worker| Reverse(counts[worker]));
+    richest.sort_by_key(|&worker| (Reverse(counts[worker]), seed.wrapping_mul(worker as u64 + 1)));
     let mut shares = vec![owners.len() / workers; workers];
     richest.iter().take(owners.len() % workers).for_each(|&worker| shares[worker] += 1);
 
