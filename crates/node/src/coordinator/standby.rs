@@ -1,7 +1,7 @@
 //! A coordinator that stands by, and decides when the leader is gone.
 //!
-//! There are two signs. If the standby's own link to the leader breaks and the workers have lost theirs too, the
-//! generation is over anyway, so taking over at once costs nothing. This is Raft's pre-vote. Otherwise the standby waits
+//! There are two signs. If the standby's own link to the leader breaks and the workers no longer hear it either, the
+//! generation is stalled anyway, so it takes over at once. This is Raft's pre-vote. Otherwise the standby waits
 //! until the log has stood still and the leader has been quiet for some seconds, as one is that can't commit.
 
 use std::convert::Infallible;

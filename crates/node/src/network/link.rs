@@ -8,7 +8,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,7 +32,7 @@ const HEARTBEAT: Duration = Duration::from_millis(250);
 const WAIT: Duration = Duration::from_millis(500);
 /// The silent waits after which a link is broken off.
 const SILENT_WAITS: u32 = 6;
-/// The same, for a link to or from the leader. It is shorter, so that the leader is the first to know of a lost node and
+/// The same, at a coordinator's end. It is shorter, so that the leader is the first to know of a lost node and
 /// can tell all others. It still outlasts two retransmissions of a heartbeat, which come after 0.2 and 0.6 s.
 const SILENT_WAITS_AT_THE_LEADER: u32 = 3;
 
@@ -94,7 +94,8 @@ impl Encoded {
 #[derive(Default)]
 struct Silence {
     gives_up_sooner: AtomicBool,
-    has_given_up: AtomicBool,
+    /// The waits in a row that have brought nothing.
+    waits: AtomicU32,
 }
 
 #[derive(Clone)]
@@ -130,9 +131,9 @@ impl Sender {
         self.silence.gives_up_sooner.store(true, Ordering::Relaxed);
     }
 
-    /// Whether the link was broken off because its peer fell silent, rather than closed.
+    /// Whether the peer has been silent for [`SILENT_WAITS_AT_THE_LEADER`] or longer, until now or until the link broke.
     pub(crate) fn fell_silent(&self) -> bool {
-        self.silence.has_given_up.load(Ordering::Relaxed)
+        self.silence.waits.load(Ordering::Relaxed) >= SILENT_WAITS_AT_THE_LEADER
     }
 
     pub(crate) fn break_off(&self) {
@@ -198,10 +199,10 @@ async fn read(reader: &mut (impl AsyncRead + Unpin), len: usize, silence: &Silen
             Ok(read) => read.map(|_| 0)?,
             Err(_) => missed + 1,
         };
+        silence.waits.store(missed, Ordering::Relaxed);
         if missed
             >= if silence.gives_up_sooner.load(Ordering::Relaxed) { SILENT_WAITS_AT_THE_LEADER } else { SILENT_WAITS }
         {
-            silence.has_given_up.store(true, Ordering::Relaxed);
             return Err(io::ErrorKind::TimedOut.into());
         }
     }

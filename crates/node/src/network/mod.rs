@@ -63,7 +63,7 @@ pub(crate) enum Purpose {
     Locate,
     /// To learn whether a worker can dial this address.
     DialBack(String),
-    /// To learn whether a worker has a link to a leader.
+    /// To learn whether a worker hears a leader.
     HasLeader,
 }
 

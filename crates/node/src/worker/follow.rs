@@ -48,6 +48,10 @@ pub(super) struct LeaderLink {
 }
 
 impl LeaderLink {
+    pub(super) fn is_silent(&self) -> bool {
+        self.sender.fell_silent()
+    }
+
     /// An error means that the question wasn't sent; no answer, that it may have been.
     pub(super) async fn ask(&self, question: impl FnOnce(Ticket) -> ToLeader) -> Result<Option<FromLeader>> {
         let (ticket, (asker, answer)) = (self.tickets.fetch_add(1, Ordering::Relaxed), oneshot::channel());
@@ -95,9 +99,23 @@ impl Shared {
             link = self.environment.dial(&leader.address, Purpose::Follow(leader.clone(), self.me.clone())) => link?,
             () = self.environment.succession(leader, RECONNECT_AFTER) => return Err(replaced()),
         };
+        // A silent leader is not given up early, as that would cost a recovery if it were only slow. But a standby that
+        // can't hear it either may be taking over.
+        let sender = link.sender.clone();
+        let replaced_in_silence = async {
+            loop {
+                sleep(RECONNECT_AFTER).await;
+                if sender.fell_silent()
+                    && matches!(self.environment.log.latest().await, Ok(Some(it)) if it.leader != *leader)
+                {
+                    break;
+                }
+            }
+        };
         tokio::select! {
             biased;
             trouble = self.obey(link) => trouble,
+            () = replaced_in_silence => Err(replaced()),
             () = self.succession(leader) => Err(replaced()),
         }
     }
@@ -160,7 +178,6 @@ impl Shared {
     }
 
     async fn obey(self: &Arc<Self>, Link { sender, mut receiver }: Link) -> Result<Infallible> {
-        sender.give_up_sooner();
         let (tickets, askers, heard_of) = Default::default();
         let line = Arc::new(LeaderLink { sender, tickets, askers, heard_of });
         if *self.store_proof.lock() == StoreProof::Passed {

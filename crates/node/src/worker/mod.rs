@@ -207,7 +207,7 @@ impl Shared {
             Purpose::Call => self.answer_calls(link).await?,
             Purpose::Locate => link.sender.send(&self.me.addresses).await?,
             Purpose::DialBack(address) => self.environment.dial_back(&address, link).await?,
-            Purpose::HasLeader => link.sender.send(&self.leader().is_ok()).await?,
+            Purpose::HasLeader => link.sender.send(&self.leader().is_ok_and(|it| !it.is_silent())).await?,
             Purpose::Follow(..) => {}
         }
         Ok(())

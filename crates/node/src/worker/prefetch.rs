@@ -15,11 +15,16 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Shared;
 use crate::network::Sender;
 
-/// The least pause between two fetches of a second home. Most small runs are merged away within seconds, and a failover
-/// gets those of a few commits in one round of requests, so following every commit would be waste.
-const MIN_PAUSE: Duration = Duration::from_secs(2);
-/// The longest. Between the two, a pause is twice as long as the fetch before it.
-const MAX_PAUSE: Duration = Duration::from_secs(10);
+/// The least pause between two fetches of a second home. An object is fetched once it has outlived a pause, so a failover
+/// finds all but the writes of the last two in the cache.
+const MIN_PAUSE: Duration = Duration::from_secs(5);
+/// A pause is this many times as long as the fetch before it, so that following takes a tenth of the time at most.
+const PAUSE_FACTOR: u32 = 9;
+/// The longest pause, as after the first fetch of a large state.
+const MAX_PAUSE: Duration = Duration::from_secs(60);
+
+/// A fetch of this many bytes or more is logged.
+const LOGGED_BYTES: u64 = 16 << 20;
 
 impl Shared {
     /// Prefetches for a join or a drain. What it has fetched is kept until the next change of seat.
@@ -38,7 +43,8 @@ impl Shared {
 
     /// Keeps the partitions of which it is the second home in the cache, for ever.
     pub(super) async fn keep_second_home(self: Arc<Self>) {
-        let (mut warmth, mut named) = (Warmth::new(self.host.store.in_background()), self.second_home.subscribe());
+        let mut warmth = Warmth::of_lasting_objects(self.host.store.in_background());
+        let mut named = self.second_home.subscribe();
         loop {
             let partitions = named.borrow_and_update().clone();
             let follow = async {
@@ -47,10 +53,14 @@ impl Shared {
                 while !partitions.is_empty() {
                     sleep(pause).await;
                     let began = Instant::now();
-                    if let Err(error) = self.prefetch(&mut warmth, &partitions).await {
-                        tracing::debug!("its second home falls behind: {error}");
+                    match self.prefetch(&mut warmth, &partitions).await {
+                        Ok(bytes) if bytes < LOGGED_BYTES => {}
+                        Ok(bytes) => {
+                            tracing::info!("its second home took {} MiB in {:.1?}", bytes >> 20, began.elapsed())
+                        }
+                        Err(error) => tracing::debug!("its second home falls behind: {error}"),
                     }
-                    pause = (2 * began.elapsed()).clamp(MIN_PAUSE, MAX_PAUSE);
+                    pause = (PAUSE_FACTOR * began.elapsed()).clamp(MIN_PAUSE, MAX_PAUSE);
                 }
                 std::future::pending().await
             };

@@ -25,6 +25,7 @@ use seamline_core::subscription::News;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState, Trailing};
 use seamline_dataflow::{Caller, Host, explain, list_wants};
+use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;

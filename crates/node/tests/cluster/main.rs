@@ -177,6 +177,43 @@ async fn a_standby_takes_over_from_a_silent_leader_but_not_from_one_that_holds_c
 }
 
 #[tokio::test(start_paused = true)]
+async fn commits_resume_within_two_seconds_of_a_worker_or_the_leader_falling_silent() {
+    for silent in ["b", "leader"] {
+        let (rig, a, _b) = Rig::start().await;
+        let standby = rig.coordinator("standby");
+        tokio::spawn(async move { standby.run().await });
+        sleep(MINUTE).await;
+        rig.cut_off(silent);
+        timeout(Duration::from_secs(2), a.command(Command::Flush)).await.expect(silent).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_alone_is_cut_off_does_not_take_over() {
+    let (rig, _a, _b) = Rig::start().await;
+    let standby = rig.coordinator("standby");
+    let running = standby.clone();
+    tokio::spawn(async move { running.run().await });
+    sleep(MINUTE).await;
+    rig.cut_off("standby");
+    sleep(MINUTE).await;
+    assert!(!standby.is_leader());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_workers_partitions_are_already_in_the_cache_of_their_second_home() {
+    let (rig, a, _b) = Rig::start().await;
+    futures::future::try_join_all((0..100).map(|n| a.write(Write::Put(row(n))))).await.unwrap();
+    sleep(MINUTE).await;
+    rig.cut_off("b");
+    a.command(Command::Flush).await.unwrap();
+    for object in rig.bucket.list().await.unwrap().into_iter().filter(|object| object.writer == 1) {
+        rig.bucket.delete(object).await.unwrap();
+    }
+    assert_eq!(rows(&a).await.len(), 100);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_is_cut_off_lets_its_successor_wait_for_a_missing_worker() {
     let (rig, a, _b) = Rig::start().await;
     let standby = rig.coordinator("standby");

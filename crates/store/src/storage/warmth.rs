@@ -16,12 +16,19 @@ const SEGMENTS_AT_ONCE: usize = 256;
 pub struct Warmth {
     store: Store,
     spared: BTreeMap<ObjectName, Spared>,
+    skips_new_objects: bool,
 }
 
 impl Warmth {
     /// Nothing yet.
     pub fn new(store: Store) -> Self {
-        Self { store, spared: BTreeMap::new() }
+        Self { store, spared: BTreeMap::new(), skips_new_objects: false }
+    }
+
+    /// The same, but each fetch leaves out the objects that the one before it didn't see. Most of what is written is merged
+    /// away soon, and its small segments span all of their owner's partitions, so every follower would fetch all of it.
+    pub fn of_lasting_objects(store: Store) -> Self {
+        Self { skips_new_objects: true, ..Self::new(store) }
     }
 
     /// Fetches what some relations have in `partitions` at a commit, and returns how many bytes of that were not at hand.
@@ -49,7 +56,9 @@ impl Warmth {
             let Some(extent) = entry.extent().filter(|extent| extent.len <= room) else { break };
             room -= extent.len;
             spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
-            entries.push(entry);
+            if !self.skips_new_objects || self.spared.contains_key(&extent.object) {
+                entries.push(entry);
+            }
         }
         self.spared = spared;
 
