@@ -36,6 +36,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | size | |
 | --- | --- |
 | [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
+| [fuzzing-functions](fuzzing-functions.md) | every function, operator, cast and literal against PostgreSQL |
+| [jsonb](jsonb.md) | `jsonb` in a binary form |
 | [cancellation](cancellation.md) | stopping an expression in mid-row, and the memory of statements |
 | [beyond-memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
 | [threads](threads.md) | one table and one flow on all of a worker's threads |

@@ -461,3 +461,11 @@
   stop only between batches, and nobody read the socket while it ran.
 - **Fix.** [Checkpoints and one measured pool](cancellation.md). Tests: `tests/test_hostile_reads.py`.
 - **Missed because** the memory tests had many small rows and no large value, and the cancellation tests looked at the answer, not at the processor.
+
+## Some fifty ways in which functions differed from PostgreSQL
+
+- **Found by** [the fuzzer of functions](fuzzing-functions.md), which lists them: 534 differences in its first 20,000 calls.
+- **Cause.** Functions written as shorthands for others were not strict, or failed in another order; overloads were chosen by a simpler rule than
+  PostgreSQL's; templates and a few inputs were read by rules of our own.
+- **Fix.** Each is mended or refused by name. Test: `tests/test_functions.py`.
+- **Missed because** the earlier fuzzers were thrown away, and had a hand-written list of functions with well-typed arguments.

@@ -30,11 +30,12 @@ optimizer never runs. So a view and a read of the same query share every line th
 - *Arrays and `jsonb` are stored as PostgreSQL prints them,* and compared through a key. Arrow's lists would have needed an order, a
   packing and a hash in the store, and were not tried. As text they cost the engine nothing new, `array_agg` is a `string_agg`, and
   a part of a `jsonb` is a substring. The price is that each function parses its argument again, and there is no `min` of arrays.
+  For `jsonb` that proved too high, and it now has [a binary form](jsonb.md).
 
 **How it was checked.** The answers in `crates/sql/tests/postgres/cases` are recorded from PostgreSQL 15, and each query
 there is run both as a read and as a view.
 
-Two throwaway fuzzers then compared a running cluster with PostgreSQL: about 7,500 random queries, 3,000 readings of
+[A fuzzer of all functions](fuzzing-functions.md) is now part of the tests. Before it, two throwaway fuzzers then compared a running cluster with PostgreSQL: about 7,500 random queries, 3,000 readings of
 views between random edits, and 18,000 calls on random constants. No value differed, but for the last digit of a few
 floats and the sign of a sum of negative zeros. The other differences were in which rows reach a failing expression or a
 malformed `LIKE` pattern, and in the length or precision reported for a column once PostgreSQL has folded its `CASE`.

@@ -75,6 +75,8 @@ def test_large_values_fail_their_statement(cluster):
         for statement in statements:
             assert outcome(connection, statement).sqlstate in TOO_LARGE, statement
         assert connection.execute("SELECT length(repeat('a', 10 * n)) FROM t").fetchone() == (10_000_000,)
+        wide = "SELECT sum(length(repeat('x', 40000 + g % 2))) FROM generate_series(1, 8000) g"
+        assert connection.execute(wide).fetchone() == (320_004_000,)
 
 
 def test_many_large_values_at_once_share_one_limit(cluster):

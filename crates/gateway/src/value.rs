@@ -95,7 +95,7 @@ pub fn write(ty: Type, format: Format, array: &dyn Array, row: usize, scratch: &
         (_, Type::Boolean) => out.put_u8(array.as_boolean().value(row).into()),
         (_, Type::Jsonb) => {
             out.put_u8(JSONB_VERSION);
-            write(Type::Text, format, array, row, scratch, out);
+            write(ty, Format::Text, array, row, scratch, out);
         }
         (_, Type::Array(element) | Type::Vector(element)) => {
             let values = Lists::new(ty, &array.slice(row, 1)).expect("a stored array").values;

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
+use arrow::compute::concat;
 use parking_lot::Mutex;
-use seamline_core::Result;
 use seamline_core::cancel::{Cancel, CancelOnDrop};
 use seamline_core::memory::{Reservation, metered};
+use seamline_core::{Result, SqlState};
 
 use crate::scalar::Scalar;
-use crate::value::rows::string_bytes;
+use crate::value::rows::{check_column, string_bytes};
 
 tokio::task_local!(static CURRENT: Arc<Limits>);
 
@@ -44,12 +45,27 @@ impl Evaluator {
         if self.scalar.as_var().is_some() {
             return self.scalar.evaluate(columns, rows);
         }
-        let values = self.limits.cancel.call(|| metered(|| self.scalar.evaluate(columns, rows)))???;
+        let values = self.limits.cancel.call(|| self.in_parts(columns, rows))??;
         if let bytes @ 1.. = string_bytes(&values) {
             let (total, reservation) = &mut *self.limits.results.lock();
             *total = *total + bytes - self.latest_bytes.swap(bytes, Relaxed);
             reservation.resize(*total)?;
         }
         Ok(values)
+    }
+
+    /// A batch whose intermediate values are too large together is evaluated in halves.
+    fn in_parts(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        match metered(|| self.scalar.evaluate(columns, rows)).flatten() {
+            Err(error) if rows > 1 && [SqlState::LIMIT_EXCEEDED, SqlState::OUT_OF_MEMORY].contains(&error.state) => {}
+            values => return values,
+        }
+        let half = |start, rows| self.in_parts(&Vec::from_iter(columns.iter().map(|it| it.slice(start, rows))), rows);
+        let front = half(0, rows / 2)?;
+        let mut held = Reservation::new(string_bytes(&front))?;
+        let back = half(rows / 2, rows - rows / 2)?;
+        let bytes = string_bytes(&front) + string_bytes(&back);
+        check_column(bytes).and(held.resize(2 * bytes))?;
+        Ok(concat(&[&front, &back])?)
     }
 }

@@ -18,6 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::DataFusionError;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -214,6 +215,9 @@ fn translate(error: DataFusionError) -> Error {
         DataFusionError::IoError(error) => {
             let cause = if error.kind() == io::ErrorKind::Other { "no more room".into() } else { error.to_string() };
             OUT_OF_MEMORY.error(format!("the query outgrew memory, and can't spill to the disk: {cause}"))
+        }
+        DataFusionError::ArrowError(error, _) if matches!(**error, ArrowError::OffsetOverflowError(_)) => {
+            SqlState::LIMIT_EXCEEDED.error("the query repeats values that are too large; a materialized view can")
         }
         root @ DataFusionError::NotImplemented(_) => SqlState::NOT_SUPPORTED.error(root),
         _ => SqlState::INTERNAL.error(error),

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
 
 use crate::error::{INVALID_CHARACTER, unsupported};
-use crate::value::Type;
 use crate::value::rows::Rows;
+use crate::value::{Type, parse_hex};
 
 const BASE64_LINE: usize = 57;
 
@@ -40,6 +40,24 @@ fn check_utf8(encoding: &str) -> Result<()> {
     crate::error::refuse([(!encoding.replace('-', "").eq_ignore_ascii_case("utf8"), "an encoding other than UTF8")])
 }
 
+/// PostgreSQL ignores spare bits, and after the first padding goes on with groups that are as short as that one.
+fn parse_base64(text: &str) -> Option<Vec<u8>> {
+    let digits = Vec::from_iter(text.bytes().filter(|byte| !b" \t\n\r".contains(byte)));
+    let ((groups, []), mut bytes, mut length) = (digits.as_chunks::<4>(), Vec::new(), 3) else { return None };
+    for group in groups {
+        let mut bits = 0u32;
+        for (place, &digit) in group.iter().enumerate() {
+            if digit == b'=' && length == 3 {
+                length = (place >= 2).then(|| place - 1)?;
+            }
+            let value = base64::alphabet::STANDARD.as_str().bytes().position(|own| own == digit);
+            bits = bits << 6 | value.or((digit == b'=').then_some(0))? as u32;
+        }
+        bytes.extend_from_slice(&bits.to_be_bytes()[1..=length]);
+    }
+    Some(bytes)
+}
+
 impl Bytes {
     pub(super) fn apply<'a>(self, rows: Rows<'a>) -> Result<ArrayRef> {
         match self {
@@ -57,14 +75,10 @@ impl Bytes {
                 }
                 _ => Err(unknown(encoding)),
             }),
-            Self::Decode => rows.map2(|text: &str, encoding: &str| {
-                let text = String::from_iter(text.split_ascii_whitespace());
-                let bytes = match encoding.to_ascii_lowercase().as_str() {
-                    "hex" => hex::decode(text).ok(),
-                    "base64" => BASE64_STANDARD.decode(text).ok(),
-                    _ => return Err(unknown(encoding)),
-                };
-                bytes.ok_or_else(|| SqlState::INVALID_ARGUMENT.error(format!("invalid {encoding} data")))
+            Self::Decode => rows.map2(|text: &str, encoding: &str| match encoding.to_ascii_lowercase().as_str() {
+                "hex" => parse_hex(text),
+                "base64" => parse_base64(text).ok_or_else(|| SqlState::INVALID_ARGUMENT.error("invalid base64 data")),
+                _ => Err(unknown(encoding)),
             }),
             Self::OfText => rows.map2(|text: &'a str, encoding| check_utf8(encoding).map(|()| text.as_bytes())),
             Self::ToText => rows.map2(|bytes: &'a [u8], encoding| {

@@ -6,7 +6,7 @@ use seamline_core::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{DATETIME_OVERFLOW, division_by_zero, unsupported};
-use crate::value::rows::{Input, Rows, from_natives, natives};
+use crate::value::rows::{Input, Rows, from_natives, natives, reader};
 use crate::value::time::{self, DAY, HOUR, MINUTE, SECOND, Y2K, checked_date, checked_timestamp, civil_day, date_of};
 use crate::value::zone::Zone;
 use crate::value::{Interval, Numeric, Type};
@@ -24,7 +24,7 @@ pub enum Calendar {
     Divide,
     Truncate,
     Bin,
-    /// Of a value and the name of a field.
+    /// Of the name of a field, and a value.
     Extract,
     MakeDate,
     /// From seconds since 1970.
@@ -38,6 +38,7 @@ pub enum Calendar {
     Zone,
     /// A timestamp or an interval, to this many digits of a second.
     Round,
+    MakeTimestamp,
 }
 
 impl Calendar {
@@ -78,14 +79,36 @@ impl Calendar {
             (Self::Extract, Type::Date) => {
                 extract_all(rows, |days: i32, field| extract(first, i64::from(days) * DAY, field))
             }
+            (Self::Extract, Type::Interval) if rows.1 == Type::Double => rows.map2(|name, interval: Interval| {
+                let field = Field::named(name);
+                let part = extract_from_interval(interval, &field)?;
+                let days = [
+                    f64::from(interval.months / 12) * 365.25,
+                    f64::from(interval.months % 12) * 30.0,
+                    interval.days.into(),
+                ];
+                let epoch = || days.iter().fold(interval.micros as f64 / 1e6, |sum, days| sum + days * 86_400.0);
+                Ok(if field.name == "epoch" { epoch() } else { field.as_float(part) })
+            }),
             (Self::Extract, Type::Interval) => extract_all(rows, extract_from_interval),
             (Self::Extract, _) => extract_all(rows, |at, field| extract(first, at, field)),
-            (Self::MakeDate, _) => rows.map3(|year: i32, month: i32, day: i32| {
-                let date = civil_day(i64::from(year) + i64::from(year < 0), month as u32, day as u32);
-                let error =
-                    || DATETIME_OVERFLOW.error(format!("date field value out of range: {year}-{month:02}-{day:02}"));
-                checked_date(date.filter(|_| year != 0).ok_or_else(error)?)
-            }),
+            (Self::MakeDate, _) => rows.map3(|year, month, day| checked_date(make_day([year, month, day])?)),
+            (Self::MakeTimestamp, _) => {
+                let (parts, seconds) = ([0, 1, 2, 3, 4].map(|at| reader::<i32>(&rows.0[at])), reader(&rows.0[5]));
+                let all = |row| {
+                    Some((
+                        [parts[0](row)?, parts[1](row)?, parts[2](row)?],
+                        parts[3](row)?,
+                        parts[4](row)?,
+                        seconds(row)?,
+                    ))
+                };
+                rows.each(|row| {
+                    all(row)
+                        .map(|(date, hours, minutes, seconds)| make_timestamp(date, hours, minutes, seconds))
+                        .transpose()
+                })
+            }
             (Self::FromEpoch, _) => rows.map(|seconds: f64| match seconds {
                 _ if seconds.is_infinite() => Err(unsupported("an infinite timestamp")),
                 _ if seconds.is_nan() => Err(DATETIME_OVERFLOW.error("timestamp cannot be NaN")),
@@ -96,9 +119,38 @@ impl Calendar {
             }),
             (Self::Age, _) => rows.map2(age),
             (Self::Justify { hours, days }, _) => rows.map(|interval| justify(interval, hours, days)),
+            (Self::Zone, Type::Interval) => rows.map2(|zone: Interval, at: i64| match (zone.months, zone.days) {
+                (0, 0) if i32::try_from(zone.micros / SECOND).is_err() => {
+                    Err(unsupported("a zone that is decades off"))
+                }
+                (0, 0) => {
+                    let offset = i128::from(zone.micros / SECOND * SECOND);
+                    checked_timestamp(i128::from(at) + if rows.1 == Type::Timestamp { offset } else { -offset })
+                }
+                _ => {
+                    Err(SqlState::INVALID_ARGUMENT.error("an interval as a time zone must not include months or days"))
+                }
+            }),
             (Self::Zone, _) => convert_zone(rows),
         }
     }
+}
+
+/// The day, since 1970, of a year, a month and a day. A negative year is BC.
+fn make_day([year, month, day]: [i32; 3]) -> Result<i64> {
+    let date = civil_day(i64::from(year) + i64::from(year < 0), month as u32, day as u32).filter(|_| year != 0);
+    date.ok_or_else(|| DATETIME_OVERFLOW.error(format!("date field value out of range: {year}-{month:02}-{day:02}")))
+}
+
+fn make_timestamp(date: [i32; 3], hours: i32, minutes: i32, seconds: f64) -> Result<i64> {
+    let (day, micros) = (make_day(date)?, (seconds * 1e6).round_ties_even());
+    let clock = || i64::from(hours) * HOUR + i64::from(minutes) * MINUTE + micros as i64;
+    if !((0..=24).contains(&hours) && (0..60).contains(&minutes) && (0.0..=6e7).contains(&micros) && clock() <= DAY) {
+        return Err(
+            DATETIME_OVERFLOW.error(format!("time field value out of range: {hours}:{minutes:02}:{seconds:02}"))
+        );
+    }
+    checked_timestamp(i128::from(day) * i128::from(DAY) + i128::from(clock()))
 }
 
 /// Microseconds, rounded away from zero to this many digits of a second.
@@ -136,6 +188,11 @@ fn unit(name: &str) -> Option<Unit> {
 }
 
 fn unknown_unit(name: &str, ty: Type) -> Error {
+    const UNSUPPORTED: &str =
+        "timezone timezone_h timezone_m j jd mm now today tomorrow yesterday allballs infinity -infinity";
+    if UNSUPPORTED.split(' ').any(|own| name[..name.floor_char_boundary(10)].eq_ignore_ascii_case(own)) {
+        return unsupported(format!("unit \"{name}\" for type {ty}"));
+    }
     SqlState::INVALID_ARGUMENT.error(format!("unit \"{name}\" not recognized for type {ty}"))
 }
 
@@ -173,6 +230,7 @@ fn truncate(unit: &Unit, at: i64) -> Result<i64> {
 fn bin(stride: Interval, at: i64, origin: i64) -> Result<i64> {
     match stride.span() {
         _ if stride.months != 0 => Err(unsupported("binning by months or years")),
+        span if i64::try_from(span).is_err() => Err(DATETIME_OVERFLOW.error("interval out of range")),
         ..=0 => Err(DATETIME_OVERFLOW.error("stride must be greater than zero")),
         span => checked_timestamp(i128::from(at) - i128::from(at - origin).rem_euclid(span)),
     }
@@ -196,16 +254,30 @@ impl Field {
         let name = name.to_ascii_lowercase();
         Self { unit: unit(&name), name }
     }
+
+    /// Its value as `date_part` rounds it: whole seconds and their fraction are converted apart.
+    fn as_float(&self, (value, scale): Scaled) -> f64 {
+        let (unit, fraction) =
+            (10f64.powi(scale as i32), if self.unit.is_some() && scale > 0 { value % 1_000_000 } else { 0 });
+        (value - fraction) as f64 / unit + fraction as f64 / unit
+    }
 }
 
 /// As decimals, if the binder knew the field and so its scale.
 fn extract_all<'a, A: Input<'a>>(rows: Rows<'a>, extract: impl Fn(A, &Field) -> Result<Scaled>) -> Result<ArrayRef> {
     if rows.1 == Type::Numeric {
         let number = |(value, scale)| Numeric::new(value, scale);
-        return rows.map2(|value, name| extract(value, &Field::named(name)).map(number));
+        return rows.map2(|name, value| extract(value, &Field::named(name)).map(number));
     }
-    let mut field = None;
-    rows.map2(|value, name| Ok(extract(value, field.get_or_insert_with(|| Field::named(name)))?.0))
+    let mut field: Option<Field> = None;
+    if rows.1 == Type::Double {
+        return rows.map2(|name: &str, value| {
+            field.take_if(|field| !field.name.eq_ignore_ascii_case(name));
+            let field = field.get_or_insert_with(|| Field::named(name));
+            extract(value, field).map(|part| field.as_float(part))
+        });
+    }
+    rows.map2(|name, value| Ok(extract(value, field.get_or_insert_with(|| Field::named(name)))?.0))
 }
 
 /// A field of a time of day or of an interval's last part, named by its unit.
@@ -249,7 +321,7 @@ fn extract(ty: Type, at: i64, Field { name: field, unit }: &Field) -> Result<Sca
 fn extract_from_interval(interval: Interval, Field { name: field, unit }: &Field) -> Result<Scaled> {
     let whole = match (*unit, field.as_str()) {
         (Some(Unit::Micros(DAY)), _) => interval.days,
-        (Some(Unit::Micros(WEEK)), _) | (_, "dow" | "isodow" | "doy" | "isoyear") => {
+        (Some(Unit::Micros(WEEK)), _) | (_, "dow" | "isodow" | "doy" | "isoyear" | "julian") => {
             return Err(unsupported(format!("unit \"{field}\" for type interval")));
         }
         (Some(Unit::Micros(unit)), _) => return Ok(clock_field(unit, interval.micros)),

@@ -9,7 +9,7 @@ use num_traits::NumCast;
 use seamline_core::{Result, SqlState};
 
 use super::arithmetic::check_float;
-use crate::value::json::{Json, Kind};
+use crate::value::json::{Document, Jsonb, Kind};
 use crate::value::rows::{Input, Output, Rows};
 use crate::value::time::DAY;
 use crate::value::{Lists, Numeric, Type, parse_char, print_char};
@@ -35,16 +35,17 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
         }
         (Text | Varchar(_) | Name | Char, Text | Varchar(None))
         | (Timestamp | TimestampTz, Timestamp | TimestampTz) => Ok(array.clone()),
-        (Text | Varchar(_) | Name | Char, _) | (Json | Jsonb, Json | Jsonb) => {
+        (Text | Varchar(_) | Name | Char, _) | (Json, Jsonb) => {
             to.parse(array.as_string::<i32>()).map_err(|(_, error)| error)
         }
         (Boolean, Text) => rows.map(|value| Ok(if value { "true" } else { "false" })),
-        (_, Text) => rows.each(|row| Ok(from.to_text(array, row))),
+        (_, Text) | (Jsonb, Json) => rows.each(|row| Ok(from.to_text(array, row))),
+        (_, Name) => cast(Text, Rows(&[rows.each(|row| Ok(from.to_text(array, row)))?], to)),
         (Jsonb, _) => from_jsonb(rows),
         (Array(own) | Vector(own), Array(element) | Vector(element)) => {
             let mut lists = Lists::new(from, array)?;
             if own != element {
-                let is_direct = !element.ty().is_text() || (own.ty(), element.ty()) == (Int, Char);
+                let is_direct = !element.ty().is_text() || matches!((own.ty(), element.ty()), (Int, Char) | (_, Name));
                 let by = if is_direct { element.ty() } else { Text };
                 lists.values = cast(own.ty(), Rows(&[lists.values], by))?;
                 if !is_direct {
@@ -54,6 +55,9 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
             lists.join(to)
         }
         (Oid(_), Oid(_)) => Ok(array.clone()),
+        (SmallInt, Oid(_)) => rows.map(|number: i16| Ok(number as u32 as i64)),
+        (Int, Oid(_)) => rows.map(|number: i32| Ok(number as u32 as i64)),
+        (Oid(_), Int) => rows.map(|oid: i64| Ok(oid as i32)),
         (Date, _) => rows.map(|days: i32| Ok(days as i64 * DAY)),
         (_, Date) => rows.map(|micros: i64| Ok(micros.div_euclid(DAY) as i32)),
         (Boolean, _)
@@ -148,7 +152,7 @@ fn from_float<'a, A: Input<'a> + Into<f64>>(digits: u32, rows: Rows<'a>) -> Resu
 fn from_jsonb(rows: Rows) -> Result<ArrayRef> {
     let to = rows.1;
     let (kind, by) = if to == Type::Boolean { (Kind::Boolean, to) } else { (Kind::Number, Type::Numeric) };
-    let texts = rows.map(|value: Json| match value.kind() {
+    let texts = rows.map(|value: Jsonb| match value.kind() {
         own if own == kind => Ok(value.text()),
         own => Err(SqlState::INVALID_ARGUMENT.error(format!(
             "cannot cast jsonb {} to type {}",

@@ -2,13 +2,13 @@
 
 use arrow::array::ArrayRef;
 use recursive::recursive;
-use seamline_core::{Result, SqlState};
+use seamline_core::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{INVALID_TEXT, NULL_NOT_ALLOWED};
+use super::jsonb::{self, change, place_of, wrong};
 use crate::value::array::{self, Item};
-use crate::value::json::{self, Json, Kind};
-use crate::value::rows::{Rows, reader};
+use crate::value::json::{self, Document, Json, Jsonb, Kind};
+use crate::value::rows::{Input, Output, Rows, reader};
 use crate::value::{Foreign, Type};
 
 /// Those that find parts give them as JSON, or as text if that is the type of their result.
@@ -47,213 +47,144 @@ pub enum Documents {
     Values,
     /// Any value as `json`.
     From,
-    /// An object of text keys and `json` values, by turns.
+    /// An object of `json` keys and values, by turns.
     Object,
     /// An array of `json` values.
     Array,
-}
-
-fn wrong(message: &str) -> seamline_core::Error {
-    SqlState::INVALID_ARGUMENT.error(message)
+    /// `-` with one key.
+    WithoutKey,
 }
 
 impl Documents {
     pub(super) fn apply<'a>(self, first: Type, rows: Rows<'a>) -> Result<ArrayRef> {
-        let as_text = rows.1.element().unwrap_or(rows.1) == Type::Text;
-        let shown = move |part: Json<'a>| if as_text { part.as_text() } else { Ok(Some(part.text().into())) };
-        let found = |part: Option<Json<'a>>| Ok(part.map(shown).transpose()?.flatten().map(String::from));
-        let list = |parts: Vec<Json<'a>>| array::join(parts.into_iter().map(shown).collect::<Result<Vec<_>>>()?);
+        let is_empty = |value: Jsonb| value.parts().next().is_none();
         match self {
-            Self::Member => rows.find(|value, key: &str| found(member(value, key)?)),
-            Self::Element => rows.find(|value: Json<'a>, place: i32| match value.is_scalar() && first == Type::Jsonb {
-                // PostgreSQL keeps a lone scalar as an array of one.
-                true => found(matches!(place, 0 | -1).then_some(value)),
-                false => found(element(value, place)),
+            Self::Contains => rows.map2(|whole, part| Ok(jsonb::contains(whole, part))),
+            Self::Has => rows.map2(|value, key| Ok(jsonb::has(value, key))),
+            Self::HasOf { all } => rows.map2(|value, keys| {
+                Ok(array::split(keys)?.into_iter().flatten().any(|key| jsonb::has(value, &key) != all) != all)
             }),
-            Self::Path => rows.find(|value, path: &str| found(follow(value, &array::split(path)?)?)),
-            Self::Contains => {
-                rows.map2(|whole: Json, part: Json| match part.is_scalar() && whole.kind() == Kind::Array {
-                    true => any(whole.parts(), |own| contains(own, part)),
-                    false => contains(whole, part),
-                })
-            }
-            Self::Has => rows.map2(has),
-            Self::HasOf { all } => rows.map2(|value, keys: &str| {
-                Ok(any(array::split(keys)?.into_iter().flatten(), |key| Ok(has(value, &key)? != all))? != all)
-            }),
-            Self::Concatenate => rows.map2(concatenate),
-            Self::WithoutKeys => rows.map2(|value, keys: &str| without_keys(value, &array::split(keys)?)),
-            Self::WithoutElement => rows.map2(|value: Json, place: i32| match value.kind() {
+            Self::Concatenate => rows.map2(jsonb::concatenate),
+            Self::WithoutKey => rows.map2(|value, key: &str| jsonb::without_keys(value, &[Some(key.into())])),
+            Self::WithoutKeys => rows.map2(|value, keys| jsonb::without_keys(value, &array::split(keys)?)),
+            Self::WithoutElement => rows.map2(|value: Jsonb, place: i32| match value.kind() {
                 Kind::Array => change(value, &[Some(place.to_string().into())], None, false),
                 Kind::Object => Err(wrong("cannot delete from object using integer index")),
                 _ => Err(wrong("cannot delete from scalar")),
             }),
-            Self::WithoutPath => rows.map2(|value: Json, path: &str| match value.is_scalar() {
+            Self::WithoutPath => rows.map2(|value: Jsonb, path| match value.kind().is_scalar() {
                 true => Err(wrong("cannot delete path in scalar")),
-                false if value.parts().next().is_none() => Ok(value.text().into()),
+                false if is_empty(value) => Ok(value.0.into()),
                 false => change(value, &array::split(path)?, None, false),
             }),
-            Self::Set => {
-                let (values, paths) = (reader::<Json>(&rows.0[0]), reader::<&str>(&rows.0[1]));
-                let (news, creates) = (reader::<Json>(&rows.0[2]), reader::<bool>(&rows.0[3]));
-                rows.each(|row| match values(row).zip(paths(row)).zip(news(row).zip(creates(row))) {
-                    None => Ok(None),
-                    Some(((value, _), _)) if value.is_scalar() => Err(wrong("cannot set path in scalar")),
-                    Some(((value, _), (_, false))) if value.parts().next().is_none() => Ok(Some(value.text().into())),
-                    Some(((value, path), (new, create))) => {
-                        change(value, &array::split(path)?, Some(new), create).map(Some)
-                    }
-                })
-            }
-            Self::StripNulls => rows.map(strip_nulls),
-            Self::Kind => rows.map(|value: Json| Ok(value.kind().name())),
-            Self::Length => rows.map(|value| Ok(parts_of(value, Kind::Array)?.len() as i32)),
-            Self::Elements => rows.map(|value| list(parts_of(value, Kind::Array)?)),
-            Self::Keys | Self::Values => rows.map(|value| {
-                list(
-                    parts_of(value, Kind::Object)?.into_iter().skip((self == Self::Values).into()).step_by(2).collect(),
-                )
+            Self::Set => rows.map4(|value: Jsonb, path, new, create: bool| match value.kind().is_scalar() {
+                true => Err(wrong("cannot set path in scalar")),
+                false if is_empty(value) && !create => Ok(value.0.into()),
+                false => change(value, &array::split(path)?, Some(new), create),
             }),
+            Self::StripNulls => rows.map(jsonb::strip_nulls),
             Self::From => rows.each(|row| first.to_text(&rows.0[0], row).map(|text| from(first, &text)).transpose()),
             Self::Object | Self::Array => {
                 let parts: Vec<_> = rows.0.iter().map(reader::<&str>).collect();
                 rows.each(|row| {
-                    let value = |index: usize| parts[index](row).unwrap_or("null");
+                    let values = Vec::from_iter(parts.iter().map(|part| part(row).unwrap_or("null")));
                     if self == Self::Array {
-                        return Ok(Some(json::array((0..parts.len()).map(value))));
+                        return Ok(Some(format!("[{}]", values.join(", "))));
                     }
-                    let members = (0..parts.len()).step_by(2).map(|index| {
-                        let key = parts[index](row).ok_or_else(|| wrong("the key of an object must not be null"))?;
-                        Ok(format!("{} : {}", json::quote(key), value(index + 1)))
-                    });
+                    let members = values.chunks(2).map(|pair| Ok(format!("{} : {}", key(Json(pair[0]))?, pair[1])));
                     Ok(Some(format!("{{{}}}", members.collect::<Result<Vec<_>>>()?.join(", "))))
                 })
             }
+            _ if first == Type::Jsonb => self.read(rows, |part: Jsonb<'a>| part.0),
+            _ => self.read(rows, |part: Json<'a>| part.0),
+        }
+    }
+
+    /// The functions that look into either type. `stored` gives a part as a value of that type.
+    fn read<'a, D, S>(self, rows: Rows<'a>, stored: impl Fn(D) -> S) -> Result<ArrayRef>
+    where
+        D: Document<'a> + Input<'a>,
+        S: Output,
+    {
+        let as_text = rows.1.element().unwrap_or(rows.1) == Type::Text;
+        let list = |parts: &mut dyn Iterator<Item = D>| {
+            let shown = |part: D| if as_text { part.as_text() } else { Ok(Some(part.printed())) };
+            array::try_join(parts.map(shown))
+        };
+        match self {
+            Self::Member => find(rows, stored, |value, key| value.checked()?.member(key)),
+            Self::Element => find(rows, stored, |value, place: i32| match value.kind().is_scalar() && D::IS_BINARY {
+                // PostgreSQL keeps a lone scalar as an array of one.
+                true => Ok(matches!(place, 0 | -1).then_some(value)),
+                false => Ok(value.checked()?.element(place)),
+            }),
+            Self::Path => {
+                let mut last = ("{}", Vec::new());
+                find(rows, stored, |value, path: &'a str| {
+                    if last.0 != path {
+                        last = (path, array::split(path)?);
+                    }
+                    if last.1.contains(&None) { Ok(None) } else { follow(value.checked()?, &last.1) }
+                })
+            }
+            Self::Kind => rows.map(|value: D| Ok(value.kind().name())),
+            Self::Length => rows.map(|value: D| Ok(expect(value, Kind::Array, false)?.parts().count() as i32)),
+            Self::Elements => rows.map(|value: D| list(&mut expect(value, Kind::Array, as_text)?.parts())),
+            Self::Keys | Self::Values => rows.map(|value: D| {
+                list(&mut expect(value, Kind::Object, true)?.parts().skip((self == Self::Values).into()).step_by(2))
+            }),
+            other => unreachable!("{other:?} is of jsonb alone"),
         }
     }
 }
 
-fn any<T>(items: impl IntoIterator<Item = T>, test: impl FnMut(T) -> Result<bool>) -> Result<bool> {
-    items.into_iter().map(test).find(|result| *result != Ok(false)).unwrap_or(Ok(false))
-}
-
-fn parts_of(value: Json<'_>, kind: Kind) -> Result<Vec<Json<'_>>> {
-    match value.kind() {
-        own if own == kind => Ok(value.parts().collect()),
-        own => Err(wrong(&format!("expected a JSON {}, but found a JSON {}", kind.name(), own.name()))),
+/// The part that `lookup` finds in each row, as text or as it is stored.
+fn find<'a, D: Document<'a> + Input<'a>, B: Input<'a>, S: Output>(
+    rows: Rows<'a>,
+    stored: impl Fn(D) -> S,
+    mut lookup: impl FnMut(D, B) -> Result<Option<D>>,
+) -> Result<ArrayRef> {
+    match rows.1 {
+        Type::Text => rows.find(|value: D, by| lookup(value, by)?.map_or(Ok(None), D::as_text)),
+        _ => rows.find(|value: D, by| Ok(lookup(value, by)?.map(&stored))),
     }
 }
 
-/// A `json` may repeat a key, and then the last counts.
-fn member<'a>(value: Json<'a>, key: &str) -> Result<Option<Json<'a>>> {
-    value.members().try_fold(None, |found, next| next.map(|(own, value)| (own == key).then_some(value).or(found)))
-}
-
-/// From 0 at the start, or from -1 at the end.
-fn element(value: Json<'_>, place: i32) -> Option<Json<'_>> {
-    (value.kind() == Kind::Array).then_some(())?;
-    let place = i64::from(place) + if place < 0 { value.parts().count() as i64 } else { 0 };
-    value.parts().nth(place.try_into().ok()?)
-}
-
-fn follow<'a>(value: Json<'a>, path: &[Item]) -> Result<Option<Json<'a>>> {
-    path.iter().try_fold(Some(value), |value, step| match value.zip(step.as_deref()) {
-        Some((value, step)) if value.kind() == Kind::Array => Ok(step.parse().ok().and_then(|at| element(value, at))),
-        Some((value, step)) => member(value, step),
-        None => Ok(None),
-    })
+/// The value, if it is of this kind. With `reads_strings`, their escapes are checked, a lone string's before its kind.
+fn expect<'a, D: Document<'a>>(value: D, kind: Kind, reads_strings: bool) -> Result<D> {
+    let own = value.kind();
+    if reads_strings && (own == kind || own.is_scalar()) {
+        value.checked()?;
+    }
+    let mismatch = || wrong(&format!("expected a JSON {}, but found a JSON {}", kind.name(), own.name()));
+    (own == kind).then_some(value).ok_or_else(mismatch)
 }
 
 #[recursive]
-fn contains(whole: Json, part: Json) -> Result<bool> {
-    let lacks = match part.kind() {
-        kind if kind != whole.kind() => true,
-        Kind::Array => any(part.parts(), |part| Ok(!any(whole.parts(), |own| contains(own, part))?))?,
-        Kind::Object => any(part.members(), |wanted| {
-            let (key, part) = wanted?;
-            Ok(!any(member(whole, &key)?, |own| contains(own, part))?)
-        })?,
-        _ => whole.key()? != part.key()?,
+fn follow<'a, D: Document<'a>>(value: D, path: &[Item]) -> Result<Option<D>> {
+    let Some((Some(step), rest)) = path.split_first() else { return Ok(path.is_empty().then_some(value)) };
+    let next = match value.kind() {
+        Kind::Array => place_of(step).and_then(|at| value.element(at)),
+        // Of repeated keys, the last that leads anywhere counts.
+        Kind::Object if !D::IS_BINARY => {
+            let (mut parts, mut found) = (value.parts(), None);
+            while let Some((key, next)) = parts.next().zip(parts.next()) {
+                found = if key.unquoted()? == *step { follow(next, rest)?.or(found) } else { found };
+            }
+            return Ok(found);
+        }
+        _ => value.member(step)?,
     };
-    Ok(!lacks)
+    next.map_or(Ok(None), |next| follow(next, rest))
 }
 
-fn is_string(value: Json, text: &str) -> Result<bool> {
-    Ok(value.kind() == Kind::String && value.unquoted()? == text)
-}
-
-fn has(value: Json, key: &str) -> Result<bool> {
+/// A value as the key of an object.
+fn key(value: Json) -> Result<String> {
     match value.kind() {
-        Kind::Object => Ok(member(value, key)?.is_some()),
-        Kind::Array => any(value.parts(), |part| is_string(part, key)),
-        _ => is_string(value, key),
+        Kind::String => Ok(value.0.into()),
+        Kind::Number | Kind::Boolean => Ok(json::quote(value.0)),
+        _ => Err(wrong("the key of an object must be a scalar that is not null, and not JSON")),
     }
-}
-
-fn concatenate(a: Json, b: Json) -> Result<String> {
-    if (a.kind(), b.kind()) == (Kind::Object, Kind::Object) {
-        return Ok(json::object(a.members().chain(b.members()).collect::<Result<Vec<_>>>()?));
-    }
-    let elements = |side| parts_of(side, Kind::Array).unwrap_or_else(|_| vec![side]);
-    Ok(json::array([elements(a), elements(b)].concat()))
-}
-
-fn without_keys(value: Json, keys: &[Item]) -> Result<String> {
-    let is_kept = |key: Json| !keys.iter().flatten().any(|gone| is_string(key, gone) == Ok(true));
-    match value.kind() {
-        Kind::Array => Ok(json::array(value.parts().filter(|&part| is_kept(part)))),
-        Kind::Object => {
-            let members = value.members().zip(value.parts().step_by(2)).filter(|(_, key)| is_kept(*key));
-            Ok(json::object(members.map(|(member, _)| member).collect::<Result<Vec<_>>>()?))
-        }
-        _ => Err(wrong("cannot delete from scalar")),
-    }
-}
-
-/// With `new` at the end of `path`, or with nothing there. If the last step leads nowhere, `create` adds it.
-#[recursive]
-fn change(value: Json, path: &[Item], new: Option<Json>, create: bool) -> Result<String> {
-    let Some((step, rest)) = path.split_first() else {
-        return Ok(value.text().into());
-    };
-    let step = step.as_deref().ok_or_else(|| NULL_NOT_ALLOWED.error("path element is null"))?;
-    let written = || new.map(|new| new.text().to_owned());
-    let changed = |old: Option<Json>| match old {
-        Some(_) if rest.is_empty() => Ok(written()),
-        Some(old) => change(old, rest, new, create).map(Some),
-        None => Ok(written().filter(|_| create && rest.is_empty())),
-    };
-    match value.kind() {
-        Kind::Object => {
-            let (others, own) = (value.members().collect::<Result<Vec<_>>>()?, changed(member(value, step)?)?);
-            let others = others.iter().filter(|(key, _)| key != step).map(|(key, value)| (&**key, value.text()));
-            Ok(json::object(others.chain(own.as_deref().map(|own| (step, own)))))
-        }
-        Kind::Array => {
-            let not_a_place = |_| INVALID_TEXT.error(format!("path element is not an integer: \"{step}\""));
-            let (place, mut parts) =
-                (step.parse().map_err(not_a_place)?, Vec::from_iter(value.parts().map(Json::text)));
-            let (old, from_start) =
-                (element(value, place), i64::from(place) + if place < 0 { parts.len() as i64 } else { 0 });
-            let (own, at) = (changed(old)?, from_start.clamp(0, parts.len() as i64) as usize);
-            parts.splice(at..at + usize::from(old.is_some()), own.as_deref());
-            Ok(json::array(parts))
-        }
-        _ => Ok(value.text().into()),
-    }
-}
-
-#[recursive]
-fn strip_nulls(value: Json) -> Result<String> {
-    Ok(match value.kind() {
-        Kind::Array => json::array(value.parts().map(strip_nulls).collect::<Result<Vec<_>>>()?),
-        Kind::Object => {
-            let kept = value.members().filter(|member| !matches!(member, Ok((_, value)) if value.kind() == Kind::Null));
-            let kept = kept.map(|member| member.and_then(|(key, value)| Ok((key, strip_nulls(value)?))));
-            json::object(kept.collect::<Result<Vec<_>>>()?)
-        }
-        _ => value.text().into(),
-    })
 }
 
 /// A printed value of type `ty`, as `json`.

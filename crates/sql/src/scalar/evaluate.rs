@@ -3,23 +3,22 @@
 //! A row fails only by an expression that SQL would have evaluated for that row. So an argument of `AND`, `OR`, `CASE`
 //! or `COALESCE` that can fail is shown just the rows that reach it; one that can't is quicker to run on them all.
 
-use std::collections::HashSet;
 use std::hash::Hash;
-use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, BooleanArray, StringArray, UInt32Array, make_array, new_empty_array,
 };
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, Buffer};
 use arrow::compute::kernels::{cmp, zip::zip};
 use arrow::compute::{and_kleene, concat, filter, is_null, not, or_kleene, take};
 use arrow::datatypes::{ArrowNativeType, DataType};
+use datafusion::common::HashSet;
 use recursive::recursive;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 
-use super::{Comparison, Function, Math, Node, Scalar, cast, position};
+use super::{Calendar, Comparison, Function, Math, Node, Scalar, cast, position};
 use crate::value::rows::{self, Input, Operand, Output, Rows};
 use crate::value::{Type, key};
 
@@ -42,25 +41,39 @@ fn trues(array: &dyn Array) -> BooleanBuffer {
     array.as_boolean().values() & &valid(array)
 }
 
+/// For each row, `then` where the mask is set and `otherwise` elsewhere. Arrow's kernel copies each stretch of one side
+/// by itself, and most are a row or two.
 fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<ArrayRef> {
-    /// Arrow copies each stretch of one side by itself, and most are a row or two.
-    fn by_row<T: ArrowNativeType>(mask: BooleanBuffer, sides: [&ArrayRef; 2]) -> Result<ArrayRef> {
-        let [(a, a_step), (b, b_step)] = sides.map(|side| (rows::natives::<T>(side), usize::from(side.len() != 1)));
-        let chosen = |(row, is_first)| select_unpredictable(is_first, a[row * a_step], b[row * b_step]);
-        let values = Vec::from_iter(mask.iter().enumerate().map(chosen));
-        let [a, b] = [(sides[0], mask.clone()), (sides[1], !&mask)].map(|(side, taken)| match side.len() {
-            1 if side.is_null(0) => BooleanBuffer::new_unset(mask.len()),
-            1 => taken,
-            _ => &taken & &valid(side),
-        });
-        let data = ArrayData::builder(sides[0].data_type().clone()).len(mask.len()).add_buffer(values.into());
-        Ok(make_array(data.nulls(Some((&a | &b).into())).build()?))
+    fn fixed<T: ArrowNativeType>(mask: &BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Buffer {
+        let (then, otherwise) = (rows::natives::<T>(then), rows::natives::<T>(otherwise));
+        let mut values = if let [only] = *otherwise { vec![only; mask.len()] } else { otherwise.to_vec() };
+        match *then {
+            [only] => mask.set_indices().for_each(|row| values[row] = only),
+            ref then => mask.set_indices().for_each(|row| values[row] = then[row]),
+        }
+        values.into()
     }
 
-    match then.data_type().primitive_width() {
-        Some(4) => by_row::<i32>(mask, [then, otherwise]),
-        Some(8) => by_row::<i64>(mask, [then, otherwise]),
-        Some(16) => by_row::<i128>(mask, [then, otherwise]),
+    let bits = |of: &dyn Fn(&ArrayRef) -> BooleanBuffer| {
+        let [a, b] = [(then, mask.clone()), (otherwise, !&mask)].map(|(side, taken)| match of(side) {
+            bits if bits.len() > 1 => &taken & &bits,
+            bits if bits.value(0) => taken,
+            _ => BooleanBuffer::new_unset(mask.len()),
+        });
+        &a | &b
+    };
+    let nulls = || Some(bits(&|side| valid(side)).into());
+    let values = match (then.data_type(), then.data_type().primitive_width()) {
+        (DataType::Boolean, _) => {
+            return Ok(Arc::new(BooleanArray::new(bits(&|side| side.as_boolean().values().clone()), nulls())));
+        }
+        (DataType::Utf8, _) => {
+            let sides = [otherwise, then].map(rows::reader::<&str>);
+            return Output::collect(Type::Text, mask.iter().enumerate().map(|(row, is_set)| Ok(sides[usize::from(is_set)](row))));
+        }
+        (_, Some(4)) => fixed::<i32>(&mask, then, otherwise),
+        (_, Some(8)) => fixed::<i64>(&mask, then, otherwise),
+        (_, Some(16)) => fixed::<i128>(&mask, then, otherwise),
         _ => {
             // A constant is copied into each row that takes it.
             let sides = [(then, mask.count_set_bits()), (otherwise, mask.len() - mask.count_set_bits())];
@@ -68,9 +81,11 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
             let bytes = copies.map(|(side, rows)| rows::string_bytes(side) * rows).sum();
             rows::check_column(bytes)?;
             checkpoint(bytes);
-            Ok(zip(&BooleanArray::new(mask, None), &Operand(then), &Operand(otherwise))?)
+            return Ok(zip(&BooleanArray::new(mask, None), &Operand(then), &Operand(otherwise))?);
         }
-    }
+    };
+    let data = ArrayData::builder(then.data_type().clone()).len(mask.len()).add_buffer(values);
+    Ok(make_array(data.nulls(nulls()).build()?))
 }
 
 impl Scalar {
@@ -93,7 +108,6 @@ impl Scalar {
             Node::Call(function, arguments) => (*function, arguments),
         };
         checkpoint(rows);
-        let nulls = || self.ty.parse([None]).map_err(|(_, error)| error);
         let mut open = BooleanBuffer::new_set(rows);
         match function {
             Function::And | Function::Or => {
@@ -108,13 +122,19 @@ impl Scalar {
             }
             Function::Case => {
                 let (branches, [otherwise]) = arguments.as_chunks() else { unreachable!("a CASE ends with its ELSE") };
-                let mut result = nulls()?;
+                // The first branch stands for all rows until later ones take theirs.
+                let mut result = None;
+                let mut add = |taken: BooleanBuffer, value: &Self| {
+                    let values = value.run_where(&taken, columns)?;
+                    result = Some(result.take().map_or(Ok(values.clone()), |earlier| select(taken, &values, &earlier))?);
+                    Result::<_>::Ok(())
+                };
                 for [when, then] in branches {
                     let taken = &trues(&broadcast(when.run_where(&open, columns)?, rows)?) & &open;
                     open = &open & &!&taken;
-                    result = select(taken.clone(), &then.run_where(&taken, columns)?, &result)?;
+                    add(taken, then)?;
                 }
-                select(open.clone(), &otherwise.run_where(&open, columns)?, &result)
+                add(open, otherwise).map(|()| result.expect("a branch"))
             }
             Function::Coalesce => {
                 let mut result = arguments[0].evaluate(columns, rows)?;
@@ -149,7 +169,9 @@ impl Scalar {
                     rows::check_column(bytes)?;
                     values.push(value);
                 }
-                apply(function, arguments[0].ty, Rows(&values, self.ty))
+                // The field of `extract` comes first, and the type of its value decides.
+                let decisive = usize::from(function == Function::Calendar(Calendar::Extract));
+                apply(function, arguments[decisive].ty, Rows(&values, self.ty))
             }
         }
     }

@@ -5,7 +5,7 @@ use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use super::arithmetic::check_float;
-use crate::error::{INVALID_BUCKETS, INVALID_POWER};
+use crate::error::{INVALID_BUCKETS, INVALID_POWER, unsupported};
 use crate::value::exponential::{check_logarithm, check_power};
 use crate::value::rows::{Input, Rows, reader};
 use crate::value::{Numeric, Rounding, Type};
@@ -70,12 +70,16 @@ impl Math {
     pub(super) fn apply(self, ty: Type, rows: Rows) -> Result<ArrayRef> {
         match (ty, self) {
             (Type::Double, Self::Bucket) => buckets(rows, |[x, from, to]: [f64; 3], count| {
-                let part = (x - from) / (to - from);
-                let inside = f64::from(count) * (x - from) / (to - from);
-                Ok((
-                    part.is_nan() || !from.is_finite() || !to.is_finite() || from == to,
-                    if part >= 1.0 { f64::INFINITY } else { inside },
-                ))
+                let widths = match from < to {
+                    rises if x != from && (x < from) == rises => -1.0,
+                    rises if x == to || (x > to) == rises => f64::INFINITY,
+                    // Adding 1 may round up, as it does in PostgreSQL.
+                    _ => match f64::from(count) * (x - from) / (to - from) + 1.0 {
+                        bucket if bucket.is_finite() || [x, from, to].iter().any(|it| !it.is_finite()) => bucket - 1.0,
+                        _ => return Err(unsupported("width_bucket of floats that overflow")),
+                    },
+                };
+                Ok((x.is_nan() || !from.is_finite() || !to.is_finite() || from == to, widths))
             }),
             (_, Self::Bucket) => buckets(rows, |[x, from, to]: [Numeric; 3], count| {
                 let (offset, span) = (x.add(&from.clone().negate()), to.add(&from.negate()));

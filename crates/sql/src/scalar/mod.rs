@@ -11,6 +11,7 @@ mod cast;
 mod code;
 mod documents;
 mod evaluate;
+mod jsonb;
 mod like;
 mod math;
 mod numerics;
@@ -211,7 +212,11 @@ impl Scalar {
 
     /// A call, or its value if that is known already. One that would fail is kept, as no row may ever reach it.
     pub fn call(function: Function, arguments: Vec<Self>, ty: Type) -> Self {
-        if function.is_strict() && arguments.iter().any(|argument| argument.as_literal() == Some(None)) {
+        let is_failing_constant = |argument: &Self| argument.size() > 0 && argument.columns().is_empty();
+        if function.is_strict()
+            && arguments.iter().any(|argument| argument.as_literal() == Some(None))
+            && !arguments.iter().any(is_failing_constant)
+        {
             return Self::null(ty);
         }
         let constant = function != Function::Random && arguments.iter().all(|argument| argument.as_literal().is_some());

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::like;
 use crate::error::{LIMIT_EXCEEDED, SUBSTRING_ERROR};
+use crate::value::Type;
 use crate::value::rows::{Rows, check_value, reader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,6 +46,7 @@ pub enum Strings {
     Escape,
     /// `to_hex`.
     Hex,
+    Overlay,
 }
 
 /// Where the character after the first `count` starts.
@@ -89,6 +91,14 @@ impl Strings {
                     ..0 => Err(SUBSTRING_ERROR.error("negative substring length not allowed")),
                     _ => Ok(&text[offset(text, skipped)..offset(text, skipped + i64::from(count))]),
                 }
+            }),
+            Self::Overlay => rows.map4(|text: &str, new: &str, start: i32, count: i32| {
+                if start <= 0 {
+                    return Err(SUBSTRING_ERROR.error("negative substring length not allowed"));
+                }
+                let end = start.checked_add(count).ok_or_else(|| Type::Int.overflow())?;
+                Ok([&text[..offset(text, i64::from(start) - 1)], new, &text[offset(text, i64::from(end) - 1)..]]
+                    .concat())
             }),
             Self::Left => rows.map2(|text: &'a str, count: i32| {
                 Ok(&text[..offset(text, i64::from(count) + if count < 0 { length(text) } else { 0 })])

@@ -15,12 +15,16 @@ use seamline_core::terms::{self, Term};
 use serde::{Deserialize, Serialize};
 
 use super::arithmetic::check_float;
+use crate::error::LIMIT_EXCEEDED;
 use crate::value::rows::{Input, Rows, reader, write_bytes};
 use crate::value::{Interval, Numeric, Rounding, Type, power_of_ten};
 
 /// With 53 bits of mantissa, this leaves a bucket room for 2^42 floats.
 const BUCKET_BITS: i32 = 32;
 const BUCKET_DIGITS: u32 = 18;
+
+/// The most that the scale and the bytes of a numeric may come to, for its square to be a numeric too.
+const MAX_SQUARED_SIZE: usize = 8000;
 
 const NAN: i32 = 1 << 20;
 const INFINITY: i32 = NAN + 1;
@@ -49,6 +53,8 @@ pub enum Sums {
     /// Of a count of doubles, and the terms of their sum and of their squares': the count times the one, less the square
     /// of the other. It is rounded only after that, so nothing cancels.
     Spread,
+    /// The exact square of a numeric, with room to be summed.
+    Square,
 }
 
 impl Sums {
@@ -59,6 +65,12 @@ impl Sums {
             (Self::ToTerms, Type::Numeric, _) => to_terms(rows, numeric_terms),
             (Self::ToTerms, ..) => to_terms(rows, |value: Interval, terms| terms.extend((0..).zip(value.parts()))),
             (Self::SquareToTerms, ..) => to_terms(rows, square_terms),
+            (Self::Square, ..) => {
+                rows.map(|value: Numeric| match value.scale().unwrap_or(0) as usize + value.bytes() {
+                    ..=MAX_SQUARED_SIZE => Ok(value.multiply(&value)),
+                    _ => Err(LIMIT_EXCEEDED.error("a number has too many digits for its variance to be computed")),
+                })
+            }
             (Self::Spread, ..) => rows.map3(spread),
             (Self::FromTerms, _, Type::Double) => rows.map(float_sum),
             (Self::FromTerms, _, Type::Numeric) => rows.map(|sum| Ok(numeric_sum(sum))),

@@ -3,21 +3,23 @@
 //! Only the common patterns are here. Any other letter outside quotes is refused, as it may be one of the rest.
 
 use arrow::array::ArrayRef;
-use chrono::{Datelike, NaiveDate, Timelike};
+use chrono::{Datelike, Timelike};
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{DATETIME_OVERFLOW, INVALID_DATETIME, NULL_NOT_ALLOWED, unsupported};
 use crate::parse::quote;
 use crate::value::rows::{Rows, check_value, reader};
-use crate::value::time::{self, Cursor, DAY, HOUR, MINUTE, SECOND, checked_timestamp, date_of, midnight};
+use crate::value::time::{
+    self, Cursor, DAY, HOUR, MINUTE, MONTHS, SECOND, checked_date, checked_timestamp, civil_day, date_of,
+};
 use crate::value::{Numeric, Rounding, Type};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Templates {
     /// `to_char`.
     Write,
-    /// `to_timestamp`.
+    /// `to_timestamp` and `to_date`.
     Read,
     /// `format`, of texts.
     Format,
@@ -37,8 +39,16 @@ impl Templates {
                     _ => Ok(format!("{number:.places$}")),
                 })
             }),
-            (Self::Write, _) => rows.map2(write_time),
-            (Self::Read, _) => rows.map2(read_time),
+            (Self::Write, _) => {
+                rows.find(|at, template: &str| (!template.is_empty()).then(|| write_time(at, template)).transpose())
+            }
+            (Self::Read, _) if rows.1 == Type::Date => {
+                rows.map2(|text, template| checked_date(read_time(text, template)?.0))
+            }
+            (Self::Read, _) => rows.map2(|text, template| {
+                let (day, micros) = read_time(text, template)?;
+                checked_timestamp(i128::from(day) * i128::from(DAY) + i128::from(micros))
+            }),
             (Self::Format, _) => {
                 let texts: Vec<_> = rows.0.iter().map(reader::<&str>).collect();
                 let values = |row| Vec::from_iter(texts[1..].iter().map(|text| text(row)));
@@ -48,34 +58,46 @@ impl Templates {
     }
 }
 
+#[derive(Clone, Copy)]
 enum Part<'a> {
-    Literal(&'a str),
+    /// A character, and whether it was in quotes.
+    Literal(char, bool),
     /// Its name; how it is written; and whether `FM` has taken its padding away.
     Field(&'static str, &'a str, bool),
 }
 
 fn parts(mut template: &str) -> Result<Vec<Part<'_>>> {
     const FIELDS: &str = "yyyy iyyy yy month mon mm mi ms us ddd dd day dy hh24 hh12 hh ss iw id ww w am pm q d";
-    let mut parts = Vec::new();
+    /// Patterns that we lack, and that start like ones that we have.
+    const LONGER: [&str; 2] = ["ssss", "iddd"];
+    let (mut parts, mut is_quoted) = (Vec::new(), false);
     while let Some(first) = template.chars().next() {
-        let mut rest = Cursor(template);
-        let is_bare = rest.eat("fm");
-        let is_next = |field: &&str| Cursor(rest.0).eat(field) && !Cursor(rest.0).eat("ssss");
-        let next = match (FIELDS.split(' ').find(is_next), first) {
-            (Some(field), _) => Some((Part::Field(field, &rest.0[..field.len()], is_bare), &rest.0[field.len()..])),
-            (_, '"') => template[1..].split_once('"').map(|(quoted, rest)| (Part::Literal(quoted), rest)),
-            (_, 'T')
-                if !template[1..].starts_with(['Z', 'M'])
-                    && (!template[1..].starts_with('H')
-                        || parts.last().is_none_or(|it| matches!(it, Part::Literal(_)))) =>
-            {
-                Some((Part::Literal("T"), &template[1..]))
-            }
-            _ if first.is_ascii_alphabetic() => None,
-            _ => Some((Part::Literal(&template[..first.len_utf8()]), &template[first.len_utf8()..])),
+        check_value(size_of_val(&parts[..]), size_of::<Part>())?;
+        let after = &template[first.len_utf8()..];
+        let bare = template.strip_prefix("FM").or(template.strip_prefix("fm"));
+        let rest = bare.unwrap_or(template);
+        let is_next = |name: &&str| {
+            let is_word = ["month", "mon", "day", "dy"].contains(name);
+            let is_spelt = |it: &str| it == *name || it == name.to_ascii_uppercase() || is_word && it[1..] == name[1..];
+            rest.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name) && is_spelt(it))
         };
-        let (part, rest) = next.ok_or_else(|| unsupported(format!("the template's pattern at \"{template}\"")))?;
-        check_value(parts.len() * size_of::<Part>(), size_of::<Part>())?;
+        // `T` is common between a date and a time, but also starts `TZ`, `TM` and, after a field, `TH`.
+        let follows_field = matches!(parts.last(), Some(Part::Field(..)));
+        let is_plain_t = first == 'T' && !after.starts_with(['Z', 'M']) && !(follows_field && after.starts_with('H'));
+        let (part, rest) = match (first, after.chars().next()) {
+            ('"', _) => {
+                (is_quoted, template) = (!is_quoted, after);
+                continue;
+            }
+            ('\\', Some(next)) if is_quoted || next == '"' => {
+                (Part::Literal(next, is_quoted), &after[next.len_utf8()..])
+            }
+            _ if is_quoted || !first.is_ascii_alphabetic() || is_plain_t => (Part::Literal(first, is_quoted), after),
+            _ => match FIELDS.split(' ').find(is_next).filter(|_| !LONGER.iter().any(is_next)) {
+                Some(field) => (Part::Field(field, &rest[..field.len()], bare.is_some()), &rest[field.len()..]),
+                None => return Err(unsupported(format!("the template's pattern at \"{template}\""))),
+            },
+        };
         parts.push(part);
         template = rest;
     }
@@ -89,8 +111,8 @@ fn write_time(at: i64, template: &str) -> Result<String> {
     for part in parts(template)? {
         let (field, written, is_bare) = match part {
             Part::Field(field, written, is_bare) => (field, written, is_bare),
-            Part::Literal(text) => {
-                out.push_str(text);
+            Part::Literal(c, _) => {
+                out.push(c);
                 continue;
             }
         };
@@ -98,7 +120,7 @@ fn write_time(at: i64, template: &str) -> Result<String> {
         let word = |word: &str| format!("{word:width$}", width = if is_bare { 0 } else { 9 });
         let text = match field {
             "yyyy" => digits(date.year_ce().1, 4),
-            "iyyy" => digits(date.iso_week().year().unsigned_abs(), 4),
+            "iyyy" => digits(date.iso_week().year().abs_diff((date.iso_week().year() <= 0).into()), 4),
             "yy" => digits(date.year_ce().1 % 100, 2),
             "month" => word(month),
             "mon" => month[..3].into(),
@@ -128,63 +150,118 @@ fn write_time(at: i64, template: &str) -> Result<String> {
     Ok(out)
 }
 
-/// Any separator stands for any other, and the fields that the text lacks are the first of their kind.
-fn read_time(text: &str, template: &str) -> Result<i64> {
-    let (parts, mut rest) = (parts(template)?, Cursor(text));
-    let (mut date, mut hours, mut micros, mut half_day) = ([0, 1, 1], 0, 0, None);
-    let out_of_range = || DATETIME_OVERFLOW.error(format!("date/time field value out of range: \"{text}\""));
-    for (place, part) in parts.iter().enumerate() {
-        let (field, written) = match *part {
-            Part::Field(field, written, _) => (field, written),
-            Part::Literal(literal) => {
-                let _ = rest.eat(literal)
-                    || rest.0.starts_with(|c: char| c.is_ascii_punctuation()) && rest.eat(&rest.0[..1]);
-                continue;
-            }
-        };
-        if text.is_empty() || place > 0 && rest.0.trim_start().is_empty() {
+/// The fields that a text has given. 0 stands for one that it hasn't.
+#[derive(Default)]
+struct Given {
+    year: i64,
+    month: i64,
+    day: i64,
+    hours: i64,
+    minutes: i64,
+    seconds: i64,
+    millis: i64,
+    micros: i64,
+    is_pm: i64,
+    has_half_days: bool,
+}
+
+/// A day and a time of day. Any separator stands for any other, and the fields that the text lacks are the first of their kind.
+fn read_time(text: &str, template: &str) -> Result<(i64, i64)> {
+    let (parts, mut rest, mut given) = (parts(template)?, Cursor(text), Given::default());
+    // How many more characters of the text than of the template have been skipped since the last field.
+    let mut ahead = 0;
+    let spaces = |rest: &mut Cursor| rest.take(|byte| byte.is_ascii_whitespace()).len() as i64;
+    let is_separator = |c: char| c.is_ascii_punctuation() || c.is_ascii_whitespace();
+    for (place, &part) in parts.iter().enumerate() {
+        if rest.0.is_empty() {
             break;
+        } else if place == 0 || matches!(part, Part::Field(..)) {
+            ahead += spaces(&mut rest);
         }
-        rest.spaces();
-        let invalid = || INVALID_DATETIME.error(format!("invalid value in \"{text}\" for \"{written}\""));
-        let width = match field {
-            "mon" | "month" => {
-                let name = |month| time::month_name(NaiveDate::MIN.with_month(month).expect("a month"));
-                let is_next = |&month: &u32| rest.eat(if field == "mon" { &name(month)[..3] } else { name(month) });
-                date[1] = (1..=12).find(is_next).ok_or_else(invalid)?.into();
-                continue;
+        match part {
+            Part::Literal(c, false) if is_separator(c) => match rest.0.strip_prefix(is_separator) {
+                Some(after) => rest.0 = after,
+                None => ahead -= 1,
+            },
+            Part::Literal(..) if ahead > 0 => ahead -= 1,
+            Part::Literal(..) => rest.0 = rest.0.strip_prefix(|_| true).unwrap_or_default(),
+            Part::Field(field, written, is_bare) => {
+                let is_packed = match parts.get(place + 1) {
+                    Some(Part::Field(next, ..)) => !["month", "mon", "day", "dy", "am", "pm"].contains(next),
+                    next => matches!(next, Some(Part::Literal('0'..='9', _))),
+                };
+                given.read(field, written, is_packed && !is_bare, &mut rest)?;
+                ahead = spaces(&mut rest);
             }
-            "am" | "pm" => {
-                half_day = Some(["am", "pm"].iter().position(|word| rest.eat(word)).ok_or_else(invalid)? as i64);
-                continue;
-            }
-            "yyyy" => 4,
-            "ms" => 3,
-            "us" => 6,
-            "yy" | "mm" | "dd" | "hh24" | "hh12" | "hh" | "mi" | "ss" => 2,
-            _ => return Err(unsupported(format!("reading the pattern \"{written}\""))),
-        };
-        let is_packed = matches!(parts.get(place + 1), Some(Part::Field(..)));
-        let length = Cursor(rest.0).digits().len().min(if is_packed { width } else { 9 });
-        let digits;
-        (digits, rest.0) = rest.0.split_at(length);
-        let number: i64 = digits.parse().ok().filter(|_| !is_packed || length == width).ok_or_else(invalid)?;
-        match field {
-            "yy" if length < 4 => date[0] = number + if number < 70 { 2000 } else { 1900 },
-            "yyyy" | "yy" => date[0] = number,
-            "mm" => date[1] = number.max(1),
-            "dd" => date[2] = number.max(1),
-            "hh24" if number < 24 => hours = number,
-            "hh12" | "hh" if (1..=12).contains(&number) => hours = number % 12,
-            "hh12" | "hh" => return Err(invalid()),
-            "mi" if number < 60 => micros += number * MINUTE,
-            "ss" if number < 60 => micros += number * SECOND,
-            "ms" | "us" if length <= width => micros += number * 10i64.pow(6 - length as u32),
-            _ => return Err(out_of_range()),
         }
     }
-    let day = NaiveDate::from_ymd_opt(date[0] as i32, date[1] as u32, date[2] as u32).ok_or_else(out_of_range)?;
-    checked_timestamp(midnight(day) + half_day.map_or(hours, |half| hours % 12 + 12 * half) * HOUR + micros)
+    given.resolve(text)
+}
+
+impl Given {
+    /// Takes a field. One that `is_packed` is followed by more digits, and so must have just its usual width.
+    fn read(&mut self, field: &str, written: &str, is_packed: bool, rest: &mut Cursor) -> Result<()> {
+        let invalid = || INVALID_DATETIME.error(format!("invalid value for \"{written}\""));
+        self.has_half_days |= matches!(field, "am" | "pm" | "hh" | "hh12");
+        let (own, width) = match field {
+            "yyyy" => (&mut self.year, 4),
+            "yy" => (&mut self.year, 2),
+            "mm" | "mon" | "month" => (&mut self.month, 2),
+            "dd" => (&mut self.day, 2),
+            "hh24" | "hh12" | "hh" => (&mut self.hours, 2),
+            "mi" => (&mut self.minutes, 2),
+            "ss" => (&mut self.seconds, 2),
+            "ms" => (&mut self.millis, 3),
+            "us" => (&mut self.micros, 6),
+            "am" | "pm" => (&mut self.is_pm, 2),
+            _ => return Err(unsupported(format!("reading the pattern \"{written}\""))),
+        };
+        let before = rest.0.len();
+        let value = match field {
+            "mon" => MONTHS.iter().position(|name| rest.eat(&name[..3])).ok_or_else(invalid)? as i64 + 1,
+            "month" => MONTHS.iter().position(|name| rest.eat(name)).ok_or_else(invalid)? as i64 + 1,
+            "am" | "pm" => ["am", "pm"].iter().position(|word| rest.eat(word)).ok_or_else(invalid)? as i64,
+            _ => {
+                let written = if is_packed { rest.0.get(..width).ok_or_else(invalid)? } else { rest.0 };
+                let mut number = Cursor(written);
+                let (sign, digits) = (number.sign(), number.digits());
+                if digits.is_empty() || is_packed && !number.0.is_empty() {
+                    return Err(invalid());
+                }
+                rest.0 = &rest.0[written.len() - number.0.len()..];
+                let value = digits.parse::<i64>().ok().map(|it| sign * it).filter(|&it| i32::try_from(it).is_ok());
+                value.ok_or_else(|| DATETIME_OVERFLOW.error(format!("value for \"{written}\" is out of range")))?
+            }
+        };
+        if *own != 0 && *own != value {
+            return Err(INVALID_DATETIME.error(format!("conflicting values for \"{written}\"")));
+        }
+        *own = match (field, before - rest.0.len(), value) {
+            ("yy", ..4, ..70 | 100..520) => value + 2000,
+            ("yy", ..4, 70..100) => value + 1900,
+            ("yy", ..4, _) => value + 1000,
+            ("ms" | "us", length, _) => value * 10i64.pow(width.saturating_sub(length) as u32),
+            _ => value,
+        };
+        Ok(())
+    }
+
+    fn resolve(self, text: &str) -> Result<(i64, i64)> {
+        if self.has_half_days && !(1..=12).contains(&self.hours) {
+            return Err(INVALID_DATETIME.error(format!("hour \"{}\" is invalid for the 12-hour clock", self.hours)));
+        }
+        let out_of_range = || DATETIME_OVERFLOW.error(format!("date/time field value out of range: \"{text}\""));
+        let hours = if self.has_half_days { self.hours % 12 + 12 * self.is_pm } else { self.hours };
+        let (year, micros) = (self.year + i64::from(self.year < 0), self.millis * 1000 + self.micros);
+        let limits =
+            [(self.month, 13), (self.day, 32), (hours, 24), (self.minutes, 60), (self.seconds, 60), (micros, SECOND)];
+        let (month, day) = (self.month.max(1) as u32, self.day.max(1));
+        // Without a year, a day beyond the month's end runs on into the next.
+        let is_valid = limits.iter().all(|&(value, limit)| (0..limit).contains(&value))
+            && (self.year == 0 || civil_day(year, month, day as u32).is_some());
+        let day = civil_day(year, month, 1).filter(|_| is_valid).ok_or_else(out_of_range)? + day - 1;
+        Ok((day, hours * HOUR + self.minutes * MINUTE + self.seconds * SECOND + micros))
+    }
 }
 
 /// A number by a template of `9`, `0`, `,` and `.`, given a way to print it to any number of places.
@@ -194,7 +271,8 @@ fn write_number(template: &str, print: impl FnOnce(usize) -> Result<String>) -> 
     let whole = rest.take(|byte| b"90,G".contains(&byte));
     let has_point = rest.eat(".") || rest.eat("D");
     let (fraction, suffix) = (rest.take(|byte| b"90".contains(&byte)), rest.0);
-    if whole.is_empty() || has_point == fraction.is_empty() || suffix.contains(|c: char| !"% $".contains(c)) {
+    if !whole.contains(['9', '0']) || has_point == fraction.is_empty() || suffix.contains(|c: char| !"% $".contains(c))
+    {
         return Err(unsupported(format!("the template \"{template}\" for a number")));
     }
     let printed = print(fraction.len())?;

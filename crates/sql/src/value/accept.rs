@@ -31,15 +31,17 @@ impl Type {
                 let rows = ranges.enumerate().map(|(row, range)| lists.is_valid(row).then_some(range)).collect();
                 return Lists { values: element.ty().accept(lists.values())?, rows }.join(self);
             }
-            (FixedSizeBinary(16), Binary) => convert(array, &Binary)?,
-            (given, own) if *given == own && own != LargeBinary && !matches!(self, Self::Uuid | Self::Oid(_)) => {
+            (FixedSizeBinary(16), Binary) if self != Self::Jsonb => convert(array, &Binary)?,
+            (given, own)
+                if *given == own && own != LargeBinary && !matches!(self, Self::Uuid | Self::Jsonb | Self::Oid(_)) =>
+            {
                 array.clone()
             }
             (UInt32, Int64) => convert(array, &Int64)?,
             (Timestamp(unit, Some(_)), own) if self == Self::TimestampTz && *unit != TimeUnit::Nanosecond => {
                 convert(&convert(&convert(array, &Int64)?, &Timestamp(*unit, None))?, &own)?
             }
-            (given, _) if matches!(self, Self::Uuid | Self::Oid(_)) => return Err(self.not_a_form(given)),
+            (given, _) if matches!(self, Self::Uuid | Self::Jsonb | Self::Oid(_)) => return Err(self.not_a_form(given)),
             (Int8, own @ Int16)
             | (Int8 | Int16, own @ Int32)
             | (Int8 | Int16 | Int32, own @ Int64)

@@ -44,7 +44,7 @@ pub fn split(text: &str) -> Result<Vec<Item<'_>>> {
     let trimmed = text.trim_matches(is_space);
     let inner = trimmed.strip_prefix('{').and_then(|text| text.strip_suffix('}'));
     let mut rest = match inner.map(|inner| inner.trim_start_matches(is_space)) {
-        None if trimmed.starts_with('[') && trimmed.contains("]=") => return Err(unsupported("an array with bounds")),
+        None if trimmed.starts_with('[') => return Err(unsupported("an array with bounds")),
         None => return Err(malformed()),
         Some("") => return Ok(Vec::new()),
         Some(inner) if inner.starts_with('{') => return Err(unsupported("an array of more than one dimension")),
@@ -107,8 +107,14 @@ pub fn quote(item: Option<&str>, out: &mut String) {
 
 /// The array of these elements.
 pub fn join<T: AsRef<str>>(items: impl IntoIterator<Item = Option<T>>) -> Result<String> {
+    try_join(items.into_iter().map(Ok))
+}
+
+/// The same, of elements that may fail to be computed.
+pub fn try_join<T: AsRef<str>>(items: impl Iterator<Item = Result<Option<T>>>) -> Result<String> {
     let mut out = String::from("{");
-    for (index, item) in items.into_iter().enumerate() {
+    for (index, item) in items.enumerate() {
+        let item = item?;
         check_value(out.len(), 1 + item.as_ref().map_or(0, |item| item.as_ref().len()))?;
         out.extend((index > 0).then_some(','));
         quote(item.as_ref().map(T::as_ref), &mut out);

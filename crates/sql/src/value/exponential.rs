@@ -8,18 +8,22 @@ use std::f64::consts::{LN_10, LOG10_E};
 use dashu_int::IBig;
 use dashu_int::ops::BitTest;
 use num_traits::Signed;
-use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
+use seamline_core::{Error, Result};
 
 use super::numeric::inexact_scale;
 use super::{Numeric, Rounding, Type, power_of_ten};
-use crate::error::{INVALID_LOGARITHM, INVALID_POWER, division_by_zero};
+use crate::error::{INVALID_LOGARITHM, INVALID_POWER, LIMIT_EXCEEDED, division_by_zero};
 
 const GUARD_DIGITS: u32 = 25;
 /// The most digits that a result may lose to an extreme argument. More would take minutes.
 const MAX_MAGNITUDE: i64 = 1000;
 /// `exp` overflows from here on.
 const MAX_EXPONENT: f64 = 6000.0;
+
+fn too_many_digits() -> Error {
+    LIMIT_EXCEEDED.error("the result would have to be computed to too many digits")
+}
 
 /// `ln(a / b)` in units of `1 / one`, by the series of the inverse hyperbolic tangent. The ratio is within 1/2 and 2.
 fn ln_ratio(a: &IBig, b: &IBig, one: &IBig) -> IBig {
@@ -116,7 +120,7 @@ impl Numeric {
     pub fn log(&self, base: &Self) -> Result<Self> {
         check_logarithm(base.sign()).and(check_logarithm(self.sign()))?;
         let (Self::Finite(a, a_scale), Self::Finite(b, b_scale)) = (self, base) else {
-            return Self::from_float(self.roughly().ln() / base.roughly().ln(), 1);
+            return Self::from_float(self.sign() / base.sign(), 1);
         };
         let (above, below) = (ln_magnitude(a, *a_scale), ln_magnitude(b, *b_scale));
         let scale = inexact_scale(above - below, *a_scale.max(b_scale));
@@ -124,7 +128,7 @@ impl Numeric {
         if *b == power_of_ten(*b_scale) {
             return Err(division_by_zero());
         } else if below < -MAX_MAGNITUDE {
-            return Err(Type::Numeric.overflow());
+            return Err(too_many_digits());
         }
         let quotient = ln_scaled(a, *a_scale, digits) * power_of_ten(digits) / ln_scaled(b, *b_scale, digits);
         Ok(Self::new(quotient, digits).round(scale as i32, Rounding::Nearest))
@@ -146,7 +150,11 @@ impl Numeric {
         }
         let (magnitude, extra) = (base.abs(), (times / power_of_ten(*times_scale)).to_string().len() as u32);
         if i64::from(extra) > MAX_MAGNITUDE {
-            return Err(Type::Numeric.overflow());
+            let side = Self::Finite(&magnitude - power_of_ten(*base_scale), 0).sign() * exponent.sign();
+            return match side != 0.0 && ln_magnitude(&magnitude, *base_scale) + i64::from(extra) > 10 {
+                true => exp_of(side * f64::INFINITY, 0, |_| IBig::ZERO),
+                false => Err(too_many_digits()),
+            };
         }
         let product =
             |digits| ln_scaled(&magnitude, *base_scale, digits + extra) * times / power_of_ten(times_scale + extra);

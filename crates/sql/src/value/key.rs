@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Float64Type;
 use seamline_core::Result;
 
-use super::json::Json;
+use super::json::Jsonb;
 use super::rows::Rows;
 use super::{Interval, Lists, Numeric, Type, parse_char};
 
@@ -20,7 +20,7 @@ pub fn key(ty: Type, array: &ArrayRef) -> Result<ArrayRef> {
         Type::Numeric => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Numeric::SCALE_BYTES])),
         Type::Interval => rows.map(|bytes: &[u8]| Ok(&bytes[..bytes.len() - Interval::SUFFIX_BYTES])),
         Type::Char => rows.map(|text| Ok(vec![parse_char(text)])),
-        Type::Jsonb => rows.map(Json::key),
+        Type::Jsonb => rows.map(Jsonb::key),
         Type::Array(element) | Type::Vector(element) => {
             let mut lists = Lists::new(ty, array)?;
             lists.values = key(element.ty(), &lists.values)?;

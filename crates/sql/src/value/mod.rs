@@ -1,7 +1,7 @@
 //! SQL's types, and how their values are stored, read and printed.
 //!
 //! Stored values are ordered as SQL orders them, and every NaN has the same bits. But some kinds have equal values
-//! that look different (0 and -0, 1.0 and 1.00, a day and 24 hours), and arrays and JSON are stored as text, so those
+//! that look different (0 and -0, 1.0 and 1.00, a day and 24 hours), and arrays and JSON are not stored in their order, so those
 //! are compared through a key.
 
 mod accept;
@@ -30,7 +30,7 @@ pub use self::foreign::Foreign;
 pub use self::interval::Interval;
 pub use self::key::key;
 pub use self::numeric::{Numeric, Rounding, power_of_ten};
-pub use self::text::{parse_boolean, parse_char, print_char};
+pub use self::text::{parse_boolean, parse_char, parse_hex, print_char};
 use crate::error::unsupported;
 
 /// The most digits that a [`Type::Decimal`] holds.
@@ -210,8 +210,8 @@ impl Type {
             Self::Numeric | Self::Interval => DataType::LargeBinary,
             Self::Decimal { precision, scale, .. } => DataType::Decimal128(precision, scale as i8),
             Self::Text | Self::Varchar(_) | Self::Name | Self::Char | Self::Foreign(_) => DataType::Utf8,
-            Self::Json | Self::Jsonb | Self::Array(_) | Self::Vector(_) => DataType::Utf8,
-            Self::Bytea | Self::Uuid => DataType::Binary,
+            Self::Json | Self::Array(_) | Self::Vector(_) => DataType::Utf8,
+            Self::Bytea | Self::Uuid | Self::Jsonb => DataType::Binary,
             Self::Date => DataType::Date32,
             Self::Timestamp | Self::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, None),
         }

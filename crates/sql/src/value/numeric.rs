@@ -5,6 +5,7 @@
 
 use std::f64::consts::LOG2_10;
 use std::fmt;
+use std::num::IntErrorKind;
 
 use dashu_int::ops::{BitTest, DivRem, SquareRoot, UnsignedAbs};
 use dashu_int::{IBig, UBig};
@@ -120,10 +121,19 @@ impl Numeric {
         if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             return None;
         }
-        let scale = (fraction.len() as i64).saturating_sub(exponent.parse().ok()?);
-        let whole_digits = (digits.trim_start_matches('0').len() as i64).saturating_sub(scale);
-        if scale > MAX_SCALE.into() || whole_digits > MAX_WHOLE_DIGITS {
+        let exponent = match exponent.trim_ascii_start().parse::<i32>() {
+            Ok(exponent) => i64::from(exponent),
+            Err(error) if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
+                i32::MAX.into()
+            }
+            Err(_) => return None,
+        };
+        let (scale, significant) = (fraction.len() as i64 - exponent, digits.trim_start_matches('0').len() as i64);
+        let is_too_large = significant > 0 && significant - scale > MAX_WHOLE_DIGITS;
+        if scale > MAX_SCALE.into() || is_too_large || exponent >= (i32::MAX / 2).into() {
             return Some(Err(Type::Numeric.overflow()));
+        } else if significant == 0 {
+            return Some(Ok(Self::new(0, scale.max(0) as u32)));
         }
         let value = digits.parse::<IBig>().ok()? * sign;
         Some(Ok(Self::Finite(value * power_of_ten((-scale).max(0) as u32), scale.max(0) as u32)))

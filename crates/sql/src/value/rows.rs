@@ -4,6 +4,7 @@
 //! function, so a row costs no dispatch. Reading or writing a string is a checkpoint for cancellation, so a kernel needs
 //! checkpoints of its own only if it does more than linear work in them.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -15,7 +16,7 @@ use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, Lar
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
-use super::json::Json;
+use super::json::{Json, Jsonb};
 use super::{Interval, Numeric, Type};
 use crate::error::LIMIT_EXCEEDED;
 
@@ -123,6 +124,14 @@ impl<'a> Input<'a> for Json<'a> {
     }
 }
 
+/// Only the parts that are visited count as work.
+impl<'a> Input<'a> for Jsonb<'a> {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let array = array.as_binary::<i32>();
+        move |row| Self(array.value(row))
+    }
+}
+
 impl Output for bool {
     fn collect(_: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
         Ok(Arc::new(BooleanArray::from(values.collect::<Result<Vec<_>>>()?)))
@@ -142,6 +151,7 @@ macro_rules! bytes {
 bytes! {
     &str => Utf8Type, Ok;
     String => Utf8Type, Ok;
+    Cow<'_, str> => Utf8Type, Ok;
     &[u8] => BinaryType, Ok;
     Vec<u8> => BinaryType, Ok;
     Interval => LargeBinaryType, |interval| Ok(interval.encode());
@@ -274,6 +284,14 @@ impl<'a> Rows<'a> {
     ) -> Result<ArrayRef> {
         let (a, b, c) = (reader(&self.0[0]), reader(&self.0[1]), reader(&self.0[2]));
         self.each(|row| a(row).zip(b(row)).zip(c(row)).map(|((a, b), c)| f(a, b, c)).transpose())
+    }
+
+    pub fn map4<A: Input<'a>, B: Input<'a>, C: Input<'a>, D: Input<'a>, R: Output>(
+        self,
+        mut f: impl FnMut(A, B, C, D) -> Result<R>,
+    ) -> Result<ArrayRef> {
+        let (a, b, c, d) = (reader(&self.0[0]), reader(&self.0[1]), reader(&self.0[2]), reader(&self.0[3]));
+        self.each(|row| a(row).zip(b(row)).zip(c(row).zip(d(row))).map(|((a, b), (c, d))| f(a, b, c, d)).transpose())
     }
 }
 

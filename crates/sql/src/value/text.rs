@@ -14,11 +14,11 @@ use seamline_core::cancel::checkpoint;
 use seamline_core::{Error, Result, SqlState};
 
 use super::datetime::{Qualifier, parse_interval, parse_timestamp};
-use super::json::Json;
+use super::json::{Json, Jsonb, parse_jsonb};
 use super::rows::{Input, Output};
-use super::time::{self, DAY};
+use super::time::{self, Cursor, DAY};
 use super::{Interval, MAX_NAME_BYTES, Numeric, Type};
-use crate::error::{INVALID_CHARACTER, INVALID_TEXT, STRING_TOO_LONG};
+use crate::error::{INVALID_CHARACTER, INVALID_TEXT, STRING_TOO_LONG, unsupported};
 
 impl Type {
     /// Reads a column of this type. An error comes with the index of its value.
@@ -46,9 +46,9 @@ impl Type {
             Self::Interval => self.column(values, |text| parse_interval(text, Qualifier::default())),
             Self::Uuid => self.column(values, parse_uuid),
             Self::Json => self.column(values, |text| Json::parse(text).map(|_| text)),
-            Self::Jsonb => self.column(values, |text| Json::parse(text)?.normal()),
+            Self::Jsonb => self.column(values, parse_jsonb),
             Self::Array(_) | Self::Vector(_) => self.column(values, |text| self.parse_array(text)),
-            Self::Oid(_) => self.column(values, |text| self.parse_integer::<u32>(text).map(i64::from)),
+            Self::Oid(_) => self.column(values, |text| self.parse_oid(text)),
         };
         column.map_err(|error| (read - 1, error))
     }
@@ -76,9 +76,9 @@ impl Type {
             | Self::Char
             | Self::Foreign(_)
             | Self::Json
-            | Self::Jsonb
             | Self::Array(_)
             | Self::Vector(_) => out.push_str(array.as_string::<i32>().value(row)),
+            Self::Jsonb => Jsonb(array.as_binary::<i32>().value(row)).print(out),
             Self::Uuid => {
                 let digits = hex::encode(array.as_binary::<i32>().value(row));
                 out.push_str(&[0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"));
@@ -131,7 +131,7 @@ impl Type {
     }
 
     fn parse_integer<T: FromStr<Err = ParseIntError>>(self, text: &str) -> Result<T> {
-        text.trim_ascii().parse().map_err(|error: ParseIntError| match error.kind() {
+        trim(text).parse().map_err(|error: ParseIntError| match error.kind() {
             IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => {
                 SqlState::OUT_OF_RANGE.error(format!("value \"{text}\" is out of range for type {self}"))
             }
@@ -140,7 +140,7 @@ impl Type {
     }
 
     pub(crate) fn parse_float<T: Float + FromStr>(self, text: &str) -> Result<T> {
-        let value: T = text.trim_ascii().parse().map_err(|_| self.invalid(text))?;
+        let value: T = trim(text).parse().map_err(|_| self.not_a_float::<T>(text))?;
         let has_digits =
             || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
         if (value.is_infinite() || value.is_zero()) && has_digits() {
@@ -148,6 +148,34 @@ impl Type {
         }
         Ok(value)
     }
+
+    /// PostgreSQL reads as much as is a number, and checks the range of that before it looks at the rest.
+    fn not_a_float<T: Float + FromStr>(self, text: &str) -> Error {
+        let mut rest = Cursor(trim(text));
+        rest.sign();
+        if Cursor(rest.0).eat("0x") || Cursor(rest.0).eat("nan(") {
+            return unsupported(format!("the number \"{text}\""));
+        }
+        rest.digits();
+        rest.fraction();
+        let mut exponent = Cursor(rest.0);
+        let has_exponent = exponent.eat("e") && exponent.sign() != 0 && !exponent.digits().is_empty();
+        let number = &trim(text)[..trim(text).len() - if has_exponent { exponent.0 } else { rest.0 }.len()];
+        let own = number.parse::<T>().ok().and_then(|_| self.parse_float::<T>(number).err());
+        own.unwrap_or_else(|| self.invalid(text))
+    }
+
+    /// A negative one counts from 2^32.
+    fn parse_oid(self, text: &str) -> Result<i64> {
+        match self.parse_integer::<i64>(text)? {
+            number if (i32::MIN.into()..=u32::MAX.into()).contains(&number) => Ok((number as u32).into()),
+            _ => Err(SqlState::OUT_OF_RANGE.error(format!("value \"{text}\" is out of range for type oid"))),
+        }
+    }
+}
+
+fn trim(text: &str) -> &str {
+    text.trim_matches(|c: char| c.is_ascii_whitespace() || c == '\x0b')
 }
 
 pub fn parse_boolean(text: &str) -> Result<bool> {
@@ -187,15 +215,22 @@ fn parse_numeric(text: &str) -> Result<Numeric> {
     Numeric::parse(text.trim_ascii()).unwrap_or_else(|| Err(Type::Numeric.invalid(text)))
 }
 
+/// Pairs of digits, with any space between the pairs.
+pub fn parse_hex(text: &str) -> Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(text.len() / 2);
+    for digits in text.split([' ', '\n', '\t', '\r']) {
+        bytes.extend(hex::decode(digits).map_err(|_| SqlState::INVALID_ARGUMENT.error("invalid hexadecimal data"))?);
+    }
+    Ok(bytes)
+}
+
 fn parse_bytes(text: &str) -> Result<Vec<u8>> {
     let byte = |digits: &[u8], radix: u32| {
         let value = digits.iter().try_fold(0, |sum, &digit| Some(sum * radix + char::from(digit).to_digit(radix)?));
         value.and_then(|value| u8::try_from(value).ok())
     };
     if let Some(hex) = text.strip_prefix("\\x") {
-        let digits: Vec<u8> = hex.bytes().filter(|byte| !byte.is_ascii_whitespace()).collect();
-        let bytes: Option<_> = digits.chunks(2).map(|pair| byte(pair, 16).filter(|_| pair.len() == 2)).collect();
-        return bytes.ok_or_else(|| SqlState::INVALID_ARGUMENT.error("invalid hexadecimal data"));
+        return parse_hex(hex);
     }
     let (mut bytes, mut rest) = (Vec::new(), text.as_bytes());
     loop {

@@ -134,11 +134,6 @@ pub fn date_of(micros: i64) -> NaiveDate {
     NaiveDate::from_epoch_days(micros.div_euclid(DAY) as i32).expect("a timestamp in range")
 }
 
-/// The first timestamp of a day.
-pub fn midnight(date: NaiveDate) -> i64 {
-    i64::from(date.to_epoch_days()) * DAY
-}
-
 pub fn timestamp_of(time: SystemTime) -> i64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }
@@ -195,10 +190,6 @@ impl<'a> Cursor<'a> {
 
     pub fn number(&mut self) -> Option<i64> {
         self.digits().parse::<i32>().ok().map(i64::from)
-    }
-
-    pub fn spaces(&mut self) {
-        self.take(|byte| byte.is_ascii_whitespace());
     }
 
     /// A point and its digits, if they are next.

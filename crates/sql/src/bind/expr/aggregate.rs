@@ -149,7 +149,11 @@ impl Folds<'_> {
             });
             Scalar::call(Function::Sums(Sums::Spread), vec![rows, sum, squares], result)
         } else {
-            let (sum, squares) = (self.sum(value.clone()), self.sum(compute(Multiply, value.clone(), value)));
+            let square = match value.ty {
+                Type::Numeric => Scalar::call(Function::Sums(Sums::Square), vec![value.clone()], value.ty),
+                _ => compute(Multiply, value.clone(), value.clone()),
+            };
+            let (sum, squares) = (self.sum(value), self.sum(square));
             compute(Subtract, compute(Multiply, count.clone(), squares), compute(Multiply, sum.clone(), sum))
         };
         let pairs = compute(Multiply, count.clone(), compute(Subtract, count, number(of_sample.into())));
@@ -250,7 +254,10 @@ impl Binder<'_> {
         } else if let (Some(ty @ ("json" | "jsonb")), [value]) = (call.name.strip_suffix("_agg"), &mut values[..]) {
             list = Some(Type::named(ty)?);
             let document = Scalar::call(Function::Documents(Documents::From), vec![value.clone()], Type::Json);
-            *value = document.cast(Type::Text).or_else(Scalar::literal(Type::Text, "null"));
+            // PostgreSQL starts a new line for each array but the first.
+            let start = if value.ty.element().is_some() { "\n " } else { "" };
+            *value = append(Scalar::literal(Type::Text, start), document.cast(Type::Text))
+                .or_else(Scalar::literal(Type::Text, "null"));
         } else if let (Some(ty), [key, value]) = (call.name.strip_suffix("_object_agg"), &values[..]) {
             list = Some(Type::named(ty)?);
             let object = self.plain_function("json_build_object", vec![key.clone().into(), value.clone().into()])?;
@@ -276,14 +283,20 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
         }
         [element] if let Some(ty) = list => {
             let text = |text: &str| Scalar::literal(Type::Text, text);
-            let append = |a, b| Scalar::call(Function::Strings(Strings::Append), vec![a, b], Type::Text);
             let (open, comma, close) = match name {
                 "array_agg" => ("{", ",", "}"),
                 "json_agg" | "jsonb_agg" => ("[", ", ", "]"),
                 _ => ("{ ", ", ", " }"),
             };
-            let elements = string_agg(element.clone(), text(comma), order, folds)?;
+            let mut elements = string_agg(element.clone(), text(comma), order, folds)?;
+            if name == "json_agg" {
+                let start = Function::Strings(Strings::Trim { start: true, end: false });
+                elements = Scalar::call(start, vec![elements, text("\n ")], Type::Text);
+            }
             return Ok(append(append(text(open), elements), text(close)).cast(ty));
+        }
+        [value, _] if name == "string_agg" && value.ty == Type::Bytea => {
+            return Err(unsupported("string_agg of bytea"));
         }
         [value] => value.clone(),
         _ => return Err(mismatch()),
@@ -303,6 +316,7 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
             };
             Aggregate::extreme(if name == "min" { Fold::Min } else { Fold::Max }, value.cast(plain), folds.column)
         }
+        ("min" | "max", Type::Array(_)) => return Err(unsupported(format!("{name} of arrays"))),
         ("bool_and" | "every", Type::Boolean) => Aggregate::extreme(Fold::Min, value, folds.column),
         ("bool_or", Type::Boolean) => Aggregate::extreme(Fold::Max, value, folds.column),
         _ if ty.is_number() && (name.starts_with("var") || name.starts_with("stddev")) => {
@@ -315,6 +329,10 @@ pub fn expand(name: &str, Operands { values, order, list }: Operands, mut folds:
     })
 }
 
+fn append(a: Scalar, b: Scalar) -> Scalar {
+    Scalar::call(Function::Strings(Strings::Append), vec![a, b], Type::Text)
+}
+
 /// Each value with the separator before it, less the first separator.
 fn string_agg(value: Scalar, separator: Scalar, mut order: Vec<Sort>, folds: Folds) -> Result<Scalar> {
     let separator = separator.or_else(Scalar::literal(Type::Text, ""));
@@ -325,7 +343,7 @@ fn string_agg(value: Scalar, separator: Scalar, mut order: Vec<Sort>, folds: Fol
         .chars()
         .count();
     let strings = |function, arguments| Scalar::call(Function::Strings(function), arguments, Type::Text);
-    let part = strings(Strings::Append, vec![separator, value]);
+    let part = append(separator, value);
     // Peers count once, so a row that FILTER left out must be no peer of one that it kept.
     order.extend(folds.distinct.then(|| Sort::ascending(part.is_null())));
     let joined = (folds.column)(Aggregate {

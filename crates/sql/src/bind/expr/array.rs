@@ -6,7 +6,7 @@ use seamline_core::Result;
 use super::coerce::{Value, common_type, wider};
 use super::signature::undefined;
 use crate::bind::Binder;
-use crate::error::{INDETERMINATE_TYPE, TYPE_MISMATCH, unsupported};
+use crate::error::{INDETERMINATE_TYPE, TYPE_MISMATCH, refuse, unsupported};
 use crate::parse::fold;
 use crate::scalar::{Arithmetic, Arrays, Comparison, Documents, Function, Scalar};
 use crate::value::Type;
@@ -104,6 +104,9 @@ impl Binder<'_> {
             }
             (None, Subscript::Index { index }) if ty == Type::Jsonb => {
                 let step = self.expr(index)?;
+                if step.ty().is_some_and(|ty| !(ty.is_text() || matches!(ty, Type::SmallInt | Type::Int))) {
+                    return Err(TYPE_MISMATCH.error("a subscript of jsonb must be an integer or a text"));
+                }
                 let path = array_of(vec![self.convert(step, Type::Text)?], Type::Text)?;
                 self.resolve("#>", vec![value.into(), path.into()])
             }
@@ -118,10 +121,15 @@ impl Binder<'_> {
             side.ty().map(|ty| if an_array { ty.element().ok_or_else(mismatch) } else { Ok(ty.unbounded()) })
         });
         let element = match elements.collect::<Result<Vec<_>>>()?[..] {
+            [a, b] if a != b && (matches!(name, "@>" | "<@" | "&&") || name != "=" && [a, b].contains(&Type::Char)) => {
+                return Err(mismatch());
+            }
             [a, b] => wider(a, b).ok_or_else(mismatch)?.unbounded(),
             [only] => only,
             _ => Type::Text,
         };
+        let compares = !matches!(name, "||" | "array_cat" | "array_append" | "array_prepend");
+        refuse([(compares && element == Type::Json, "comparing values of type json")])?;
         let sides = sides.into_iter().zip(an_array).map(|(side, an_array)| match an_array {
             true => self.convert(side, element.array()?),
             false => array_of(vec![self.convert(side, element)?], element),
@@ -192,7 +200,7 @@ impl Binder<'_> {
         let (value, dimension) = match (name, rest) {
             ("cardinality", []) => return Ok(Some(cardinality(array))),
             ("array_to_string", [_] | [_, _]) => {
-                let rest = rest.iter().map(|text| self.convert(text.clone(), Type::Text));
+                let rest = rest.iter().map(|text| self.argument(name, text, Type::Text));
                 let arguments = [Ok(array.clone())].into_iter().chain(rest).collect::<Result<_>>()?;
                 return Ok(Some(arrays(Arrays::Join, arguments, Type::Text)));
             }
@@ -205,7 +213,7 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         // An empty array has no dimension at all.
-        let is_first = self.compare(Comparison::Equal, dimension, int(1).into())?;
+        let is_first = self.argument(name, &dimension, Type::Int)?.compare(Comparison::Equal, int(1));
         let exists =
             Scalar::test(Function::And, vec![is_first, cardinality(array).compare(Comparison::Greater, int(0))]);
         Ok(Some(exists.choose(value, Scalar::null(Type::Int))))
@@ -230,13 +238,17 @@ impl Binder<'_> {
                     let message = "argument list must have even number of elements";
                     return Err(seamline_core::SqlState::INVALID_ARGUMENT.error(message));
                 };
-                let parts =
-                    members.iter().flat_map(|[key, value]| [key.clone().settle().cast(Type::Text), json(value)]);
+                // A key that is JSON itself is an error, as NULL is.
+                let key = |key: &Value| match key.ty() {
+                    Some(Type::Json | Type::Jsonb) => Scalar::null(Type::Json),
+                    _ => json(key),
+                };
+                let parts = members.iter().flat_map(|[own, value]| [key(own), json(value)]);
                 documents(Documents::Object, parts.collect())
             }
-            ("json_extract_path" | "json_extract_path_text", [value, steps @ ..]) => {
-                let steps = steps.iter().map(|step| self.convert(step.clone(), Type::Text)).collect::<Result<_>>()?;
-                let value = if value.ty().is_none() { self.convert(value.clone(), ty)?.into() } else { value.clone() };
+            ("json_extract_path" | "json_extract_path_text", [value, steps @ ..]) if !steps.is_empty() => {
+                let steps = steps.iter().map(|step| self.argument(&name, step, Type::Text)).collect::<Result<_>>()?;
+                let value = self.argument(&name, value, ty)?.into();
                 let operator = if name.ends_with("text") { "#>>" } else { "#>" };
                 return self.resolve(operator, vec![value, array_of(steps, Type::Text)?.into()]).map(Some);
             }

@@ -17,8 +17,14 @@ use crate::value::{Object, Type, array};
 const FORMAT_TYPE: &str = "CASE WHEN b >= 4 AND a = 1700 THEN format('numeric(%s,%s)', (b - 4) / 65536, (b - 4) % 65536) \
     WHEN b >= 4 AND a = 1043 THEN format('character varying(%s)', b - 4) ELSE a::regtype::text END";
 const SIZE_PRETTY: &str = "CASE WHEN abs(a) < 10240 THEN a || ' bytes' \
-    WHEN abs(a) < 20479 * 2^9 THEN round(a / 1024.0) || ' kB' WHEN abs(a) < 20479 * 2^19 THEN round(a / 1048576.0) || ' MB' \
-    WHEN abs(a) < 20479 * 2^29 THEN round(a / 1073741824.0) || ' GB' ELSE round(a / 1099511627776.0) || ' TB' END";
+    WHEN abs(a) < 20479 * 2.0^9 THEN round(a / 1024) || ' kB' WHEN abs(a) < 20479 * 2.0^19 THEN round(a / 2.0^20) || ' MB' \
+    WHEN abs(a) < 20479 * 2.0^29 THEN round(a / 2.0^30) || ' GB' WHEN abs(a) < 20479 * 2.0^39 THEN round(a / 2.0^40) || ' TB' \
+    ELSE round(a / 2.0^50) || ' PB' END";
+
+/// Whether a function's value depends on the catalog, or would in PostgreSQL.
+pub fn is_of_catalog(name: &str) -> bool {
+    name != "pg_size_pretty" && !signatures(name).is_empty()
+}
 
 /// Those that ask about something that Seamline has none of give NULL.
 pub fn signatures(name: &str) -> Vec<Signature> {
@@ -58,7 +64,9 @@ pub fn signatures(name: &str) -> Vec<Signature> {
         "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_database_size" => {
             sql(&[&[OID], &[Text]], "NULL::bigint")
         }
-        "pg_size_pretty" => sql(&[&[BigInt]], SIZE_PRETTY),
+        "pg_size_pretty" => {
+            vec![Signature::sql(&[BigInt], "pg_size_pretty(a::numeric)"), Signature::sql(&[Type::Numeric], SIZE_PRETTY)]
+        }
         "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8' END"),
         "pg_is_in_recovery" => sql(&[&[]], "false"),
         "current_schemas" => sql(&[&[Boolean]], "CASE WHEN a THEN '{pg_catalog,public}' ELSE '{public}'::text[] END"),

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::Result;
 
 use crate::bind::Binder;
-use crate::error::{CANNOT_COERCE, TYPE_MISMATCH};
+use crate::error::{CANNOT_COERCE, TYPE_MISMATCH, UNDEFINED_FUNCTION};
 use crate::scalar::{Function, Scalar, Strings};
 use crate::value::{Foreign, Object, Type};
 
@@ -82,8 +82,14 @@ pub fn is_implicit(from: Type, to: Type) -> bool {
     match (from.element(), to) {
         (Some(from), Type::Array(to)) => is_implicit(from, to.ty()),
         (_, Type::Oid(_)) if from.is_integer() => true,
+        (_, Type::Name | Type::Varchar(_)) if from == Type::Char => false,
         _ => rank(from).0 == rank(to).0 && rank(from).1 <= rank(to).1,
     }
+}
+
+/// Whether every type converts to and from it, as it is printed.
+fn is_string(ty: Type) -> bool {
+    ty.is_text() && ty != Type::Char
 }
 
 /// Whether it converts when it is stored in a column.
@@ -91,7 +97,8 @@ fn is_assignable(from: Type, to: Type) -> bool {
     match (from, to) {
         (Type::Array(from) | Type::Vector(from), Type::Array(to)) => is_assignable(from.ty(), to.ty()),
         (Type::Json | Type::Jsonb, Type::Json | Type::Jsonb) | (Type::Oid(_), Type::Int | Type::BigInt) => true,
-        _ => rank(from).0 == rank(to).0 || to.is_text() || is_implicit(from, to),
+        (Type::Name, Type::Char) => false,
+        _ => rank(from).0 == rank(to).0 || is_string(to) || is_implicit(from, to),
     }
 }
 
@@ -99,7 +106,8 @@ fn is_castable(from: Type, to: Type) -> bool {
     match (from, to) {
         (Type::Array(from) | Type::Vector(from), Type::Array(to)) => is_castable(from.ty(), to.ty()),
         (Type::Boolean, Type::Int) | (Type::Int | Type::Jsonb, Type::Boolean) => true,
-        _ => is_assignable(from, to) || from.is_text() || from == Type::Jsonb && to.is_number(),
+        (Type::Char, Type::Int) | (Type::Int, Type::Char) => true,
+        _ => is_assignable(from, to) || is_string(from) || from == Type::Jsonb && to.is_number(),
     }
 }
 
@@ -109,6 +117,7 @@ pub fn wider(a: Type, b: Type) -> Option<Type> {
         (Type::Oid(_), other) | (other, Type::Oid(_)) if a != b => {
             return is_implicit(other, Type::OID).then_some(Type::OID);
         }
+        (Type::Varchar(_), Type::Name) => return Some(b),
         _ if let Some((a, b)) = a.element().zip(b.element()) => return wider(a, b)?.array().ok(),
         _ => {}
     }
@@ -132,7 +141,9 @@ pub fn common_type<'a>(values: impl IntoIterator<Item = &'a Value>, construct: &
                 let names = (ty.unbounded(), scalar.ty.unbounded());
                 let mismatch =
                     || TYPE_MISMATCH.error(format!("{construct} types {} and {} cannot be matched", names.0, names.1));
-                common = Some(wider(ty, scalar.ty).ok_or_else(mismatch)?);
+                let is_char = [ty, scalar.ty].map(|ty| ty.element().unwrap_or(ty) == Type::Char);
+                let is_mixed = is_char[0] != is_char[1];
+                common = Some(wider(ty, scalar.ty).filter(|_| !is_mixed).ok_or_else(mismatch)?);
             }
         }
     }
@@ -170,9 +181,21 @@ impl Binder<'_> {
             Value::Quoted(text, at) => {
                 Scalar::of_value(to, &to.parse([Some(text.as_str())]).map_err(|(_, error)| self.at(at, error))?)
             }
-            Value::Typed(scalar) if to.is_text() && !scalar.ty.is_text() => scalar.cast(Type::Text).cast(to),
+            Value::Typed(scalar) if to.is_text() && to != Type::Name && !scalar.ty.is_text() => {
+                scalar.cast(Type::Text).cast(to)
+            }
             Value::Typed(scalar) => scalar.cast(to),
         })
+    }
+
+    /// Converts an argument of the function `name`, which must fit this type unasked.
+    pub(in crate::bind) fn argument(&mut self, name: &str, value: &Value, to: Type) -> Result<Scalar> {
+        match value.ty() {
+            Some(from) if !is_implicit(from, to) => {
+                Err(UNDEFINED_FUNCTION.error(format!("function {name} takes type {to} here, not type {from}")))
+            }
+            _ => self.convert(value.clone(), to),
+        }
     }
 
     /// Converts all to their common type.

@@ -8,6 +8,7 @@ use seamline_core::{Result, SqlState};
 
 use super::aggregate::is_aggregate;
 use super::call::{Call, arguments};
+use super::catalog::is_of_catalog;
 use super::coerce::Value;
 use super::library::signatures;
 use super::operator::compute;
@@ -104,6 +105,7 @@ impl Binder<'_> {
                 let ty = values[0].ty;
                 if function != Function::Coalesce {
                     ty.refuse_foreign(name)?;
+                    refuse([(ty.element().unwrap_or(ty) == Type::Json, "comparing values of type json")])?;
                 }
                 Ok(Scalar::call(function, values, ty))
             }
@@ -113,12 +115,17 @@ impl Binder<'_> {
                 let ty = match (value.ty(), other.ty()) {
                     (Some(own), Some(other)) if other.is_float() && !own.is_float() => Type::Double,
                     (Some(own), Some(other)) if own.is_integer() && !other.is_integer() => Type::Numeric,
-                    (Some(own), _) if !own.is_text() => own,
-                    (_, other) => other.filter(|ty| !ty.is_text()).map_or(Type::Text, Type::unbounded),
+                    (Some(own), _) if !matches!(own, Type::Varchar(_)) => own,
+                    (_, other) => {
+                        other.filter(|ty| !matches!(ty, Type::Varchar(_))).map_or(Type::Text, Type::unbounded)
+                    }
                 };
                 Ok(equal.choose(Scalar::null(ty), self.convert(value.clone(), ty)?))
             }
             ("concat" | "format", [_, ..]) | ("concat_ws", [_, _, ..]) => {
+                if name != "concat" {
+                    arguments[0] = self.argument(name, &arguments[0], Type::Text)?.into();
+                }
                 // Unlike a cast, these print a boolean as one letter.
                 let parts = arguments.into_iter().map(|part| match part.settle() {
                     part if part.ty == Type::Boolean => {
@@ -134,6 +141,12 @@ impl Binder<'_> {
                 };
                 Ok(Scalar::call(function, parts, Type::Text))
             }
+            ("width_bucket", [_, _]) => Err(unsupported("width_bucket with an array")),
+            ("quote_literal" | "quote_nullable", [value]) => {
+                refuse([(value.ty() == Some(Type::Char), "quoting type \"char\" (cast it to text)")])?;
+                let text = self.convert(value.clone(), Type::Text)?;
+                self.resolve(name, vec![text.into()])
+            }
             ("num_nulls" | "num_nonnulls", [_, ..]) => {
                 let counts = |value: Value| {
                     value.settle().is_null().compare(Comparison::Equal, Scalar::boolean(name == "num_nulls"))
@@ -141,7 +154,7 @@ impl Binder<'_> {
                 let ones = arguments.into_iter().map(|value| counts(value).cast(Type::Int));
                 Ok(ones.reduce(|sum, one| compute(Arithmetic::Add, sum, one)).expect("an argument"))
             }
-            ("age", [then]) => {
+            ("age", [then @ Value::Typed(_)]) => {
                 let today = self.changing("current_date", Vec::new())?.cast(Type::Timestamp);
                 self.resolve(name, vec![today.into(), then.clone()])
             }
@@ -155,17 +168,13 @@ impl Binder<'_> {
             ("mod", [left, right]) => self.operator(name, left.clone(), right.clone()),
             ("pi", []) => Ok(Scalar::literal(Type::Double, std::f64::consts::PI)),
             ("pg_typeof", [value]) => Ok(text(&value.type_name())),
-            ("date_part", [field, value]) => {
-                let value = if value.ty() == Some(Type::Date) {
-                    value.clone().settle().cast(Type::Timestamp).into()
-                } else {
-                    value.clone()
-                };
-                Ok(self.resolve("extract", vec![value, field.clone()])?.cast(Type::Double))
+            ("bool", [Value::Typed(small)]) if small.ty == Type::SmallInt => {
+                Ok(small.clone().cast(Type::Int).cast(Type::Boolean))
             }
             ("date" | "text" | "bool" | "int2" | "int4" | "int8" | "float4" | "float8", [_]) => {
                 self.cast(arguments.remove(0), Type::named(name)?)
             }
+            _ if is_of_catalog(name) && self.in_view => Err(unmaintainable("a function of the catalog")),
             _ if signatures(name).is_empty() && is_missing(name) => Err(unsupported(format!("function {name}()"))),
             _ => self.resolve(name, arguments),
         }

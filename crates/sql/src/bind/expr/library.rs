@@ -3,11 +3,11 @@
 use super::catalog;
 use super::signature::Signature;
 use crate::scalar::{Arrays, Bytes, Calendar, Documents, Function, Math, Patterns, Strings, Templates};
-use crate::value::{Rounding, Type};
+use crate::value::{Foreign, Rounding, Type};
 
 /// Operators go by their symbols. Arithmetic on numbers and comparisons are not here, as they take any types.
 pub fn signatures(name: &str) -> Vec<Signature> {
-    [scalars, documents, patterns, bytes, shorthands, catalog::signatures]
+    [scalars, documents, patterns, bytes, shorthands, missing, catalog::signatures]
         .iter()
         .flat_map(|family| family(name))
         .collect()
@@ -90,6 +90,7 @@ fn scalars(name: &str) -> Vec<Signature> {
         "substr" | "substring" => {
             vec![text(&[Text, Int], Text, Strings::Substring), text(&[Text, Int, Int], Text, Strings::Substring)]
         }
+        "overlay" => vec![text(&[Text, Text, Int, Int], Text, Strings::Overlay)],
         "left" => vec![text(&[Text, Int], Text, Strings::Left)],
         "right" => vec![text(&[Text, Int], Text, Strings::Right)],
         "repeat" => vec![text(&[Text, Int], Text, Strings::Repeat)],
@@ -98,7 +99,7 @@ fn scalars(name: &str) -> Vec<Signature> {
         "rtrim" => padded(&[Text], Strings::Trim { start: false, end: true }),
         "lpad" => padded(&[Text, Int], Strings::Pad { start: true }),
         "rpad" => padded(&[Text, Int], Strings::Pad { start: false }),
-        "strpos" => vec![text(&[Text, Text], Int, Strings::Position)],
+        "strpos" | "position" => vec![text(&[Text, Text], Int, Strings::Position)],
         "starts_with" | "^@" => vec![text(&[Text, Text], Boolean, Strings::StartsWith)],
         "replace" => vec![text(&[Text, Text, Text], Text, Strings::Replace)],
         "translate" => vec![text(&[Text, Text, Text], Text, Strings::Translate)],
@@ -106,17 +107,19 @@ fn scalars(name: &str) -> Vec<Signature> {
         "date_trunc" => [Timestamp, TimestampTz, Interval].map(|ty| time(&[Text, ty], ty, Calendar::Truncate)).into(),
         "date_bin" => stamps.map(|ty| time(&[Interval, ty, ty], ty, Calendar::Bin)).into(),
         "extract" => {
-            [Date, Timestamp, TimestampTz, Interval].map(|ty| time(&[ty, Text], Numeric, Calendar::Extract)).into()
+            [Date, Timestamp, TimestampTz, Interval].map(|ty| time(&[Text, ty], Numeric, Calendar::Extract)).into()
         }
+        "date_part" => [Timestamp, TimestampTz, Interval].map(|ty| time(&[Text, ty], Double, Calendar::Extract)).into(),
+        "make_timestamp" => vec![time(&[Int, Int, Int, Int, Int, Double], Timestamp, Calendar::MakeTimestamp)],
         "make_date" => vec![time(&[Int, Int, Int], Date, Calendar::MakeDate)],
         "to_timestamp" => vec![
             time(&[Double], TimestampTz, Calendar::FromEpoch),
             Signature::new(&[Text, Text], TimestampTz, Function::Templates(Templates::Read)),
         ],
+        "to_date" => vec![Signature::new(&[Text, Text], Date, Function::Templates(Templates::Read))],
         "to_char" => {
             let write = |ty| Signature::new(&[ty, Text], Text, Function::Templates(Templates::Write));
-            let missing = [Real, Interval].map(|ty| Signature::missing(&[ty, Text]));
-            [Timestamp, TimestampTz, Numeric, Double].map(write).into_iter().chain(missing).collect()
+            [Timestamp, TimestampTz, Numeric, Double].map(write).into()
         }
         "age" => stamps.map(|ty| time(&[ty, ty], Interval, Calendar::Age)).into(),
         "justify_hours" | "justify_days" | "justify_interval" => {
@@ -129,6 +132,8 @@ fn scalars(name: &str) -> Vec<Signature> {
         "timezone" => vec![
             time(&[Text, TimestampTz], Timestamp, Calendar::Zone),
             time(&[Text, Timestamp], TimestampTz, Calendar::Zone),
+            time(&[Interval, TimestampTz], Timestamp, Calendar::Zone),
+            time(&[Interval, Timestamp], TimestampTz, Calendar::Zone),
         ],
         "string_to_array" => [&[Text; 2][..], &[Text; 3]]
             .map(|takes| Signature::new(takes, Type::TEXTS, Function::Arrays(Arrays::Split)))
@@ -152,6 +157,7 @@ fn documents(name: &str) -> Vec<Signature> {
         "?|" | "?&" => vec![new(&[Jsonb, Type::TEXTS], Boolean, Documents::HasOf { all: name == "?&" })],
         "||" => vec![new(&[Jsonb, Jsonb], Jsonb, Documents::Concatenate)],
         "-" => vec![
+            new(&[Jsonb, Text], Jsonb, Documents::WithoutKey),
             new(&[Jsonb, Type::TEXTS], Jsonb, Documents::WithoutKeys),
             new(&[Jsonb, Int], Jsonb, Documents::WithoutElement),
         ],
@@ -205,40 +211,54 @@ fn bytes(name: &str) -> Vec<Signature> {
 
 /// Those that are only a short way to write something else.
 fn shorthands(name: &str) -> Vec<Signature> {
-    use Type::{BigInt, Date, Double, Int, Interval, Numeric, Text, Timestamp, TimestampTz};
+    use Type::{BigInt, Date, Int, Interval, Numeric, Text, Timestamp, TimestampTz};
     let of = |choices: &[&[Type]], body| choices.iter().map(|takes| Signature::sql(takes, body)).collect::<Vec<_>>();
-    let either = |a: Vec<Signature>, b| a.into_iter().chain(b).collect();
     match name {
         "log" | "log10" => of(&[&[Numeric]], "log(10, a)"),
         "div" => of(&[&[Numeric, Numeric]], "round(CASE WHEN abs(a) = 'Infinity' THEN a ELSE a - a % b END / b)"),
-        "lcm" => of(&[&[Int, Int], &[BigInt, BigInt]], "abs(a / greatest(gcd(a, b), 1) * b)"),
+        "lcm" => {
+            of(&[&[Int, Int], &[BigInt, BigInt]], "CASE WHEN a = 0 OR b = 0 THEN a * b ELSE abs(a / gcd(a, b) * b) END")
+        }
         "bit_length" => of(&[&[Text], &[Type::Bytea]], "8 * octet_length(a)"),
         "to_hex" => of(&[&[Int]], "to_hex(a & 4294967295)"),
         "substring" => of(&[&[Text, Text]], "(regexp_match(a, b))[1]"),
-        "overlay" => either(
-            of(&[&[Text, Text, Int]], "overlay(a PLACING b FROM c FOR length(b))"),
-            of(&[&[Text, Text, Int, Int]], "substr(a, 1, c - 1) || b || substr(a, c + d)"),
-        ),
+        "overlay" => of(&[&[Text, Text, Int]], "overlay(a PLACING b FROM c FOR length(b))"),
         "quote_ident" => of(&[&[Text]], "CASE WHEN a IS NOT NULL THEN format('%I', a) END"),
         "quote_literal" => of(&[&[Text]], "CASE WHEN a IS NOT NULL THEN format('%L', a) END"),
         "quote_nullable" => of(&[&[Text]], "format('%L', a)"),
         "to_char" => of(&[&[Int, Text], &[BigInt, Text]], "to_char(a::numeric, b)"),
-        "to_date" => of(&[&[Text, Text]], "to_timestamp(a, b)::date"),
+        "date_part" => of(&[&[Text, Date]], "date_part(a, b::timestamp)"),
         "isfinite" => of(&[&[Date], &[Timestamp], &[TimestampTz], &[Interval]], "a = a"),
-        "make_timestamp" => of(
-            &[&[Int, Int, Int, Int, Int, Double]],
-            "(make_date(a, b, c) || ' ' || d || ':' || e || ':' || f::numeric)::timestamp",
-        ),
-        "timezone" => either(
-            of(&[&[Interval, TimestampTz]], "b::timestamp + a"),
-            of(&[&[Interval, Timestamp]], "(b - a)::timestamptz"),
-        ),
         // A unit below a day keeps to the offset that its instant had.
         "date_trunc" => of(
             &[&[Text, TimestampTz, Text]],
-            "CASE WHEN date_trunc(a, timestamp '2000-01-01 23:00') > '2000-01-01' \
+            "CASE WHEN num_nulls(a, b, c) > 0 THEN NULL \
+            WHEN date_trunc(a, timestamp '2000-01-01 23:00') > '2000-01-01' \
             THEN b - (timezone(c, b) - date_trunc(a, timezone(c, b))) ELSE timezone(c, date_trunc(a, timezone(c, b))) END",
         ),
+        _ => Vec::new(),
+    }
+}
+
+/// PostgreSQL's other signatures for the names above. They are refused by name, and take part in choosing among them.
+fn missing(name: &str) -> Vec<Signature> {
+    use Type::{Bytea, Int, Interval, Numeric, Real, Text};
+    let all = |choices: &[&[Type]]| choices.iter().map(|takes| Signature::missing(takes)).collect();
+    let lengths =
+        |takes: &[Type], fewest| (fewest..=takes.len()).map(|count| Signature::missing(&takes[..count])).collect();
+    match name {
+        "gcd" | "lcm" => all(&[&[Numeric, Numeric]]),
+        "to_char" => all(&[&[Real, Text], &[Interval, Text]]),
+        "btrim" | "ltrim" | "rtrim" | "position" => all(&[&[Bytea, Bytea]]),
+        "substr" => lengths(&[Bytea, Int, Int], 2),
+        "substring" => all(&[&[Bytea, Int], &[Bytea, Int, Int], &[Text, Text, Text]]),
+        "overlay" => lengths(&[Bytea, Bytea, Int, Int], 3),
+        "regexp_count" => lengths(&[Text, Text, Int, Text], 3),
+        "regexp_replace" => lengths(&[Text, Text, Text, Int, Int, Text], 4),
+        "regexp_substr" => lengths(&[Text, Text, Int, Int, Text, Int], 3),
+        // Of a MAC address.
+        "trunc" => all(&[&[Type::Foreign(Foreign::Other)]]),
+        "length" => all(&[&[Bytea, Type::Name]]),
         _ => Vec::new(),
     }
 }

@@ -23,7 +23,6 @@ use seamline_core::{Result, SqlState};
 use self::coerce::Value;
 pub use self::coerce::sql_type;
 use self::operator::as_comparison;
-use self::signature::undefined;
 use super::{Binder, Parameter, bounded_value};
 use crate::error::{AMBIGUOUS_COLUMN, UNDEFINED_PARAMETER, unsupported};
 use crate::parse::{fold, is_reserved};
@@ -193,7 +192,7 @@ impl Binder<'_> {
             }
             Expr::Extract { field, expr, .. } => {
                 let arguments =
-                    vec![self.expr(expr)?, Scalar::literal(Type::Text, field.to_string().trim_matches('\'')).into()];
+                    vec![Scalar::literal(Type::Text, field.to_string().trim_matches('\'')).into(), self.expr(expr)?];
                 self.resolve("extract", arguments)
             }
             Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
@@ -202,10 +201,14 @@ impl Binder<'_> {
             Expr::Floor { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
                 self.named("floor", [&**expr])
             }
-            Expr::Position { expr, r#in } => self.named("strpos", [&**r#in, expr]),
+            Expr::Position { expr, r#in } => self.named("position", [&**r#in, expr]),
+            Expr::Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
+                let (text, count) = (self.expr(expr)?, self.expr(count)?);
+                let arguments = vec![text, Scalar::literal(Type::Int, 1).into(), self.cast(count, Type::Int)?.into()];
+                self.resolve("substring", arguments)
+            }
             Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
-                let one = Expr::value(ast::Value::Number("1".into(), false));
-                let start = substring_from.as_deref().or(substring_for.is_some().then_some(&one));
+                let start = substring_from.as_deref();
                 self.named(
                     if *shorthand { "substr" } else { "substring" },
                     [&**expr].into_iter().chain(start).chain(substring_for.as_deref()),
@@ -306,7 +309,7 @@ impl Binder<'_> {
             (UnaryOperator::Minus, _) => self.named("-", [operand]),
             (UnaryOperator::Plus, _) => match self.expr(operand)? {
                 Value::Typed(number) if number.ty.is_number() => Ok(number),
-                other => Err(undefined("+", &[other])),
+                other => self.argument("+", &other, Type::Double),
             },
             _ => Err(unsupported(format!("the operator {operator}"))),
         }

@@ -3,12 +3,12 @@
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 use seamline_core::Result;
 
-use super::array::{array_of, is_array};
-use super::coerce::{Value, wider};
+use super::array::is_array;
+use super::coerce::{Value, common_type, wider};
 use super::library::signatures;
 use super::signature::{describe, undefined};
 use crate::bind::Binder;
-use crate::error::{AMBIGUOUS_FUNCTION, unsupported};
+use crate::error::{AMBIGUOUS_FUNCTION, refuse, unsupported};
 use crate::scalar::{Arithmetic, Calendar, Comparison, Function, Node, Scalar, Strings};
 use crate::value::Type;
 
@@ -20,6 +20,9 @@ const COMPARISONS: [(&str, Comparison); 6] = [
     (">", Comparison::Greater),
     (">=", Comparison::AtLeast),
 ];
+
+/// The operators that PostgreSQL has for so many types that two literals without a type can't choose one.
+const AMBIGUOUS_OF_LITERALS: &str = "@> <@ && ?|";
 
 pub fn as_comparison(operator: &BinaryOperator) -> Option<Comparison> {
     let symbol = operator.to_string();
@@ -41,7 +44,12 @@ fn meeting(a: Type, b: Type) -> Option<Type> {
 /// A literal in the type of what it is compared with, if that loses nothing. The other side can then stay a plain
 /// column, which is quicker and may be a key.
 fn narrow(literal: &Scalar, to: Type, meeting: Type) -> Option<Scalar> {
-    (literal.as_literal().is_some() && to != meeting && to.digits().is_some() && !meeting.is_float()).then_some(())?;
+    (literal.as_literal().is_some()
+        && to != meeting
+        && to.digits().is_some()
+        && meeting.is_number()
+        && !meeting.is_float())
+    .then_some(())?;
     let narrowed = literal.clone().cast(to);
     let same = narrowed.clone().cast(meeting).key().compare(Comparison::Same, literal.clone().cast(meeting).key());
     (same == Scalar::boolean(true)).then_some(narrowed)
@@ -80,11 +88,16 @@ impl Binder<'_> {
         }
         let types = [left.ty(), right.ty()];
         match symbol {
-            "-" if types[0] == Some(Type::Jsonb) && types[1].is_none_or(Type::is_text) => {
-                let keys = array_of(vec![self.convert(right, Type::Text)?], Type::Text)?;
-                self.resolve(symbol, vec![left, keys.into()])
+            _ if types == [None, None] && AMBIGUOUS_OF_LITERALS.split(' ').any(|own| own == symbol) => {
+                Err(AMBIGUOUS_FUNCTION.error(format!("{} is not unique", describe(symbol, &[left, right]))))
+            }
+            "-" if types[0].is_none() && types[1].is_some_and(Type::is_text) => self.resolve(symbol, vec![left, right]),
+            "-" if types == [Some(Type::Jsonb), None] => {
+                let key = self.convert(right, Type::Text)?;
+                self.resolve(symbol, vec![left, key.into()])
             }
             _ if is_array(&left) || is_array(&right) => self.array_operator(symbol, left, right),
+            "||" if types.contains(&Some(Type::Char)) => Err(unsupported("|| for type \"char\" (cast it to text)")),
             "<@" => self.resolve("@>", vec![right, left]),
             "||" if types.into_iter().flatten().map(|ty| matches!(ty, Type::Jsonb | Type::Bytea)).min()
                 == Some(true) =>
@@ -150,6 +163,7 @@ impl Binder<'_> {
             let symbol = COMPARISONS.iter().find(|entry| entry.1 == comparison).map_or("=", |entry| entry.0);
             return Err(undefined(symbol, &[left, right]));
         };
+        refuse([(ty.element() == Some(Type::Json), "comparing values of type json")])?;
         let is_equality = matches!(comparison, Comparison::Equal | Comparison::NotEqual | Comparison::Same);
         if let Some(foreign) = ty.foreign().filter(|foreign| !(is_equality && foreign.has_equality())) {
             return Err(foreign.refusal("this comparison"));
@@ -167,11 +181,16 @@ impl Binder<'_> {
     }
 
     /// `IN`. The literals are gathered into one test.
-    pub(in crate::bind) fn is_in(&mut self, value: Value, mut list: Vec<Value>) -> Result<Scalar> {
-        if value.ty() == Some(Type::Real) && list.len() > 1 {
-            // A list takes the common type of all, where a lone comparison would take double precision.
-            for item in list.iter_mut().filter(|item| item.ty().is_some_and(|ty| ty.is_number() && !ty.is_float())) {
-                *item = item.clone().settle().cast(Type::Real).into();
+    pub(in crate::bind) fn is_in(&mut self, mut value: Value, mut list: Vec<Value>) -> Result<Scalar> {
+        // Several constants take the common type of all, where a lone one would be compared as it is.
+        let is_constant = |item: &Value| !matches!(item, Value::Typed(item) if !item.columns().is_empty());
+        let constants = Vec::from_iter(list.iter_mut().filter(|item| is_constant(item)));
+        if constants.len() > 1
+            && let Ok(ty) = common_type([&value].into_iter().chain(constants.iter().map(|item| &**item)), "IN")
+        {
+            let untyped = value.ty().is_none().then_some(&mut value);
+            for item in constants.into_iter().chain(untyped).filter(|item| item.ty().is_none() || ty.is_float()) {
+                *item = self.convert(item.clone(), ty.unbounded())?.into();
             }
         }
         let (mut literals, mut choices) = (Vec::<Scalar>::new(), Vec::new());
@@ -197,11 +216,14 @@ impl Binder<'_> {
         escape: Option<Value>,
         any_case: bool,
     ) -> Result<Scalar> {
+        refuse([([&text, &pattern].iter().any(|side| side.ty() == Some(Type::Bytea)), "LIKE for type bytea")])?;
         if [&text, &pattern].iter().any(|side| side.ty().is_some_and(|ty| !ty.is_text())) {
             return Err(undefined(if any_case { "~~*" } else { "~~" }, &[text, pattern]));
         }
         let strings = |function, arguments| Scalar::call(Function::Strings(function), arguments, Type::Text);
-        let escape = escape.map_or(Ok(Scalar::literal(Type::Text, "\\")), |escape| self.convert(escape, Type::Text))?;
+        let escape = escape.map_or(Ok(Scalar::literal(Type::Text, "\\")), |escape| {
+            self.argument("like_escape", &escape, Type::Text)
+        })?;
         let sides = [
             self.convert(text, Type::Text)?,
             strings(Strings::Escape, vec![self.convert(pattern, Type::Text)?, escape]),

@@ -35,25 +35,57 @@ impl Signature {
     }
 }
 
+/// Whether a type is the one that its family prefers.
+fn is_preferred(ty: Type) -> bool {
+    matches!(ty, Type::Double | Type::Text | Type::TimestampTz)
+}
+
+/// The candidates that fit arguments of these types best. An argument without a type is a literal or a parameter.
+fn best(mut candidates: Vec<Signature>, given: &[Option<Type>], is_operator: bool) -> Vec<Signature> {
+    /// Keeps those with the highest score.
+    fn narrow(candidates: &mut Vec<Signature>, score: impl Fn(&[Type]) -> usize) {
+        let highest = candidates.iter().map(|it| score(&it.takes)).max();
+        candidates.retain(|it| Some(score(&it.takes)) == highest);
+    }
+    let count = |takes: &[Type], fits: &dyn Fn(Type, Type) -> bool| {
+        given.iter().zip(takes).filter(|&(given, &wanted)| given.is_some_and(|given| fits(given, wanted))).count()
+    };
+    let known = Vec::from_iter(given.iter().flatten().copied());
+    candidates.retain(|it| it.takes.len() == given.len() && count(&it.takes, &is_implicit) == known.len());
+    if let (true, &[only]) = (is_operator, &known[..]) {
+        narrow(&mut candidates, |takes| takes.iter().all(|&ty| ty == only).into());
+    }
+    narrow(&mut candidates, |takes| count(takes, &|given, wanted| given == wanted));
+    narrow(&mut candidates, |takes| count(takes, &|given, wanted| given == wanted || is_preferred(wanted)));
+    // A literal is taken for text if any candidate allows it, and otherwise only if all agree on its family.
+    let open = || (0..given.len()).filter(|&place| given[place].is_none());
+    let is_settled = |place: usize| {
+        let family = |it: &Signature| rank(it.takes[place]).0;
+        candidates.iter().any(|it| family(it) == Family::Text)
+            || candidates.iter().all(|it| family(it) == family(&candidates[0]))
+    };
+    if open().all(is_settled) {
+        for place in open() {
+            narrow(&mut candidates, |takes| {
+                usize::from(is_preferred(takes[place])) + usize::from(takes[place] == Type::Text)
+            });
+        }
+    }
+    if let Some(&only) = known.first().filter(|&first| known.iter().all(|ty| ty == first)) {
+        narrow(&mut candidates, |takes| takes.iter().all(|&ty| is_implicit(only, ty)).into());
+    }
+    candidates
+}
+
 impl Binder<'_> {
-    /// Calls the function or operator of this name that fits best: the one with the most arguments of just the right
-    /// type, and then with the most of their family's preferred type.
+    /// Calls the function or operator of this name that fits best.
     pub(in crate::bind) fn resolve(&mut self, name: &str, arguments: Vec<Value>) -> Result<Scalar> {
-        let score = |signature: &Signature| {
-            let mut pairs = arguments.iter().map(Value::ty).zip(&signature.takes);
-            (arguments.len() == signature.takes.len()).then_some(())?;
-            pairs.try_fold((0, 0, 0), |(exact, textual, preferred), (given, &wanted)| match given {
-                Some(given) if !is_implicit(given, wanted) => None,
-                Some(given) if given.unbounded() == wanted => Some((exact + 1, textual, preferred)),
-                None if wanted == Type::Text => Some((exact, textual + 1, preferred)),
-                _ => Some((exact, textual, preferred + u8::from(matches!(wanted, Type::Double | Type::TimestampTz)))),
-            })
-        };
-        let mut candidates = signatures(name);
-        let best = candidates.iter().filter_map(score).max().ok_or_else(|| undefined(name, &arguments))?;
-        candidates.retain(|signature| score(signature) == Some(best));
-        let Ok([signature]) = <[Signature; 1]>::try_from(candidates) else {
-            return Err(AMBIGUOUS_FUNCTION.error(format!("{} is not unique", describe(name, &arguments))));
+        let given = Vec::from_iter(arguments.iter().map(|value| value.ty().map(Type::unbounded)));
+        let is_operator = !name.starts_with(|c: char| c.is_alphabetic() || c == '_');
+        let signature = match <[Signature; 1]>::try_from(best(signatures(name), &given, is_operator)) {
+            Ok([signature]) => signature,
+            Err(none) if none.is_empty() => return Err(undefined(name, &arguments)),
+            Err(_) => return Err(AMBIGUOUS_FUNCTION.error(format!("{} is not unique", describe(name, &arguments)))),
         };
         let function = match signature.body {
             Body::Kernel(function) => function,
@@ -73,10 +105,7 @@ impl Binder<'_> {
         let gives = match if is_needed { signature.try_out(function, &arguments) } else { Ok(None) } {
             Err(error) if self.in_view && error.state == SqlState::NOT_SUPPORTED => return Err(error),
             // One field always has one scale. A decimal is far quicker, and is its own key.
-            Ok(Some(sample))
-                if name == "extract"
-                    && matches!(&arguments[1], Value::Typed(field) if field.as_literal().is_some()) =>
-            {
+            Ok(Some(sample)) if name == "extract" && arguments[0].clone().settle().as_literal().is_some() => {
                 Type::inferred(MAX_FIELD_DIGITS, sample.split_once('.').map_or(0, |(_, fraction)| fraction.len() as u8))
             }
             _ => signature.gives,

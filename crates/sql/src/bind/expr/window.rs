@@ -60,7 +60,7 @@ impl Binder<'_> {
             (_, []) if let Some(ranking) = ranking(name) => (WindowFunction::Rank(ranking), Type::BigInt),
             ("percent_rank", []) => (WindowFunction::PercentRank, Type::Double),
             ("cume_dist", []) => (WindowFunction::CumeDist, Type::Double),
-            ("ntile", [buckets]) => match self.count_of(buckets.clone(), Type::Int, name)? {
+            ("ntile", [buckets]) => match self.integer_argument(name, buckets)? {
                 None => return Ok(Scalar::null(Type::Int)),
                 Some(..=0) => return Err(INVALID_NTILE.error("argument of ntile must be greater than zero")),
                 Some(buckets) => (WindowFunction::Ntile(buckets), Type::Int),
@@ -70,10 +70,16 @@ impl Binder<'_> {
         Ok(self.window_column(&over, function, ty, Vec::new()))
     }
 
+    /// The value of a constant argument of type `integer`, or `None` for NULL.
+    fn integer_argument(&mut self, name: &str, value: &Value) -> Result<Option<i64>> {
+        let value = self.argument(name, value, Type::Int)?;
+        self.count_of(value.into(), Type::Int, name)
+    }
+
     /// The functions that give a value of some other row.
     fn value_of_row(&mut self, name: &str, mut arguments: Vec<Value>, over: &Window) -> Result<Scalar> {
         let count = match arguments.get(1) {
-            Some(count) => self.count_of(count.clone(), Type::Int, name)?,
+            Some(count) => self.integer_argument(name, count)?,
             None => Some(1),
         };
         let function = match (name, arguments.len(), count.unwrap_or(1)) {

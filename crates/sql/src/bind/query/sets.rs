@@ -57,6 +57,7 @@ impl Binder<'_> {
             ("information_schema._pg_expandarray", [value @ Value::Typed(array)]) if is_array(value) => {
                 EXPANDED_FIELDS.map(Some).into_iter().zip([array.clone(), array.positions(Type::Int)]).collect()
             }
+            ("generate_subscripts", [_, _, _]) => return Err(unsupported("generate_subscripts in reverse")),
             ("unnest" | "generate_subscripts", _) => return Err(undefined(name, arguments)),
             _ => return Ok(None),
         };
@@ -149,13 +150,16 @@ impl Binder<'_> {
     /// The start, stop and step of a series of integers or of timestamps, as `bigint`s; and the type of its values.
     fn series_ends(&mut self, mut values: Vec<Value>) -> Result<(Vec<Scalar>, Type)> {
         const NAME: &str = "generate_series";
-        let ty = match (values.len(), common_type(values.iter().take(2), NAME)) {
+        let ty = match (values.len(), common_type(values.iter().filter(|it| it.ty() != Some(Type::Interval)), NAME)) {
             (2 | 3, Ok(ty)) if ty.is_number() => match common_type(&values, NAME)? {
                 Type::SmallInt | Type::Int => Type::Int,
                 Type::BigInt => Type::BigInt,
                 _ => return Err(unsupported("generate_series of numerics")),
             },
             (2 | 3, Ok(Type::Text)) if values.iter().all(|value| matches!(value, Value::Parameter(_))) => Type::Int,
+            (3, Ok(Type::Text)) if values[..2].iter().all(|value| value.ty().is_none()) && values[2].ty().is_some() => {
+                Type::TimestampTz
+            }
             (3, Ok(Type::Timestamp)) => Type::Timestamp,
             (3, Ok(Type::Date | Type::TimestampTz)) => Type::TimestampTz,
             _ => return Err(undefined(NAME, &values)),
@@ -179,7 +183,9 @@ impl Binder<'_> {
             self.assign(value, ty, |given| format!("generate_series takes type {ty} here, not type {given}"))?;
         let printed = value.as_literal().flatten().unwrap_or_default();
         refuse([(printed.contains("mon") || printed.contains("year"), "generate_series by months or years")])?;
-        let seconds = self.resolve("extract", vec![value.into(), Scalar::literal(Type::Text, "epoch").into()])?;
-        self.operator("*", seconds.into(), Scalar::literal(Type::Int, 1_000_000).into())
+        let seconds = self.resolve("extract", vec![Scalar::literal(Type::Text, "epoch").into(), value.into()])?;
+        let micros = self.operator("*", seconds.into(), Scalar::literal(Type::Int, 1_000_000).into())?;
+        let is_too_long = micros.as_literal().is_some() && micros.clone().cast(Type::BigInt).as_literal().is_none();
+        refuse([(is_too_long, "generate_series by so long a step")]).map(|()| micros)
     }
 }

@@ -4,6 +4,7 @@ use seamline_core::Result;
 
 use super::timestamp::is_keyword;
 use super::{Parsed, Problem, Token, clock, integer, require, tokenize};
+use crate::error::unsupported;
 use crate::value::time::{Cursor, DAY, HOUR, MINUTE, Unit};
 use crate::value::{Interval, Type};
 
@@ -191,6 +192,9 @@ fn iso_8601(text: &str) -> Parsed<Sum> {
 fn iso_number(rest: &mut Cursor) -> Parsed<(i64, f64)> {
     let start = rest.0;
     rest.eat("-");
+    if ["0x", "inf", "nan"].iter().any(|start| Cursor(rest.0).eat(start)) {
+        return Err(unsupported("a number that is not decimal in an interval").into());
+    }
     rest.digits();
     rest.fraction();
     let mut exponent = Cursor(rest.0);

@@ -1,0 +1,30 @@
+# Fuzzing the functions against PostgreSQL
+
+**The problem.** Recorded answers cover the cases that their author thought of. Other engines' test suites found ten wrong answers that ours had missed.
+
+**The design** (`tests/fuzz/calls.py`). A list of functions in the fuzzer would go stale, and one exported by the engine would miss the overloads that it lacks.
+So PostgreSQL's catalog proposes all of its functions, operators and casts, and each name that Seamline accepts in a view is called with *all* of PostgreSQL's
+signatures for it: 180 functions and 38 operators today. Arguments are typed, untyped, of a wrong type, NULL, equal to each other, damaged, or earlier calls. Each
+call is made on constants, which the binder folds, and again on columns. The column's name and type, the values and the SQLSTATE must be the same.
+
+```
+FUZZ_CALLS=1000000 pytest tests/test_functions.py -n 4 -rP     # fresh seeds; the suite runs 20,000 on a fixed one
+```
+
+**What is not counted as a difference,** and is left out of the count of calls:
+
+- a refusal by name or for size, about 2% of the calls, or a call that takes PostgreSQL over a second;
+- a statement that both reject, where one calls it ill-typed and the codes differ, under 0.1%. PostgreSQL also tries types that we lack.
+
+`cbrt` may differ in its last bit, and `min` may show either of `1.0` and `1.00`. Sums of floats, and functions of the clock or the catalog, are not compared.
+
+**What it found.** 534 differences in the first 20,000 calls, 207 in the next 120,000, and then 37, 12 and 6 in each 240,000. The wrong values among them:
+
+- `jsonb - NULL` gave its left side; `'%%a' IN (...)` and numbers in lists ignored the list's common type; `to_date` skipped text by rules of its own.
+- `json_agg` of arrays lacked its line breaks; timestamps as JSON keys lacked their `T`; a path through a repeated key took the wrong one; a step such as `' 1'` was no index.
+- `width_bucket` of a tiny float, `date_part('epoch')` in its last digit, `log(0.5, 'Infinity')`, `to_char(t, '')`, a `boolean` as a `name`, `make_timestamp` with a negative field.
+
+The rest were errors where PostgreSQL has a value (negative `oid`s, `0e382483`, `lcm(0, min)`), values where it has an error, and `42883` for overloads that deserve `0A000`.
+Dates, intervals and regular expressions had just been rewritten by PostgreSQL's rules, and gave one difference between them.
+
+**A wrong guess.** We expected the rare differences to be in arithmetic. Most were in *choosing* a function, for literals without a type.
