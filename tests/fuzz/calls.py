@@ -48,6 +48,7 @@ SYNTAX = """
     ({jsonb})[{text}]; ({jsonb})[{int4}]; {text} LIKE {text}; {text} NOT ILIKE {text}; coalesce({text}, '') LIKE {text} ESCAPE {text}
     {timestamp} AT TIME ZONE {text}; {timestamptz} AT TIME ZONE {text}; extract(epoch FROM {T}); extract(second FROM {T}); extract(year FROM {T})
     trim(LEADING {text} FROM {text}); position({T} IN {T}); substring({text} FROM {int4} FOR {int4}); substring({text} FOR {int4})
+    round({int4} / {int4}::numeric(12,2), 2); round({int8}::numeric / {int4}, 3); round({int4} * 0.001 / 7.0); round({int8} * 0.005, 2)
     overlay({text} PLACING {text} FROM {int4} FOR {int4}); overlay({text} PLACING {text} FROM {int4})
 """
 BOUNDED_TYPES = """numeric(5,2); numeric(18,6); numeric(38,10); numeric(3); varchar(3); timestamp(0); timestamptz(2); interval(1);

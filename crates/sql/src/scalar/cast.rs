@@ -10,7 +10,7 @@ use seamline_core::{Result, SqlState};
 
 use super::arithmetic::check_float;
 use crate::value::json::{Document, Jsonb, Kind};
-use crate::value::rows::{Input, Output, Rows};
+use crate::value::rows::{Input, Output, Rows, reader};
 use crate::value::time::DAY;
 use crate::value::{Lists, Numeric, Type, parse_char, print_char};
 
@@ -39,6 +39,12 @@ pub fn cast(from: Type, rows: Rows) -> Result<ArrayRef> {
             to.parse(array.as_string::<i32>()).map_err(|(_, error)| error)
         }
         (Boolean, Text) => rows.map(|value| Ok(if value { "true" } else { "false" })),
+        (Int, Text) => {
+            rows.texts(reader(array), |number: i32, out| out.extend(itoa::Buffer::new().format(number).as_bytes()))
+        }
+        (BigInt, Text) => {
+            rows.texts(reader(array), |number: i64, out| out.extend(itoa::Buffer::new().format(number).as_bytes()))
+        }
         (_, Text) | (Jsonb, Json) => rows.each(|row| Ok(from.to_text(array, row))),
         (_, Name) => cast(Text, Rows(&[rows.each(|row| Ok(from.to_text(array, row)))?], to)),
         (Jsonb, _) => from_jsonb(rows),

@@ -112,7 +112,10 @@ impl Documents {
             array::try_join(parts.map(shown))
         };
         match self {
-            Self::Member => find(rows, stored, |value, key| value.checked()?.member(key)),
+            Self::Member => {
+                let mut guess = 0;
+                find(rows, stored, |value, key| value.checked()?.member_near(key, &mut guess))
+            }
             Self::Element => find(rows, stored, |value, place: i32| match value.kind().is_scalar() && D::IS_BINARY {
                 // PostgreSQL keeps a lone scalar as an array of one.
                 true => Ok(matches!(place, 0 | -1).then_some(value)),

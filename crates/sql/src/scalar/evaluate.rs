@@ -69,7 +69,10 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
         }
         (DataType::Utf8, _) => {
             let sides = [otherwise, then].map(rows::reader::<&str>);
-            return Output::collect(Type::Text, mask.iter().enumerate().map(|(row, is_set)| Ok(sides[usize::from(is_set)](row))));
+            return Output::collect(
+                Type::Text,
+                mask.iter().enumerate().map(|(row, is_set)| Ok(sides[usize::from(is_set)](row))),
+            );
         }
         (_, Some(4)) => fixed::<i32>(&mask, then, otherwise),
         (_, Some(8)) => fixed::<i64>(&mask, then, otherwise),
@@ -126,7 +129,8 @@ impl Scalar {
                 let mut result = None;
                 let mut add = |taken: BooleanBuffer, value: &Self| {
                     let values = value.run_where(&taken, columns)?;
-                    result = Some(result.take().map_or(Ok(values.clone()), |earlier| select(taken, &values, &earlier))?);
+                    result =
+                        Some(result.take().map_or(Ok(values.clone()), |earlier| select(taken, &values, &earlier))?);
                     Result::<_>::Ok(())
                 };
                 for [when, then] in branches {
@@ -307,7 +311,7 @@ fn is_in(values: &ArrayRef, list: &ArrayRef) -> Result<ArrayRef> {
 
     fn hashed<'a, T: Input<'a> + Hash + Eq>(values: &'a ArrayRef, list: &'a ArrayRef) -> Result<ArrayRef> {
         let set: HashSet<T> = (0..list.len()).map(T::reader(list)).collect();
-        Rows(std::slice::from_ref(values), Type::Boolean).map(|value| Ok(set.contains(&value)))
+        Rows(std::slice::from_ref(values), Type::Boolean).map(|value: T| Ok(set.contains::<T>(&value)))
     }
 
     match (values.data_type(), values.data_type().primitive_width()) {

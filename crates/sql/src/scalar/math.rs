@@ -1,6 +1,7 @@
 //! Functions of numbers.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Decimal128Type;
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,8 @@ pub enum Math {
     Gcd,
     /// `width_bucket`.
     Bucket,
+    /// `round(a / b, n)` of two decimals, as a decimal of scale `n`.
+    RoundedQuotient,
 }
 
 macro_rules! integers {
@@ -69,6 +72,7 @@ macro_rules! integers {
 impl Math {
     pub(super) fn apply(self, ty: Type, rows: Rows) -> Result<ArrayRef> {
         match (ty, self) {
+            (_, Self::RoundedQuotient) => rounded_quotients(rows),
             (Type::Double, Self::Bucket) => buckets(rows, |[x, from, to]: [f64; 3], count| {
                 let widths = match from < to {
                     rises if x != from && (x < from) == rises => -1.0,
@@ -149,6 +153,24 @@ impl Math {
             other => unreachable!("{other:?} of a float"),
         })
     }
+}
+
+/// PostgreSQL rounds twice: to 16 digits or more as it divides, and then to the scale that is asked for. While the scaled
+/// dividend has at most 15 digits, the first can't carry a quotient across a tie, so one integer division will do.
+fn rounded_quotients(rows: Rows) -> Result<ArrayRef> {
+    const SAFE: i64 = 10i64.pow(15);
+    let [a_scale, b_scale] = [0, 1].map(|side| rows.0[side].as_primitive::<Decimal128Type>().scale() as u32);
+    let shift = i64::from(rows.1.digits().expect("a decimal").1) + i64::from(b_scale) - i64::from(a_scale);
+    let [up, down] = [shift, -shift].map(|places| 10i64.checked_pow(places.max(0) as u32));
+    let quick = |a: i128, b: i128| {
+        let a = i64::try_from(a).ok()?.checked_mul(up?).filter(|a| (-SAFE..SAFE).contains(a))?;
+        let b = i64::try_from(b).ok()?.checked_mul(down?).filter(|b| (-SAFE..SAFE).contains(b))?;
+        (2 * a + a.signum() * b.abs()).checked_div(2 * b)
+    };
+    rows.map2(|a, b| match quick(a, b) {
+        Some(quotient) => Ok(quotient.into()),
+        None => Numeric::new(a, a_scale).divide(&Numeric::new(b, b_scale))?.to_scaled(rows.1),
+    })
 }
 
 fn power(base: f64, exponent: f64) -> Result<f64> {

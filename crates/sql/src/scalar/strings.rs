@@ -52,7 +52,7 @@ pub enum Strings {
 /// Where the character after the first `count` starts.
 fn offset(text: &str, count: i64) -> usize {
     let count = count.max(0) as usize;
-    if text.is_ascii() {
+    if text.as_bytes()[..count.min(text.len())].is_ascii() {
         count.min(text.len())
     } else {
         text.char_indices().nth(count).map_or(text.len(), |(at, _)| at)
@@ -66,7 +66,13 @@ fn length(text: &str) -> i64 {
 impl Strings {
     pub(super) fn apply<'a>(self, rows: Rows<'a>) -> Result<ArrayRef> {
         match self {
-            Self::Append => rows.map2(|a: &str, b: &str| check_value(0, a.len() + b.len()).map(|()| [a, b].concat())),
+            Self::Append => {
+                let [a, b] = [0, 1].map(|side| reader::<&str>(&rows.0[side]));
+                rows.texts(
+                    |row| Some([a(row)?, b(row)?]),
+                    |sides, out| sides.iter().for_each(|side| out.extend_from_slice(side.as_bytes())),
+                )
+            }
             Self::Join => {
                 let parts: Vec<_> = rows.0.iter().map(reader::<&str>).collect();
                 let present = |row| parts[1..].iter().filter_map(|part| part(row)).collect::<Vec<_>>();
@@ -74,8 +80,12 @@ impl Strings {
             }
             Self::Length => rows.map(|text| Ok(length(text) as i32)),
             Self::OctetLength => rows.map(|text: &str| Ok(text.len() as i32)),
-            Self::Lower => rows.map(|text: &str| Ok(text.to_ascii_lowercase())),
-            Self::Upper => rows.map(|text: &str| Ok(text.to_ascii_uppercase())),
+            Self::Lower => rows.texts(reader(&rows.0[0]), |text: &str, out| {
+                out.extend(text.bytes().map(|byte| byte.to_ascii_lowercase()))
+            }),
+            Self::Upper => rows.texts(reader(&rows.0[0]), |text: &str, out| {
+                out.extend(text.bytes().map(|byte| byte.to_ascii_uppercase()))
+            }),
             Self::Initcap => rows.map(|text: &str| {
                 let in_word = [false].into_iter().chain(text.chars().map(|c| c.is_ascii_alphanumeric()));
                 let cased =

@@ -11,7 +11,7 @@ use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, BooleanArray, Datum, GenericByteArray, GenericByteBuilder, NullBufferBuilder,
     OffsetBufferBuilder, OffsetSizeTrait, make_array,
 };
-use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
@@ -134,7 +134,14 @@ impl<'a> Input<'a> for Jsonb<'a> {
 
 impl Output for bool {
     fn collect(_: Type, values: impl Iterator<Item = Result<Option<Self>>>) -> Result<ArrayRef> {
-        Ok(Arc::new(BooleanArray::from(values.collect::<Result<Vec<_>>>()?)))
+        let rows = values.size_hint().0;
+        let (mut truths, mut nulls) = (Vec::with_capacity(rows), NullBufferBuilder::new(rows));
+        for value in values {
+            let value = value?;
+            nulls.append(value.is_some());
+            truths.push(value.unwrap_or_default());
+        }
+        Ok(Arc::new(BooleanArray::new(BooleanBuffer::collect_bool(truths.len(), |row| truths[row]), nulls.finish())))
     }
 }
 
@@ -164,7 +171,8 @@ impl Output for Numeric {
 }
 
 /// A column of what `write` appends for each value.
-pub fn write_bytes<T: ByteArrayType<Native = [u8]>, V>(
+#[inline]
+pub fn write_bytes<T: ByteArrayType, V>(
     values: impl Iterator<Item = Result<Option<V>>>,
     mut write: impl FnMut(V, &mut Vec<u8>) -> Result<()>,
 ) -> Result<ArrayRef> {
@@ -174,7 +182,8 @@ pub fn write_bytes<T: ByteArrayType<Native = [u8]>, V>(
         let (value, start) = (value?, bytes.len());
         nulls.append(value.is_some());
         value.map_or(Ok(()), |value| write(value, &mut bytes))?;
-        check_value(0, bytes.len() - start).and(check_column(bytes.len()))?;
+        check_value(0, bytes.len() - start)?;
+        check_column(bytes.len())?;
         ends.push_length(bytes.len() - start);
     }
     Ok(Arc::new(GenericByteArray::<T>::new(ends.finish(), bytes.into(), nulls.finish())))
@@ -194,6 +203,7 @@ fn collect_bytes<T: ByteArrayType, V: AsRef<T::Native>>(
 }
 
 /// Fails if a batch's strings would have too many bytes.
+#[inline]
 pub fn check_column(bytes: usize) -> Result<()> {
     if bytes <= MAX_COLUMN_BYTES {
         Ok(())
@@ -243,6 +253,18 @@ pub struct Rows<'a>(pub &'a [ArrayRef], pub Type);
 impl<'a> Rows<'a> {
     pub fn each<R: Output>(self, f: impl FnMut(usize) -> Result<Option<R>>) -> Result<ArrayRef> {
         R::collect(self.1, (0..length(self.0)).map(f))
+    }
+
+    /// A column of texts, without a string for each: `write` appends that of each row for which `read` has something.
+    pub fn texts<V>(
+        self,
+        read: impl Fn(usize) -> Option<V>,
+        mut write: impl FnMut(V, &mut Vec<u8>),
+    ) -> Result<ArrayRef> {
+        write_bytes::<Utf8Type, _>((0..length(self.0)).map(|row| Ok(read(row))), |value, out| {
+            write(value, out);
+            Ok(())
+        })
     }
 
     pub fn map<A: Input<'a>, R: Output>(self, mut f: impl FnMut(A) -> Result<R>) -> Result<ArrayRef> {

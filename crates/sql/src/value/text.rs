@@ -175,7 +175,10 @@ impl Type {
 }
 
 fn trim(text: &str) -> &str {
-    text.trim_matches(|c: char| c.is_ascii_whitespace() || c == '\x0b')
+    match text.as_bytes() {
+        [b'!'..=b'~', .., b'!'..=b'~'] | [b'!'..=b'~'] => text,
+        _ => text.trim_matches(|c: char| c.is_ascii_whitespace() || c == '\x0b'),
+    }
 }
 
 pub fn parse_boolean(text: &str) -> Result<bool> {

@@ -8,8 +8,8 @@ use super::signature::{Body, Signature, describe, undefined};
 use crate::bind::{Binder, Name};
 use crate::error::{AMBIGUOUS_FUNCTION, refuse, unsupported};
 use crate::parse::reparse;
-use crate::scalar::{Calendar, Function, Math, Scalar};
-use crate::value::Type;
+use crate::scalar::{Arithmetic, Calendar, Function, Math, Node, Scalar};
+use crate::value::{MAX_PRECISION, Rounding, Type};
 
 /// Enough for any field of a time, the longest interval's microseconds included.
 const MAX_FIELD_DIGITS: u8 = 24;
@@ -33,6 +33,42 @@ impl Signature {
         let call = Scalar::call(function, samples.chain(self.implied.clone()).collect(), self.gives);
         Ok(self.gives.to_text(&call.constant()?, 0))
     }
+}
+
+/// A scaled integer, or a numeric that was made of one, as a decimal.
+fn as_decimal(value: &Scalar) -> Option<Scalar> {
+    let (value, (precision, scale)) = match &value.node {
+        Node::Call(Function::Cast, from) if value.ty == Type::Numeric => (&from[0], from[0].ty.digits()?),
+        Node::Literal(Some(text)) if value.ty == Type::Numeric && text.ends_with(|c: char| c.is_ascii_digit()) => {
+            let length = u8::try_from(text.len()).ok()?;
+            (value, (length, text.split_once('.').map_or(0, |(_, fraction)| fraction.len() as u8)))
+        }
+        _ => (value, value.ty.digits()?),
+    };
+    (precision <= MAX_PRECISION).then(|| value.clone().cast(Type::inferred(precision, scale)))
+}
+
+/// `round` of a decimal, or of a quotient of two, to a constant number of places. Its result is a decimal again, so
+/// neither it nor a sum of it takes a numeric.
+fn round_to_decimal(arguments: &[Value]) -> Option<Scalar> {
+    let (value, places) = match arguments {
+        [Value::Typed(value)] => (value, 0),
+        [Value::Typed(value), Value::Typed(places)] => (value, places.as_literal()??.parse::<u8>().ok()?),
+        _ => return None,
+    };
+    let digits = |decimal: &Scalar| decimal.ty.digits().expect("a decimal");
+    let result =
+        |whole: u8| Some(Type::inferred(places.checked_add(whole + 1)?, places)).filter(|&ty| ty != Type::Numeric);
+    if let Node::Call(Function::Arithmetic(Arithmetic::Divide), sides) = &value.node
+        && value.ty == Type::Numeric
+    {
+        let (a, b) = (as_decimal(&sides[0])?, as_decimal(&sides[1])?);
+        let ty = result(digits(&a).0 - digits(&a).1 + digits(&b).1)?;
+        return Some(Scalar::call(Function::Math(Math::RoundedQuotient), vec![a, b], ty));
+    }
+    let decimal = as_decimal(value)?;
+    let ty = result(digits(&decimal).0 - digits(&decimal).1)?;
+    Some(decimal.cast(ty))
 }
 
 /// Whether a type is the one that its family prefers.
@@ -100,6 +136,12 @@ impl Binder<'_> {
             && let Type::Decimal { precision, scale, .. } = number.ty
         {
             return Ok(Scalar::call(function, vec![number.clone()], Type::inferred(precision, scale)));
+        }
+        if function == Function::Math(Math::Round(Rounding::Nearest))
+            && signature.gives == Type::Numeric
+            && let Some(rounded) = round_to_decimal(&arguments)
+        {
+            return Ok(rounded);
         }
         let is_needed = self.in_view || name == "extract";
         let gives = match if is_needed { signature.try_out(function, &arguments) } else { Ok(None) } {

@@ -71,15 +71,16 @@ impl Automaton {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self, state: LazyStateID, byte: Option<u8>) -> LazyStateID {
+        let known =
+            byte.filter(|_| !state.is_tagged()).map(|byte| self.dfa.next_state_untagged(&self.cache, state, byte));
+        known.filter(|next| !next.is_unknown()).unwrap_or_else(|| self.next_slowly(state, byte))
+    }
+
+    #[inline(never)]
+    fn next_slowly(&mut self, state: LazyStateID, byte: Option<u8>) -> LazyStateID {
         let Some(byte) = byte else { return self.dfa.next_eoi_state(&mut self.cache, state).expect(NEVER_FAILS) };
-        if !state.is_tagged() {
-            let next = self.dfa.next_state_untagged(&self.cache, state, byte);
-            if !next.is_unknown() {
-                return next;
-            }
-        }
         // Building a state may visit the whole NFA.
         checkpoint(self.dfa.get_nfa().states().len());
         self.dfa.next_state(&mut self.cache, state, byte).expect(NEVER_FAILS)

@@ -153,16 +153,20 @@ impl<'a> Document<'a> for Jsonb<'a> {
     }
 
     #[inline]
-    fn member(self, key: &str) -> Result<Option<Self>> {
+    fn member_near(self, key: &str, guess: &mut usize) -> Result<Option<Self>> {
         let parts = self.index();
         let (mut low, mut high) = (0, if self.kind() == Kind::Object { parts.count / 2 } else { 0 });
+        let mut middle = if *guess < high { *guess } else { high / 2 };
         while low < high {
-            let middle = (low + high) / 2;
             match key_order(&parts.get(middle).0[1..], key.as_bytes()) {
                 Ordering::Less => low = middle + 1,
                 Ordering::Greater => high = middle,
-                Ordering::Equal => return Ok(Some(parts.get(parts.count / 2 + middle))),
+                Ordering::Equal => {
+                    *guess = middle;
+                    return Ok(Some(parts.get(parts.count / 2 + middle)));
+                }
             }
+            middle = (low + high) / 2;
         }
         Ok(None)
     }

@@ -48,7 +48,12 @@ pub trait Document<'a>: Copy {
     fn parts(self) -> impl Iterator<Item = Self>;
 
     /// The value of a key, if this is an object that has it.
-    fn member(self, key: &str) -> Result<Option<Self>>;
+    fn member(self, key: &str) -> Result<Option<Self>> {
+        self.member_near(key, &mut { usize::MAX })
+    }
+
+    /// The same, given a `guess` at the key's place, which it updates. A column's objects mostly have the same keys.
+    fn member_near(self, key: &str, guess: &mut usize) -> Result<Option<Self>>;
 
     /// The element at this place, if this is an array that has it. Places count from 0, or from -1 at the end.
     fn element(self, place: i32) -> Option<Self>;

@@ -52,7 +52,7 @@ impl<'a> Document<'a> for Json<'a> {
     }
 
     /// A key may be repeated, and then the last counts.
-    fn member(self, key: &str) -> Result<Option<Self>> {
+    fn member_near(self, key: &str, _: &mut usize) -> Result<Option<Self>> {
         let (mut parts, mut found) = (self.parts().take_while(|_| self.kind() == Kind::Object), None);
         while let Some((own, value)) = parts.next().zip(parts.next()) {
             found = if own.unquoted()? == key { Some(value) } else { found };
