@@ -16,7 +16,6 @@ use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, Lar
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
-use super::json::{Json, Jsonb};
 use super::{Interval, Numeric, Type};
 use crate::error::LIMIT_EXCEEDED;
 
@@ -114,21 +113,6 @@ impl<'a> Input<'a> for Interval {
     fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
         let array = array.as_binary::<i64>();
         move |row| Self::decode(array.value(row))
-    }
-}
-
-impl<'a> Input<'a> for Json<'a> {
-    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
-        let array = array.as_string::<i32>();
-        move |row| Self::stored(announced(array.value(row)))
-    }
-}
-
-/// Only the parts that are visited count as work.
-impl<'a> Input<'a> for Jsonb<'a> {
-    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
-        let array = array.as_binary::<i32>();
-        move |row| Self(array.value(row))
     }
 }
 

@@ -12,13 +12,14 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
+use arrow::array::{Array, AsArray};
 use recursive::recursive;
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 
 use super::{Document, Kind, push_quoted};
 use crate::value::Numeric;
-use crate::value::rows::check_value;
+use crate::value::rows::{Input, check_value};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Jsonb<'a>(pub &'a [u8]);
@@ -134,6 +135,14 @@ impl<'a> Jsonb<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// Only the parts that are visited count as work.
+impl<'a> Input<'a> for Jsonb<'a> {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let array = array.as_binary::<i32>();
+        move |row| Self(array.value(row))
     }
 }
 

@@ -2,12 +2,14 @@
 
 use std::borrow::Cow;
 
+use arrow::array::Array;
 use seamline_core::Result;
 use seamline_core::cancel::checkpoint;
 use serde::de::IgnoredAny;
 
 use super::parse::{invalid, string};
 use super::{Document, Kind};
+use crate::value::rows::Input;
 
 /// Valid JSON, with no space around it.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +23,13 @@ impl<'a> Json<'a> {
     /// Of a text that is known to be valid.
     pub fn stored(text: &'a str) -> Self {
         Self(text.trim_ascii())
+    }
+}
+
+impl<'a> Input<'a> for Json<'a> {
+    fn reader(array: &'a dyn Array) -> impl Fn(usize) -> Self {
+        let text = <&str>::reader(array);
+        move |row| Self::stored(text(row))
     }
 }
 
