@@ -107,8 +107,8 @@ class Run:
     def change(self, table, is_watched):
         random = self.random
         transactions = ["; ".join(table.write() for _ in range(random.choice([1, 1, 3]))) for _ in range(4)]
-        if (draw := random.random()) < 0.5:
-            ddl = table.harmful_ddl() if draw < 0.2 else [table.harmless_ddl()]
+        if (draw := random.random()) < 0.7:
+            ddl = table.harmful_ddl() if draw < 0.35 else [table.harmless_ddl()]
             if random.random() < 0.3 and not ddl[0].startswith("VACUUM"):
                 ddl[0] = f"{table.write()}; {ddl[0]}; {table.write()}"
             transactions[2:2] = ddl
@@ -130,7 +130,7 @@ class Run:
         assert table.may_recopy or copies == self.copies[table.name], f"{table.name} was copied again for nothing"
         self.copies[table.name], table.may_recopy = copies, False
         theirs = printed(self.theirs, self.everything(table))
-        excused = [UNREADABLE] * table.may_stop + [REJECTED] * table.may_reject
+        excused = [UNREADABLE] * table.may_stop + [REJECTED] * (table.may_reject or table.is_retyped)
         for suffix in ["", "_view"]:
             ours = printed(self.ours, self.everything(table, suffix))
             assert ours == theirs or ours in excused, (table.name, self.cluster.sql("SELECT table_name, error FROM seamline.sources WHERE error IS NOT NULL"))

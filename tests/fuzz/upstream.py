@@ -53,7 +53,8 @@ KINDS = [
     Kind("interval day", ["'1 day'", "'1 month'"]),
     Kind("json", ["'{\"b\": 1,  \"a\": 2, \"a\": 3}'", "'null'", "'1.0'"], ["'\"\\u0000\"'"], can_be_key=False),
     Kind("jsonb", ["'{\"b\": [1], \"a\": null}'", "'1.0'", "'1.00'", "'\"é\"'"], ["'1e400'"]),
-    Kind("int[]", ["'{}'", "'{1,NULL}'", "'{10}'", "'{9}'"], ["'{{1},{2}}'", "'[0:1]={1,2}'", TOASTED_MATRIX]),
+    Kind("int[]", ["'{}'", "'{1,NULL}'", "'{10}'", "'{9}'"], ["'{{1},{2}}'", "'[0:1]={1,2}'"]),
+    *[Kind("int[]", ["'{}'"], [TOASTED_MATRIX], can_be_key=False)] * 3,
     Kind("text[]", ["'{}'", "'{a,\"b c\",NULL,\"NULL\"}'"], ["'{{a}}'"]),
     Kind("varchar(3)[]", ["'{a}'", "'{B,b}'"]),
     Kind("char(3)[]", ["'{a}'", "'{B,b}'"]),
@@ -69,8 +70,7 @@ KINDS = [
     Kind("cents", ["'9'", "'10'"]),
     Kind("code", WORDS[:4]),
     Kind("deadline", DAYS, ODD_DAYS),
-    Kind("{table}_mood", [LABEL]),
-    Kind("{table}_mood", [LABEL]),
+    *[Kind("{table}_mood", [LABEL])] * 7,
     Kind("{table}_mood[]", [f"ARRAY[{LABEL}]"]),
     Kind("{table}_pair", [f"jsonb_populate_record(NULL::{{table}}_pair, jsonb_build_object('m', {LABEL}))"]),
 ]
@@ -88,7 +88,8 @@ QUERIES = [
     *(f"SELECT {call} FROM {{t}}" for call in ["{a}::text", "{a}::varchar(2)", "{a} || '.'", "{a} / 7", "{a} IS NULL"]),
     *(f"SELECT {call} FROM {{t}}" for call in ["coalesce({a}, {x})", "{a} IN ({x}, NULL)", "nullif({a}, {x})"]),
     *(f"SELECT {call} FROM {{t}}" for call in ["count(DISTINCT {a})", "max({a}::text)", "ARRAY[{a}]", "{a}[1]"]),
-    "SELECT sum({a}) / 7 FROM {t}",
+    # PostgreSQL's sum of floats depends on the order of the rows.
+    "SELECT sum({a}) / 7 FROM {t} WHERE pg_typeof({a})::text NOT IN ('real', 'double precision')",
     "SELECT {a} = (SELECT max({a}) FROM {t}) FROM {t}",
     "SELECT greatest({a}, {x}) = {x} FROM {t}",
     'SELECT min({a} COLLATE "C") FROM {t}',
@@ -115,6 +116,10 @@ SHOWING = [
 ]
 
 
+def named(name):
+    return next(kind for kind in KINDS if kind.name == name)
+
+
 def bounds(partition):
     """Four partitions have three ids each."""
     return f"FOR VALUES IN ({partition}, {partition + 4}, {partition + 8})"
@@ -130,14 +135,16 @@ class Table:
         self.key = random.choice([["id"], ["id"], ["id", *usable[:1]], usable[:1], []])
         self.columns["id"] = Kind("int", [f"'{number}'" for number in range(12)])
         self.followed = list(self.columns)
-        self.is_partitioned = "id" in self.key and random.random() < 0.3
+        self.is_partitioned = "id" in self.key and random.random() < 0.4
         #: Whether it has had DDL after which it needn't be followed.
         self.may_stop = False
         #: Whether it has had DDL since the last check that may call for a new copy.
         self.may_recopy = False
         #: Whether a value may have been written that Seamline needn't hold.
         self.may_reject = False
-        #: Whether such values are still being written.
+        #: Whether a column has had another type, whose values needn't fit the one that it is stored in.
+        self.is_retyped = False
+        #: Whether odd values are still being written.
         self.takes_odd = random.random() < 0.4
 
     def fill(self, template):
@@ -204,7 +211,7 @@ class Table:
         ]
         if "{table}_mood[]" not in kinds and "{table}_pair" not in kinds:
             choices += [f"ALTER TYPE {name}_mood ADD VALUE '{self.fresh('label')}' BEFORE 'ok'"] * 2
-        choices += [self.add_partition(3)] * 3 * self.is_partitioned
+        choices += [self.add_partition(3)] * 2 * self.is_partitioned
         short = [column for column in self.followed if self.columns[column].name == "varchar(5)" and column not in self.key]
         if short and self.random.random() < 0.5:
             self.columns[short[0]] = wider = Kind(self.random.choice(["varchar(50)", "text"]), [*WORDS, "'no longer short'"])
@@ -224,20 +231,20 @@ class Table:
             (SELECT min(pubname) FROM pg_publication)); END $$""".format
 
         def retype(new, using):
-            self.columns[column], self.may_reject = new, True
+            self.columns[column], self.is_retyped = new, True
             return [f"{alter} ALTER {column} TYPE {self.fill(new.name)} {using}"]
 
         def widen():
             wider = {
-                "smallint": KINDS[1],
-                "int": KINDS[2],
-                "real": KINDS[5],
-                "numeric(6, 2)": random.choice([KINDS[6], Kind("numeric(9, 2)", ["'1234567.5'", "'1'"])]),
+                "smallint": named("int"),
+                "int": named("bigint"),
+                "real": named("float8"),
+                "numeric(6, 2)": random.choice([named("numeric"), Kind("numeric(9, 2)", ["'1234567.5'", "'1'"])]),
                 "char(4)": Kind("char(6)", WORDS),
-                "timestamp": KINDS[23],
-                "text": KINDS[15],
+                "timestamp": named("timestamptz"),
+                "text": named('text COLLATE "en-x-icu"'),
             }
-            return retype(wider.get(kind.name, KINDS[10]), "")
+            return retype(wider.get(kind.name, named("text")), "")
 
         number = random.randrange(4)
         part = f"{name}_part{number}"
@@ -245,20 +252,26 @@ class Table:
         of_partitions = [
             lambda: [f"DROP TABLE {part}", self.write(), self.add_partition(number)],
             lambda: [f"TRUNCATE {part}"],
+            lambda: [f"CREATE TABLE {name}_part3 (LIKE {name}); INSERT INTO {name}_part3 SELECT * FROM {name} LIMIT 1; "
+                f"UPDATE {name}_part3 SET id = 3; {alter} ATTACH PARTITION {name}_part3 {bounds(3)}"],
             lambda: [detach, f"DELETE FROM {part} WHERE id > 3", *random.choice([[], [attach]])],
             lambda: [f"CREATE TABLE {child} AS TABLE {part}; DROP TABLE {part}; CREATE TABLE {part} (LIKE {name}); "
                 f"INSERT INTO {part} SELECT * FROM {child} LIMIT 2; {attach}"],
         ]  # fmt: skip
+        of_enums = [
+            lambda: [rename("sad", label), self.write(), *random.choice([[], [rename(label, "sad")]])],
+            lambda: [f"ALTER TYPE {name}_mood ADD VALUE '{label}'", *moods, rename(label, f"{label}x")],
+        ]
+        own_types = {self.columns[it].name for it in self.followed if "{table}" in self.columns[it].name}
         mended_by_a_copy = [
             lambda: [f"{alter} ALTER {column} TYPE {self.fill(kind.name)} USING {constant}"],
             lambda: [f"{alter} ALTER id TYPE int USING id + 1"],
             lambda: [f"{alter} ALTER id TYPE bigint"],
-            lambda: [rename("sad", label), self.write(), *random.choice([[], [rename(label, "sad")]])],
-            lambda: [f"ALTER TYPE {name}_mood ADD VALUE '{label}'", *moods, rename(label, f"{label}x")],
-            lambda: [f"ALTER TYPE {name}_pair ADD ATTRIBUTE {self.fresh('field')} int"],
-            *of_partitions * 2 * self.is_partitioned,
+            *of_enums * 4 * bool(own_types),
+            *[lambda: [f"ALTER TYPE {name}_pair ADD ATTRIBUTE {self.fresh('field')} int"]] * 4 * ("{table}_pair" in own_types),
+            *of_partitions * 3 * self.is_partitioned,
         ]
-        if random.random() < 0.6:
+        if random.random() < 0.75:
             self.may_recopy = True
             return random.choice(mended_by_a_copy)()
         self.may_stop = self.may_recopy = True
