@@ -101,6 +101,8 @@ With 400 partitions a question takes 5 ms. In three runs each, by turns, a secon
 the questions, and 362,000 to 406,000 without. Letting twelve batches wait instead of four gave 373,000 to 376,000; as hardly any ever
 waited together, we took that for noise.
 
+Types, DDL and second copies have [their own entry](upstream-schemas.md).
+
 ## Can the checks fail?
 
 `seamline chaos --sources` found nothing, so three mistakes were planted, and each was caught within 20 faults: a table that

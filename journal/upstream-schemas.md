@@ -90,3 +90,22 @@ After `int` becomes `bigint` upstream, the same values give other answers: `sum(
 the column an `int`, and so was wrong. Storing it as a `bigint` would rebuild every view and index on the table, whose plans and state have the old
 type. Instead newer queries read it through a cast, which filters and key lookups see through, and older views keep their meaning, also for `VERIFY`.
 The price is that a value beyond `int` is rejected. Lifting that needs `ALTER TABLE ... TYPE` for tables in general.
+
+One table of 3M rows of about 110 bytes, on two workers of 256 MiB, a dev build, a busy machine, one run: the first copy took 4 s. After `int` to `bigint`
+the second took 14 s and wrote nothing; after `USING n + 1`, 29 s for 6M changes. The copying worker's peak memory went from 242 to 319 MiB. The table was
+unreadable for that long.
+
+## Can the fuzzer fail?
+
+`CDC_FUZZ=100 pytest tests/test_cdc_fuzz.py -n 4` follows 16 random tables for each of 100 fresh seeds. It also fails for an error or a second copy that has
+no cause, or else refusing everything would pass. It found no wrong answer, so seven mistakes were planted, each against the seeds 0 to 7.
+
+| mistake | caught |
+| --- | --- |
+| the catalog is only polled; a conversion is ignored; the difference inserts before it deletes | at once |
+| a renamed label is ignored; so is one that was added and renamed between two checks | by the last seed; after the change below, by the first three |
+| an attached partition counts as empty | not at all; after the change below, by the third seed |
+| an omitted value loses its reject | never, probably since other rejects hide it; `test_cdc_schemas.py` catches it |
+
+Most of its DDL had been aimed at types that the table didn't have, and it attached a partition only after dropping one, which starts a copy anyway.
+Its own failures were mistakes in its oracle: PostgreSQL's sum of floats depends on the order of rows, and a widened column may reject for good.
