@@ -35,6 +35,9 @@ pub trait Inlet: Send + Sync {
     /// Waits until a commit may have another catalog than that of `epoch`.
     async fn catalog_changed(&self, epoch: Epoch);
 
+    /// The bytes of writes that make an ordinary epoch on this worker. No batch should have many more.
+    fn epoch_bytes(&self) -> usize;
+
     /// What the rows of a batch are to count for, at least.
     fn row_sizes(&self) -> RowSizes;
 

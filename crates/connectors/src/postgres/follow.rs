@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::connection::{Connection, Purpose, Reader, Writer};
 use super::log::{Log, Misfit};
 use super::settings::Database;
-use super::spool::{PART_BYTES, Spool};
+use super::spool::Spool;
 use super::validate::Validator;
 use super::wire::{Event, Lsn};
 use crate::job::Job;
@@ -107,7 +107,7 @@ impl Follow<'_, '_> {
                     if let Some(misfit) = log.take(event, &row_sizes)? {
                         // The catalog knows better whether a new copy would help.
                         return Ok(Some(self.validate(&mut log).await?).filter(|it| !it.is_empty()).unwrap_or(vec![misfit]));
-                    } else if log.in_transaction() && log.bytes() >= PART_BYTES {
+                    } else if log.in_transaction() && log.bytes() >= spool.part_bytes() {
                         spool.push(log.cut()?).await?;
                     }
                     continue;

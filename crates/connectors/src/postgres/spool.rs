@@ -18,9 +18,6 @@ use seamline_sql::Target;
 use super::scratch::{Extent, ScratchFile};
 use crate::job::Job;
 
-/// The most of a transaction that is kept in memory, and the size of its parts.
-pub const PART_BYTES: usize = 16 << 20;
-
 pub struct Spool<'a> {
     job: &'a Job,
     folder: &'a Path,
@@ -33,6 +30,11 @@ pub struct Spool<'a> {
 impl<'a> Spool<'a> {
     pub fn new(job: &'a Job, folder: &'a Path) -> Self {
         Self { job, folder, file: None, parts: Vec::new(), overtaken: BTreeMap::new() }
+    }
+
+    /// The most of a transaction that is kept in memory, and the size of its parts.
+    pub fn part_bytes(&self) -> usize {
+        self.job.inlet.epoch_bytes()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -87,7 +89,7 @@ impl<'a> Spool<'a> {
             bytes += Changes::of(&rows, 1).bytes();
             let deletion = target.put(rows.columns().to_vec(), vec![true; rows.num_rows()]);
             part.push(Write::Put(deletion.map_err(|(_, error)| error)?));
-            if bytes >= PART_BYTES {
+            if bytes >= self.part_bytes() {
                 self.write(&take(&mut part)).await?;
                 bytes = 0;
             }

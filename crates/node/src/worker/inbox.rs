@@ -53,7 +53,7 @@ pub(super) struct Inbox {
     leader: Reporter,
     room: Arc<Semaphore>,
     /// The capacity in bytes while the cluster keeps up, and the most that it grows to.
-    capacity: usize,
+    pub(super) capacity: usize,
     max_capacity: usize,
     /// See [`Barrier::congested`].
     congested: watch::Sender<bool>,

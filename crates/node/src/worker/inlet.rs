@@ -81,6 +81,10 @@ impl Inlet for Seated {
         self.worker.snapshots.commit_after(epoch).await;
     }
 
+    fn epoch_bytes(&self) -> usize {
+        self.seat.inbox.capacity
+    }
+
     fn row_sizes(&self) -> RowSizes {
         self.seat.inbox.row_sizes.clone()
     }
