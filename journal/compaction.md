@@ -29,8 +29,6 @@ for dead rows would no longer look due, and after each recovery the first part w
 
 **Dead rows are bounded by a quarter in large arrangements,** where it was a half. That is four more rewrites of each row of a steady stream.
 
-**Lookups call for merges too.** See below.
-
 **The collector is a task of its own,** and lists a thousand objects a second. It shared the task that sends barriers.
 
 ## Why epochs grew dearer
@@ -40,15 +38,36 @@ epochs' threads went from about 90% of a core to 110%, and the profile kept its 
 for the bounds of filters, 8% in unpacking heads. Each is paid once for every run that has the key. A new arrangement has a run or two, and
 size tiers let that rise to fifteen or so, whoever reads it. But 45 top-N views search one shared index, so a run there costs 45 times as much.
 
-So each run counts the keys that are looked up in it, and the smallest layers are merged once the searches that this would have saved outnumber
-their rows. A table that only its own writes search never meets that rule.
+**Merges that lookups call for: built, and removed** (`4e1705f`, `4d641a0`). Each run counted the keys that were looked up in it, and the smallest layers were
+merged once the searches that this would have saved were worth the merge. We guessed that a search costs what merging a row does. With 900 views
+the epochs' threads fell to 108% of a core, from 120 to 150% without the rule on the layout before; but the storing threads rose from 27% to 80%,
+and staleness from 4.5 s to **7.9** (14.5 with `--variant retention`). So we tried other prices, side by side on a crowded machine, for 80 s of
+`--workers 1 --threads 2 --rows 6000000 --rate 12500 --standing 300`:
+
+| searches for each merged row | epochs, % of a core | storing, % | GB written |
+| --- | --: | --: | --: |
+| 1 | 32 | 31 | 6.4 |
+| 8 | 44 | 19 | 2.5 |
+| 32 | 48 | 14 | 1.6 |
+| never | 41 | 10 | 1.4 |
+
+The epochs' column is noisy, but no price beat doing nothing. So fewer runs do make epochs cheaper, and cost more than they save. **The growth is
+explained, and not removed.** It is logarithmic in the state, now that large merges can't starve. The next thing to try is to search a shared index once for
+all the views that read it, and a group's head once for both its old and its new value. No run of an hour has been made, nor one of 900 views
+on a quiet machine since the rule went.
 
 ## One object for a commit: built, and removed
 
 A manifest was appended to the object of its commit's rows, to halve the requests. Fourteen tests of damage then failed: a lost object of rows took the
 last manifest with it, so a fault that should cost one table stopped the cluster for good. Now the manifest has its own object again, but is uploaded
 at the same time as the rows. A commit makes two requests of each worker, and waits for one round trip where it waited for two or three.
-Merges add their own: with 900 views a worker wrote 7 objects for each commit, where it had written 10.
+Merges add their own: with 900 views a worker wrote 7 objects for each commit, most of them full, where it had written 10.
+
+## Updates spread evenly over text keys
+
+`seamline bench --variant scattered --workers 2 --threads 2 --rows 40000000 --rate 100000 --standing 30 --scenario steady --seconds 120`, one run each on quiet
+machines. The slowest barrier was 1.3 s before and 0.9 s with fuel, and the most staleness 3.9 s and 3.4; the store ended at 4.1 GB and 3.1. With the paged
+layout, and while the rule above was in, the eight new views were exact and the most staleness was 4.8 s. A sixth of the time goes to comparing strings.
 
 ## What still grows
 

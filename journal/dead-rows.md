@@ -31,5 +31,7 @@ One run each, on quiet machines of 8 cores:
 | bisection alone | 3.98 | 1.2 | under 2 |
 | and [fueled compaction](compaction.md) | 3.57 | 0.75 | 0.74 |
 
-**Wrong guess:** *a new view's scan is slow because it reads dead rows.* A scan reads at most twice the live rows. The new view was waiting
-for barriers that took 19 s each.
+With the paged layout, two runs of 100 s followed by nine new views were exact, and at most 2.9 and 3.1 s stale.
+
+**Wrong guess:** *a new view's scan is slow because it reads dead rows.* A scan reads at most twice the live rows. The slow view had no `min`,
+and was waiting for barriers that took 19 s each.

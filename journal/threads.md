@@ -21,11 +21,13 @@ Considered, and not built: several workers in one process. That would be no fast
 ## Found
 
 The changes a second that `seamline bench --rows 20000000 --scenario heavy-load --views speeding` reports, in millions. Single runs on quiet machines of 8 cores.
-The commit clock changed between the two rows, so compare only along a row.
+The commit clock changed after the first row, so compare only along a row.
 
 | `--standing 30` | 1 worker of 6 threads | 3 of 2 | 6 of 1 |
 | --- | --: | --: | --: |
 | before | 1.85 | 3.08 | 2.80 |
 | with shards | 3.87, and 3.57 under a profiler | 4.13 | 4.39 |
+| and the paged layout, three runs | 3.53, 3.69, 3.80 | 3.47, 3.68, 3.59 | 3.79, 3.66, 3.95 |
 
 With `--standing 1`, one worker carried 5.15 against 5.85 for three before, and 5.73 against 5.51 after.
+Sixteen threads against eight workers of two have not been measured, nor have backfills.

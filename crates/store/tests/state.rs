@@ -313,29 +313,6 @@ async fn without_idle_time_a_merge_goes_only_as_far_as_writes_have_paid_for() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_arrangement_that_is_searched_much_is_kept_in_fewer_layers() {
-    let mut layers = Vec::new();
-    for readers in [0, 800] {
-        let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
-        let mut state =
-            State::new(store.clone(), (Generation(1), 0), Sizes::default(), &Handle::current(), &Handle::current());
-        state.create(ID, Arc::new(layout()));
-        let (keys, mut most) = (sorted(&Vec::from_iter((0..300).map(|key| ((key, 0), 1)))).keys(&layout()), 0);
-        for step in 0..64 {
-            append_range(&mut state, step * 300..step * 300 + 300, 1);
-            for _ in 0..readers {
-                state.trace(ID).locate(&store, &keys).await.unwrap();
-            }
-            checkpoint(&mut state).await;
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            most = most.max(state.most_runs());
-        }
-        layers.push(most);
-    }
-    assert!(layers[0] >= 9 && layers[1] <= 3, "{layers:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_commit_waits_for_one_round_trip_to_the_bucket() {
     let mut state = state_in(&Store::new(Bucket::new(Arc::new(InMemory::new())).slowed(), None).unwrap());
     checkpoint(&mut state).await;

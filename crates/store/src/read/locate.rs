@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering;
 
 use seamline_core::Result;
 
@@ -61,7 +60,6 @@ struct Search<'a> {
 impl<'a> Search<'a> {
     fn visit_run(&mut self, run: &'a Run) {
         let (mut entries, count) = (&run.entries[..], self.keys.len());
-        run.probes.fetch_add(count as u64, Ordering::Relaxed);
         while let Some(entry) = entries.split_off_first() {
             let segment = match &entry.place {
                 Place::Stored(segment) => segment,

@@ -8,7 +8,6 @@
 //! for dead rows rewrites eight rows for each retraction, which is at most one in two of a steady stream's rows: four more.
 //! So writes cause ten times their bytes at most, and bring sixteen. The smallest merge goes first, which leaves the largest
 //! ten of the sixteen: it ends before a tenth of its size has been written, and so before the next like it is due.
-//! A merge that lookups call for brings its own fuel.
 
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -38,13 +37,8 @@ impl Fuel {
 
     /// Adds what a flush of this many unpacked bytes brings.
     pub fn earn(&self, bytes: u64) {
-        self.add(bytes * FUEL_PER_BYTE);
-    }
-
-    /// Adds the fuel for merging this many bytes.
-    pub fn add(&self, bytes: u64) {
         // Those that work is waiting for are handed over at once, and don't count against the capacity.
-        self.permits.add_permits(bytes.div_ceil(UNIT_BYTES) as usize);
+        self.permits.add_permits((bytes * FUEL_PER_BYTE / UNIT_BYTES) as usize);
         self.permits.forget_permits(self.permits.available_permits().saturating_sub(self.capacity));
     }
 

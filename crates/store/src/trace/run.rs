@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use seamline_core::{Extent, ObjectName, Partition};
@@ -39,9 +38,6 @@ pub(crate) struct Run {
     /// See [`Self::unheld`].
     #[serde(skip)]
     pub unheld: OnceLock<Arc<Run>>,
-    /// How many keys have been looked up in it on this worker.
-    #[serde(skip)]
-    pub probes: Arc<AtomicU64>,
     /// While it is being written, the place of its last row.
     #[serde(skip)]
     pub last_row: Option<Key>,

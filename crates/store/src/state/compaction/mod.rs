@@ -84,10 +84,7 @@ fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Slice)> {
     ours.iter().filter(|_| is_small).for_each(|arrangement| census.count(&arrangement.runs.lock(), sizes));
     for arrangement in &ours {
         let runs = &mut *arrangement.runs.lock();
-        let paid_for = policy::begin_merges(runs, is_small, &census, sizes);
-        if lane == Lane::Large && paid_for > 0 {
-            shared.objects.fuel.add(paid_for);
-        }
+        policy::begin_merges(runs, is_small, &census, sizes);
         let merges = runs.merges.iter().filter(|merge| merge.is_small == is_small && !merge.is_claimed);
         waiting.extend(merges.map(|merge| (merge.rows_left(&runs.stored), arrangement, merge.id())));
     }

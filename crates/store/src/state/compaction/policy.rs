@@ -4,14 +4,11 @@
 //!    rewritten once for each tier. Among large layers, where a merge costs most, it is eight.
 //! 2. **Dead rows.** Tiers alone would leave deleted rows in the largest layer for ever. So all layers are merged once
 //!    enough of their rows are retractions.
-//! 3. **Lookups.** An index that a hundred views search pays a hundred times for each layer. So the smallest layers are
-//!    merged once the searches that one layer would have saved have cost as much as that merge will.
-//! 4. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten.
+//! 3. **Dead bytes.** A small run can be all that keeps a large shared object alive, and is then rewritten.
 //!
 //! It looks at runs, and at the segments of small ones only, so its cost doesn't follow the size of the state.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
 use seamline_core::ObjectName;
@@ -34,9 +31,6 @@ const SMALL_ROWS_PER_RETRACTION: u64 = 4;
 /// The same for a large one, whose size matters: it stays within 4/3 of its live rows.
 const LARGE_ROWS_PER_RETRACTION: u64 = 8;
 
-/// To merge, pack and upload a row costs about as much as this many searches of a run for a key.
-const PROBES_PER_MERGED_ROW: u64 = 8;
-
 /// The bytes that small runs have in each object. A large run shares few objects, so it needn't be counted.
 #[derive(Default)]
 pub(super) struct Census(HashMap<ObjectName, u64>);
@@ -56,60 +50,28 @@ impl Census {
     }
 }
 
-/// Begins the small merges that are due in an arrangement, or else the large ones. Returns the bytes of those that lookups
-/// have paid for, and not writes.
-pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, census: &Census, sizes: &Sizes) -> u64 {
+/// Begins the small merges that are due in an arrangement, or else the large ones.
+pub(super) fn begin_merges(runs: &mut Runs, is_small: bool, census: &Census, sizes: &Sizes) {
     let all_rows: u64 = runs.stored.iter().map(|run| run.size.rows).sum();
     if !is_small && all_rows < sizes.small_merge_rows {
-        return 0;
+        return;
     }
     let is_free = |layer: &Layer| !runs.damaged.contains(layer) && runs.merges.iter().all(|it| !it.involves(*layer));
-    let (mut free, mut probes) = (BTreeMap::<Layer, Size>::new(), BTreeMap::<Layer, u64>::new());
+    let mut free = BTreeMap::<Layer, Size>::new();
     for run in runs.stored.iter().filter(|run| is_free(&run.layer())) {
         *free.entry(run.layer()).or_default() += run.size;
-        let most = probes.entry(run.layer()).or_default();
-        *most = run.probes.load(Ordering::Relaxed).max(*most);
     }
     let alone = runs.stored.iter().filter(|run| run.layer.is_none() && run.size.rows < sizes.small_merge_rows);
     let stranded = Vec::from_iter(alone.filter(|run| census.is_stranded(run)).map(|run| vec![run.layer()]));
 
     let whole = has_many_dead_rows(&free, all_rows, sizes).then(|| free.keys().copied().collect());
-    let (searched, tiers) = (much_searched(&free, &probes, is_small, sizes), full_tiers(&free));
-    // A merge is begun if it is of this size, and no earlier one has taken any of its inputs. This returns its bytes.
-    let mut begin = |inputs: Vec<Layer>| {
-        let rows: u64 = inputs.iter().map(|layer| Some(free.get(layer)?.rows)).sum::<Option<_>>()?;
-        ((rows < sizes.small_merge_rows) == is_small).then(|| {
-            let bytes = inputs.iter().filter_map(|layer| free.remove(layer)).map(|size| size.unpacked_bytes).sum();
+    for inputs in whole.into_iter().chain(full_tiers(&free)).chain(stranded) {
+        let rows: Option<u64> = inputs.iter().map(|layer| Some(free.get(layer)?.rows)).sum();
+        if rows.is_some_and(|rows| (rows < sizes.small_merge_rows) == is_small) {
+            inputs.iter().for_each(|layer| _ = free.remove(layer));
             runs.merges.push(Merge { inputs, output: None, is_small, is_claimed: false });
-            bytes
-        })
-    };
-    whole.and_then(&mut begin);
-    let paid_for = searched.and_then(&mut begin).unwrap_or(0);
-    tiers.into_iter().chain(stranded).for_each(|inputs| _ = begin(inputs));
-    paid_for
-}
-
-/// As many of the smallest layers as lookups have paid for merging, if any. They are one slice at most.
-fn much_searched(
-    layers: &BTreeMap<Layer, Size>,
-    probes: &BTreeMap<Layer, u64>,
-    is_small: bool,
-    sizes: &Sizes,
-) -> Option<Vec<Layer>> {
-    let mut layers = Vec::from_iter(layers);
-    layers.sort_by_key(|(_, size)| size.rows);
-    let (mut total, mut all_probes, mut most_probes, mut count) = (Size::default(), 0, 0, None);
-    for (index, &(layer, size)) in layers.iter().enumerate() {
-        total += *size;
-        (all_probes, most_probes) = (all_probes + probes[layer], most_probes.max(probes[layer]));
-        let fits =
-            if is_small { total.rows < sizes.small_merge_rows } else { total.unpacked_bytes <= sizes.slice_bytes };
-        if fits && all_probes - most_probes >= PROBES_PER_MERGED_ROW * total.rows {
-            count = Some(index + 1);
         }
     }
-    Some(layers[..count?].iter().map(|(layer, _)| **layer).collect())
 }
 
 /// Whether it pays to merge all `free` layers. They must be nearly all rows, or the retractions might cancel nothing.
