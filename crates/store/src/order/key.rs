@@ -71,6 +71,11 @@ impl Key {
         self.0.starts_with(&prefix.0)
     }
 
+    /// Whether it would be above `other` if both were in one partition.
+    pub(crate) fn is_above_in_any_partition(&self, other: &Self) -> bool {
+        self.0.get(size_of::<Partition>()..) > other.0.get(size_of::<Partition>()..)
+    }
+
     /// What it takes in memory, in bytes.
     pub(crate) fn memory_bytes(&self) -> usize {
         size_of::<Self>() + self.0.capacity()

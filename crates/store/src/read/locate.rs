@@ -10,11 +10,12 @@ use std::sync::OnceLock;
 use seamline_core::Result;
 
 use crate::block::Pick;
+use crate::order::gallop;
 use crate::read::gap::Gaps;
 use crate::read::probes::Probes;
 use crate::segment::{Address, Index, Part, Route};
 use crate::trace::run::{Entry, Place, Run};
-use crate::{Block, Found, Located, Rows, Sorted, Store, Trace};
+use crate::{Block, Found, Key, Located, Rows, Sorted, Store, Trace};
 
 impl Trace {
     /// All rows of `keys`, which have the layout [`Layout::of_key`](crate::Layout::of_key).
@@ -35,8 +36,8 @@ impl Trace {
             let batch = search.missing.split_off(search.missing.len() - count);
             let addresses = Vec::from_iter(batch.iter().map(|(address, ..)| *address));
             let picks_before = search.located.picks.len();
-            for (part, (_, entry, wanted)) in store.read(&addresses).await?.into_iter().zip(batch) {
-                search.visit_part(part, entry, wanted);
+            for (part, (_, run, entry, wanted)) in store.read(&addresses).await?.into_iter().zip(batch) {
+                search.visit_part(part, run, entry, wanted);
             }
             search.copy_out(picks_before);
         }
@@ -53,8 +54,8 @@ struct Search<'a> {
     /// The hash of each key, once a Bloom filter has needed them.
     hashes: OnceLock<Vec<u64>>,
     located: Located,
-    /// The parts that are not in memory, each with its segment's entry and the keys that it may have.
-    missing: Vec<(Address, &'a Entry, Range<usize>)>,
+    /// The parts that are not in memory, each with its run, its segment's entry and the keys that it may have.
+    missing: Vec<(Address, &'a Run, &'a Entry, Range<usize>)>,
 }
 
 impl<'a> Search<'a> {
@@ -64,7 +65,7 @@ impl<'a> Search<'a> {
             let segment = match &entry.place {
                 Place::Stored(segment) => segment,
                 Place::Memory(block) => {
-                    self.visit_part(Part::Block(block.clone()), entry, 0..count);
+                    self.visit_part(Part::Block(block.clone()), run, entry, 0..count);
                     continue;
                 }
             };
@@ -79,31 +80,54 @@ impl<'a> Search<'a> {
                 let next = self.places.key(wanted.start);
                 entries = &entries[entries.partition_point(|entry| entry.bounds.end <= next)..];
             } else if wanted.len() > 1 || !self.skip(wanted.start, entry, None) {
-                self.visit(segment.root(), entry, wanted);
+                wanted.start = self.first_reached(run, wanted.clone());
+                if !wanted.is_empty() {
+                    self.visit(segment.root(), run, entry, wanted);
+                }
             }
         }
     }
 
-    fn visit(&mut self, address: Address, entry: &'a Entry, wanted: Range<usize>) {
+    fn visit(&mut self, address: Address, run: &'a Run, entry: &'a Entry, wanted: Range<usize>) {
         match self.store.cached(address) {
-            Some(part) => self.visit_part(part, entry, wanted),
-            None => self.missing.push((address, entry, wanted)),
+            Some(part) => self.visit_part(part, run, entry, wanted),
+            None => self.missing.push((address, run, entry, wanted)),
         }
     }
 
-    fn visit_part(&mut self, part: Part, entry: &'a Entry, wanted: Range<usize>) {
+    fn visit_part(&mut self, part: Part, run: &'a Run, entry: &'a Entry, wanted: Range<usize>) {
         match part {
             Part::Block(block) => self.located.search(block, Some(entry), &self.probes, wanted),
             Part::Index(index) => {
                 let hashes = self.hashes.get_or_init(|| self.located.layout.of_key().key_hashes(self.keys.changes()));
                 let segment = entry.segment().expect("only a stored segment has an index");
-                for Route { block, keys, is_inner } in index.route(wanted, &self.places, hashes) {
+                for Route { block, keys, is_inner } in
+                    index.route(wanted, &self.places, hashes, |keys| self.first_reached(run, keys))
+                {
                     if !is_inner || !self.skip(keys.start, entry, Some((&index, block))) {
-                        self.visit(index.address(segment, block), entry, keys);
+                        self.visit(index.address(segment, block), run, entry, keys);
                     }
                 }
             }
         }
+    }
+
+    /// The first of some keys that is not above all of a run's, or else their end.
+    ///
+    /// Where keys grow with time, every insert is above the older runs. A Bloom filter would not spare those runs: among
+    /// the hundreds of new keys that fall at the end of each partition, it nearly always finds a false positive.
+    fn first_reached(&self, run: &Run, mut keys: Range<usize>) -> usize {
+        let (Some(highest), partitions, mut place) = (&run.highest, self.keys.partitions(), Key::default()) else {
+            return keys.start;
+        };
+        while let Some(key) = keys.clone().next() {
+            self.places.write_key(key, &mut place);
+            if !place.is_above_in_any_partition(highest) {
+                break;
+            }
+            keys.start = gallop(keys.clone(), |next| partitions[next] == partitions[key]);
+        }
+        keys.start
     }
 
     /// Leaves a segment or one of its blocks unread if all its rows are one key's, and says whether they are.

@@ -122,6 +122,17 @@ async fn a_restarted_store_finds_a_wide_row_among_twenty_runs_in_three_reads_and
 }
 
 #[tokio::test]
+async fn keys_above_all_that_are_stored_cost_no_reads() {
+    let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &Vec::from_iter(0..30_000), 1));
+    let trace = stored(&start(&bucket, folder.path()), &all, 30_000, 500).await;
+    for (first, reads) in [(30_000, 0), (29_999, 2)] {
+        let (store, keys) = (start(&bucket, folder.path()), rows(PLAIN, &Vec::from_iter(first..60_000), 1).1);
+        assert_eq!(trace.lookup(&store, &keys.keys(&all.0)).await.unwrap().keys.len() as i64, 30_000 - first);
+        assert_eq!(store.stats().disk_reads, reads);
+    }
+}
+
+#[tokio::test]
 async fn a_point_read_fetches_one_segment_though_all_keys_share_a_long_prefix() {
     let (bucket, all) = (bucket(), rows(URLS, &Vec::from_iter(0..30_000), 1));
     let trace = stored(&Store::new(bucket.clone(), None).unwrap(), &all, 10, 500).await;

@@ -102,9 +102,21 @@ impl Index {
     /// The blocks that may have rows of some sorted `keys`, given the place and the hash of each.
     ///
     /// The filter only has to find one key for a block to be searched, so keys that are dense pay for it once a block.
-    pub fn route(&self, mut keys: Range<usize>, places: &Rows, hashes: &[u64]) -> Vec<Route> {
+    /// The caller may then still rule out that key and some after it, by naming the `first_possible` among them.
+    pub fn route(
+        &self,
+        mut keys: Range<usize>,
+        places: &Rows,
+        hashes: &[u64],
+        first_possible: impl Fn(Range<usize>) -> usize,
+    ) -> Vec<Route> {
         let (mut routes, mut place) = (Vec::<Route>::new(), Key::default());
         while let Some(first) = keys.find(|&key| self.filter.contains_hash(remixed(hashes[key]))) {
+            let possible = first_possible(first..keys.end);
+            if possible > first {
+                keys.start = possible;
+                continue;
+            }
             places.write_key(first, &mut place);
             let mut block = self.block_at(&place);
             keys.start = self.separators.get(block).map_or(keys.end, |end| {
