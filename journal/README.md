@@ -37,6 +37,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | --- | --- |
 | [bounds](bounds.md) | memory as a bound, the page cache, damage and a full store |
 | [fuzzing-functions](fuzzing-functions.md) | every function, operator, cast and literal against PostgreSQL |
+| [expressions](expressions.md) | what expressions cost in a backfill, beside DuckDB |
 | [jsonb](jsonb.md) | `jsonb` in a binary form |
 | [cancellation](cancellation.md) | stopping an expression in mid-row, and the memory of statements |
 | [beyond-memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |

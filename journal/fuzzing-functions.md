@@ -18,7 +18,7 @@ FUZZ_CALLS=1000000 pytest tests/test_functions.py -n 4 -rP     # fresh seeds; th
 
 `cbrt` may differ in its last bit, and `min` may show either of `1.0` and `1.00`. Sums of floats, and functions of the clock or the catalog, are not compared.
 
-**What it found.** 534 differences in the first 20,000 calls, 207 in the next 120,000, and then 37, 12 and 6 in each 240,000. The wrong values among them:
+**What it found.** 534 differences in the first 20,000 calls, 207 in the next 120,000, then 37, 12 and 6 in each 240,000, and 10 in 334,000. The wrong values among them:
 
 - `jsonb - NULL` gave its left side; `'%%a' IN (...)` and numbers in lists ignored the list's common type; `to_date` skipped text by rules of its own.
 - `json_agg` of arrays lacked its line breaks; timestamps as JSON keys lacked their `T`; a path through a repeated key took the wrong one; a step such as `' 1'` was no index.

@@ -24,4 +24,4 @@ The table has 2M documents of 22 keys and 430 bytes, and a field is `sum((d ->> 
 | building and loading the documents, once | 49 | 25 |
 | stored, MB | 878 | 829 |
 
-Ten fields now cost less than one did, but still three times what one does now. Printing whole documents is eleven times dearer: that is the price.
+Trying the key's last place first came later, and changed nothing beyond the noise (0.60 and 2.09). Ten fields now cost less than one did, but still three times what one does now. Printing whole documents is eleven times dearer: that is the price.

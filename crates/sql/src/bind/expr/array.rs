@@ -110,6 +110,7 @@ impl Binder<'_> {
                 let path = array_of(vec![self.convert(step, Type::Text)?], Type::Text)?;
                 self.resolve("#>", vec![value.into(), path.into()])
             }
+            _ if ty == Type::Name => Err(unsupported("a subscript of a name")),
             _ => Err(TYPE_MISMATCH.error(format!("cannot subscript type {} in this way", ty.unbounded()))),
         }
     }

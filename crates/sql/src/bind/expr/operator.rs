@@ -158,7 +158,10 @@ impl Binder<'_> {
     ) -> Result<(Scalar, Scalar)> {
         let known = left.ty().or(right.ty()).filter(|ty| !matches!(ty, Type::Varchar(_)));
         let known = known.map_or(Type::Text, Type::unbounded);
-        let Some(ty) = meeting(left.ty().unwrap_or(known), right.ty().unwrap_or(known)).filter(|&ty| ty != Type::Json)
+        // Arrays are compared only with their own kind. The catalog's have text where PostgreSQL's have names.
+        let is_mixed = matches!((left.ty(), right.ty()), (Some(Type::Array(a)), Some(Type::Array(b))) if a != b && !a.ty().is_text());
+        let Some(ty) = meeting(left.ty().unwrap_or(known), right.ty().unwrap_or(known))
+            .filter(|&ty| ty != Type::Json && !is_mixed)
         else {
             let symbol = COMPARISONS.iter().find(|entry| entry.1 == comparison).map_or("=", |entry| entry.0);
             return Err(undefined(symbol, &[left, right]));
@@ -187,6 +190,7 @@ impl Binder<'_> {
         let constants = Vec::from_iter(list.iter_mut().filter(|item| is_constant(item)));
         if constants.len() > 1
             && let Ok(ty) = common_type([&value].into_iter().chain(constants.iter().map(|item| &**item)), "IN")
+            && ty.element().is_none()
         {
             let untyped = value.ty().is_none().then_some(&mut value);
             for item in constants.into_iter().chain(untyped).filter(|item| item.ty().is_none() || ty.is_float()) {

@@ -185,7 +185,9 @@ impl Binder<'_> {
         refuse([(printed.contains("mon") || printed.contains("year"), "generate_series by months or years")])?;
         let seconds = self.resolve("extract", vec![Scalar::literal(Type::Text, "epoch").into(), value.into()])?;
         let micros = self.operator("*", seconds.into(), Scalar::literal(Type::Int, 1_000_000).into())?;
-        let is_too_long = micros.as_literal().is_some() && micros.clone().cast(Type::BigInt).as_literal().is_none();
+        // Over about 300 years, the step after the last value may leave the range of timestamps.
+        let is_long = |text: &str| ty == Type::Interval && text.parse::<f64>().is_ok_and(|micros| micros.abs() > 1e16);
+        let is_too_long = micros.as_literal().flatten().is_some_and(is_long);
         refuse([(is_too_long, "generate_series by so long a step")]).map(|()| micros)
     }
 }
