@@ -71,6 +71,48 @@ all four in a different order (`seamline bench --workers 3 --rows 150000000 --ra
 That is 8% slower in the mean, and the same in the median; the spread between runs is larger than either. All answers were exact, but for the mapped
 run on VM 2, which was ended during its checks. Loading took longer in each pair: 17 to 29 s against 12 to 17. It did with whole blocks too, so we suspect the cost of filling the cache.
 
+## With state of eight times the memory
+
+One worker of two threads with `--memory 512MiB`, in a control group of 640 MiB that also counts the kernel's cache, and a folder store of
+about 5.3 GB. Each column is one run on a VM of its own. **All were stopped before their end, so no answers were checked,** and staleness is the highest
+of samples 10 s apart. The mapped engine is also an hour's other changes older.
+
+```sh
+seamline bench --workers 1 --memory 512MiB --rows 200000000 --rate 50000 --seed 5                      # standard
+seamline bench --workers 1 --memory 512MiB --rows 75000000 --rate 10000 --seed 5 --variant scattered   # updates to any key
+```
+
+| | standard: mapped | `d8ca550` | `4c751c1` | scattered: mapped | `d8ca550` | `4c751c1` |
+| --- | --: | --: | --: | --: | --: | --: |
+| loading, s | 104 | 241 | 50 | 87 | 252 | 40 |
+| the standing views, s | 82 | 68 | 130 | 121 | 99 | 118 |
+| `speeding`, s | 13 | 15 | not reached | not in 380 | 19 | 6.7 |
+| `carrier_bids`, s | 313 | 125 | not reached | | 95 | 13 |
+| staleness under the load, s | **14.7** | **5.4** | not reached | **69** | 4.2 | 2.3, in 30 s |
+| page faults a second | 9,000 to 15,000 | about 1 | | about 20,000 | about 1 | 0 |
+| most memory, MiB | 349 | 445 | | 304 | 396 | 395 |
+
+The scattered load, which the mapped engine couldn't carry, is now carried. It takes 20,000 to 30,000 reads a second for 10,000 changes: two to three for each,
+with those of 30 views, the merges and the scans counted in. That is 700 to 950 MB a second, so small blocks ask much of a disk.
+
+Wrong guess: *Bloom filters make inserts free.* Loading at `d8ca550` read 1 GB a second. Hundreds of new keys fall at the end of each partition, and with 3% of
+false positives one of them nearly always passes. Since `4c751c1`, a run isn't searched for keys above its highest, which the manifest already had.
+
+**A disk cache of half the state** (`-- --cache 2700MiB`, at `d8ca550`) took 321 s to load instead of 241, and 137 s for the standing views instead of 68. The load then
+fetched 280 MB a second from the store, at up to 4.6 s of staleness. A full disk cache fetches a lone block instead of its segment; the run without that rule
+was killed for its memory, and the one with it reached 553 MiB.
+
+**From empty caches** (`--scenario cold-cache`, at the standard run's size above), the first three views took 8.2 s against 6.1 s warm. The scenario then stopped,
+as the caches had refilled before the fourth view was created. We don't know what filled them.
+
+## What is still wrong
+
+- **Fetches can pass `--memory`.** Each lookup bounds its own, but a worker doesn't bound their sum. It shows only while most reads go to the bucket.
+- **Indexes have no claim on the memory cache.** They compete with blocks, and on a 512 MiB worker other work often leaves the cache its least, 16 MiB.
+  A lookup then reads an index for each run as well. The filters of narrow rows are 4 to 8% of their size.
+- **Scans from the disk read all columns.** Very wide tables would want their large columns in blocks of their own.
+- Writes to the disk cache, and opening its files, still block the thread that does them.
+
 ## What went wrong on the way
 
 - **A key may be larger than memory.** A lookup used to hold every block of its keys, which cost nothing while they were mapped. Now
