@@ -470,3 +470,8 @@
   PostgreSQL's; templates and a few inputs were read by rules of our own.
 - **Fix.** Each is mended or refused by name. Test: `tests/test_functions.py`.
 - **Missed because** the earlier fuzzers were thrown away, and had a hand-written list of functions with well-typed arguments.
+## A guarded division was pushed past its guard
+
+- **Found by** the SQL fuzzer, in 3 of its first 42 fresh seeds.
+- **Cause.** A subquery's test of outer columns alone was pushed through the domain into the outer query, below the guard.
+- **Fix.** The domain of a subquery that can fail has computed keys, which no test passes. Test: `cases/guards.txt`.

@@ -45,3 +45,33 @@ So does a `RANGE` of months, as a later row can then have an earlier frame.
 
 **A wrong guess.** We took a frame's start to lie before its row, and its end after. The model's random frames found `2 FOLLOWING AND
 UNBOUNDED FOLLOWING` within 80 seeds.
+
+## Figures
+
+`peers/run ordered`: 10M orders of 1,000 skewed products and 1M customers, 100,000 prices and 1M sales, with 1,000 orders and 10 prices
+arriving each second. Four workers of two threads, and DuckDB on its own tables, on the same 8 cores; four such sets ran side by side on a quiet
+machine. Medians of three, taken alternately, of `ddf6b6f` and of `1c112d5`. A query was given up after 12 s.
+
+| view | before: ready, s | upkeep, cores | after: ready, s | upkeep, cores | DuckDB, s |
+| --- | --: | --: | --: | --: | --: |
+| price as of, by a subquery | over 12 | | 0.96 | 0.014 | 0.37 |
+| price as of, by `DISTINCT ON` | over 12 | | 1.32 | 0.016 | 0.36 |
+| within a time range | over 12 | | 0.70 | 0.035 | over 12 |
+| a band of 10 minutes | refused | | 1.37 | 0.139 | 0.42 |
+| a band with no key | refused | | over 12 | | 0.80 |
+| `ON a OR b` | refused | | 0.61 | 0.002 | 0.11 |
+| `lag`, partitions of 10 | 3.34 | 0.013 | 0.69 | 0.011 | 0.52 |
+| `lag`, of 5,000 to 300,000 | 0.89 | 0.455 | 0.64 | 0.078 | 0.28 |
+| running sum, partitions of 10 | 3.46 | 0.014 | 0.93 | 0.012 | 0.67 |
+| running sum, of 5,000 to 300,000 | 5.16 once, twice over 12 | 0.693 | 0.64 | 0.106 | 0.72 |
+| running sum, one partition | refused | | 1.86 | 0.002 | 0.47 |
+| sum of 100 rows, of 5,000 to 300,000 | 0.83 | 0.535 | 0.81 | 0.119 | 0.45 |
+
+DuckDB was given `ASOF JOIN`, buckets for the band and a union for `OR`: as written, the last two took it over 40 s for 2M orders. Every answer
+equalled DuckDB's by a digest; that of the time range was checked only at 2M orders. The 2.5 s saved on short partitions are not this design's:
+views with windows used to be tried for 3 s. The old runs' failures may have slowed the queries after them.
+
+The band with no key built a seek for each probe and level, six million for a page, though it was going to read nearly all rows. Dense probes now
+make one range for each level; that has not been timed on a quiet machine. It still runs on one worker.
+
+A change to a long partition costs about 80 µs. It makes small reads of its own, which could be batched across partitions.

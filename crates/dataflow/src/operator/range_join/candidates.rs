@@ -6,8 +6,8 @@ use seamline_core::{Result, batches};
 use seamline_store::{Cut, Found, Key, Located, Sorted, Trace};
 
 use super::side::{Side, required};
+use crate::Host;
 use crate::output::{level, not_null};
-use crate::{Host, Tuning};
 
 /// About how many rows can be read in sequence in the time of one seek.
 const SEEK_ROWS: usize = 256;
@@ -79,19 +79,25 @@ impl<'a> Candidates<'a> {
 
     /// How many of the next keys are to be read whole, in one batch.
     fn short_keys(&self) -> usize {
-        let Tuning { batch_rows, batch_bytes, .. } = self.host.tuning;
-        let seek_bytes = (SEEK_ROWS * self.level_count as usize).min(batch_rows) * self.trace.row_bytes();
-        let is_short = |&(key, &size): &(usize, &usize)| {
-            size <= batch_bytes && size <= seek_bytes.saturating_mul(self.probes.rows_of(key as u32).len())
-        };
+        let (batch_bytes, row_bytes) = (self.host.tuning.batch_bytes, self.trace.row_bytes());
+        let is_short = |&(key, &size): &(usize, &usize)| size <= batch_bytes && self.is_dense(key, row_bytes);
         let sizes = (self.next_key..).zip(&self.sizes[self.next_key..]).take_while(is_short).map(|(_, &size)| size);
         batches::cut(sizes, batch_bytes).next().map_or(0, |keys| keys.len())
+    }
+
+    /// Whether to read all rows of a key would cost no more than to seek for each of its probes.
+    fn is_dense(&self, key: usize, row_bytes: usize) -> bool {
+        let seek_bytes = (SEEK_ROWS * self.level_count as usize).min(self.host.tuning.batch_rows) * row_bytes;
+        self.sizes[key] <= seek_bytes.saturating_mul(self.probes.rows_of(key as u32).len())
     }
 
     /// The places of the rows that may overlap the probes of one key, from the last to the first.
     fn seeks_of(&self, key: usize) -> Vec<Range<Key>> {
         let ends = self.probes.rows_of(key as u32).map(|row| (self.probes.low[row], self.probes.high[row]));
         let (mut ends, prefix) = (Vec::from_iter(ends), self.keys.rows(&self.trace.layout().of_key()).key(key));
+        if self.is_dense(key, self.trace.row_bytes()) {
+            ends = Vec::from_iter(ends.into_iter().reduce(|all, own| (all.0.min(own.0), all.1.max(own.1))));
+        }
         ends.sort_unstable();
         let mut seeks = Vec::new();
         for level in 0..self.level_count {
