@@ -475,3 +475,8 @@
 - **Found by** the SQL fuzzer, in 3 of its first 42 fresh seeds.
 - **Cause.** A subquery's test of outer columns alone was pushed through the domain into the outer query, below the guard.
 - **Fix.** The domain of a subquery that can fail has computed keys, which no test passes. Test: `cases/guards.txt`.
+
+## A read with grouping sets failed inside DataFusion
+
+- **Found by** the SQL fuzzer, in seed 400272753: `XX000`, from an assertion about `InterleaveExec`. The view was right.
+- **Fix.** Unions are never interleaved. Test: the last of `cases/queries.txt`.

@@ -72,6 +72,6 @@ equalled DuckDB's by a digest; that of the time range was checked only at 2M ord
 views with windows used to be tried for 3 s. The old runs' failures may have slowed the queries after them.
 
 The band with no key built a seek for each probe and level, six million for a page, though it was going to read nearly all rows. Dense probes now
-make one range for each level; that has not been timed on a quiet machine. It still runs on one worker.
+make one range for each level; a debug build on a busy machine then took 7 s, and 6.4 s of processor time to DuckDB's 5.6. It still runs on one worker.
 
 A change to a long partition costs about 80 µs. It makes small reads of its own, which could be batched across partitions.

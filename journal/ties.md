@@ -26,3 +26,12 @@ carrying errors as values, to be raised where the expression reads them: every o
 subquery gets a domain of one row or none. Only subqueries that can fail and are guarded pay for this, with a copy of the outer query.
 
 What remains is in [docs/sql.md](../docs/sql.md#errors): cases where PostgreSQL avoids an error by luck of its plan, and promises nothing.
+
+## The fuzzer
+
+`FUZZ_VIEWS=20000 pytest tests/test_fuzz.py -n 4` draws fresh seeds. A query with ties also shows which choice it made, and PostgreSQL is told to
+break ties that way: the two agree just when the choice was valid and every copy saw it. Divisions stand anywhere. A guarded one must not fail, and
+PostgreSQL divides by 1 in place of 0, so that an error that was swallowed shows as a difference.
+
+About 10,000 views on fresh seeds found three bugs, which are in [bugs.md](bugs.md), and no wrong row. One failure remains (seed 400272779): a read
+gets `53200` for a subquery with about 100M pairs that PostgreSQL never runs, as the outer query has no rows.

@@ -88,6 +88,8 @@ fn new_session(runtime: Arc<RuntimeEnv>) -> SessionState {
     let config = SessionConfig::new()
         .with_target_partitions(PARALLELISM)
         .with_round_robin_repartition(false)
+        // It would interleave a union's inputs while they are partitioned alike, and fail once a later rule had changed one.
+        .set_bool("datafusion.optimizer.prefer_existing_union", true)
         // Merging sorted batches takes more memory than was set aside for them, so a full sort would fail to spill.
         .with_sort_in_place_threshold_bytes(usize::MAX)
         .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
