@@ -428,7 +428,8 @@
 - **Fix.** The inbox and the connectors count a row for no less than its table's average (`RowSizes`). Old rows are looked up in parts, and
   a row that is updated many times in one epoch gets its unchanged values once. Test: `test_a_few_bytes_of_an_upstream_log_displace_more_rows_than_memory_holds`.
 - **Still open.** It is an average, so writes that pick out the few wide rows of a narrow table take more; and one Flight batch is never split.
-  A `TRUNCATE` of 4M narrow rows under a `min` view took a worker of 256 MiB to between 390 and 540, in parts of 16 MiB. Parts now follow `--memory`.
+- **Also.** A `TRUNCATE` of 4M narrow rows under a `min` view took a worker of 256 MiB to between 390 and 540, as its deletions came in parts of
+  16 MiB whatever the memory. Parts now follow `--memory`, and one run took 276 MiB. That is too slow for a test.
 - **Why the checks missed it.** They wrote wide rows, but never deleted many.
 
 ## A read of eleven rows ran out of memory
