@@ -120,4 +120,4 @@ as the caches had refilled before the fourth view was created. We don't know wha
   the key, and to bisect past its deleted rows.
 - **A lookup of scattered keys held a block for each.** It now copies the few rows that it wants out of what it has read.
 - Wrong guess: *a quarter of `--memory` is a safe size for the cache.* Workers of 256 MiB reached 337 MiB, as other work may use most of the memory
-  for a moment. The cache now takes what the rest leaves, up to a half, and the same tests reach 268 MiB.
+  for a moment. The cache now takes what the rest leaves, up to a half, and leaves 192 MiB alone for bursts. Without that reserve the same tests reached 319 MiB; with it, 293.

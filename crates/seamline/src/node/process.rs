@@ -18,6 +18,9 @@ use super::priority;
 const STACK_BYTES: usize = 32 << 20;
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
 const PURGE_DELAY_MS: libc::c_long = 1000;
+/// Memory that the cache leaves alone. A few batches under way take this much on a worker of any size, and sooner than
+/// what the cache gives up can go back to the system.
+const BURST_BYTES: u64 = 192 << 20;
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 
 /// A set of threads with one job.
@@ -76,11 +79,12 @@ pub fn processor_time() -> Duration {
 
 /// Keeps the process within `memory_bytes`, and returns `store` with a memory cache that takes what all else leaves.
 ///
-/// The cache has half of the memory at most, and shrinks whenever the process holds over three quarters. The allocator
+/// The cache has under half of the memory, and shrinks whenever the process holds over three quarters. The allocator
 /// then also gives freed memory back at once; otherwise what one burst of work has freed counts for seconds, on top of what
 /// the next takes.
 pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
-    let (min_cache_bytes, max_cache_bytes, high_water) = (memory_bytes / 32, memory_bytes / 2, memory_bytes / 4 * 3);
+    let (min_cache_bytes, high_water) = (memory_bytes / 32, memory_bytes / 4 * 3);
+    let max_cache_bytes = (memory_bytes.saturating_sub(BURST_BYTES) / 2).max(min_cache_bytes);
     let store = store.caching_at_most(max_cache_bytes);
     let watched = store.clone();
     // SAFETY: it only reads a constant.
