@@ -481,3 +481,10 @@
 
 - **Found by** the SQL fuzzer, in seed 400272753: `XX000`, from an assertion about `InterleaveExec`. The view was right.
 - **Fix.** Unions are never interleaved. Test: the last of `cases/queries.txt`.
+
+## A cancel that came too late, of a view that then failed
+
+- **Found by** seed 1000059. The view had been readable for 17 s, so the cancel rightly did nothing; it failed before the commit that answered.
+- **Cause.** The check took it that a ready view stays ready, which trailing has ended. So did `CREATE`, which could have left a failed view
+  behind if it was cancelled in the moment of becoming ready.
+- **Fix.** The check also accepts a view that was ready when the cancel was sent. `CREATE` cancels again until the view is gone or ready.

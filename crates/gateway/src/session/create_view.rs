@@ -107,8 +107,13 @@ impl Session {
     /// Drops the view and fails with `cause`; or succeeds, if the view became ready first.
     async fn cancel_view(&self, view: RelationId, name: &str, cause: Error) -> Result<()> {
         let cancel = async {
-            persist(|| self.cluster.command(Command::Cancel(view))).await?;
-            self.committed_state(view).await
+            loop {
+                persist(|| self.cluster.command(Command::Cancel(view))).await?;
+                // A view that had just become ready is skipped, and may have failed since.
+                if let committed @ (_, None | Some(ViewState::Ready { .. })) = self.committed_state(view).await? {
+                    return Result::<_>::Ok(committed);
+                }
+            }
         };
         let Ok(committed) = timeout(CANCEL_PATIENCE, cancel).await else {
             let message = format!("{}, but the drop of {name} is not confirmed", cause.message);

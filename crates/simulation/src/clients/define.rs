@@ -98,12 +98,15 @@ impl Session {
         let drop = Command::Drop { names: vec![name.clone()], noun, if_exists: true, cascade: true };
         let is_cancel = dice::chance(0.4);
         tracing::info!("dropping {name}");
+        let before = self.world.audit().latest().expect("a commit");
         let outcome = self.worker.command(if is_cancel { Command::Cancel(id) } else { drop }).await?;
 
         let mut audit = self.world.audit();
         match audit.latest().expect("a commit").catalog.get(id).filter(|it| it.is_named()) {
             Some(view) => {
-                let was_too_late = is_cancel && view.is_ready() && outcome.relations.is_empty();
+                // A view that was ready when the cancel was decided may have failed by the commit that answers it.
+                let was_ready = view.is_ready() || before.catalog.get(id).is_some_and(|view| view.is_ready());
+                let was_too_late = is_cancel && was_ready && outcome.relations.is_empty();
                 assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
             }
             None => _ = audit.ledger.relations.insert(name, Life::Dead),
