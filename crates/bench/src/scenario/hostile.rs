@@ -47,7 +47,6 @@ pub(super) async fn views(run: &Run) -> Result<()> {
     for (name, query) in VIEWS {
         let query = query.replace("{newest}", &newest.to_string());
         run.staleness.excuse(name);
-        run.staleness.excuse(name);
         match attempt(run, name, &format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await? {
             // Only live changes show what this one costs, and it may be ready before any has come.
             None if name == VIEWS[0].0 => trailing::watch_and_drop(run, name, Instant::now(), LOST).await?,

@@ -15,7 +15,8 @@ const BEFORE_THE_JUMP: Duration = Duration::from_secs(10);
 const AT_THE_TOP: Duration = Duration::from_secs(20);
 const OVERLOADED_FOR: Duration = Duration::from_secs(60);
 const RECOVERED_WITHIN: Duration = Duration::from_secs(180);
-const PROMISE: Duration = Duration::from_secs(5);
+/// The staleness that ready views are to stay within.
+pub(super) const PROMISE: Duration = Duration::from_secs(5);
 /// This many changes are kept waiting, so that the cluster is never idle.
 const BACKLOG: u64 = 1_000_000;
 
