@@ -35,7 +35,7 @@ come back, and was still warming its cache, got its partitions too.)
 - **A client of the lost worker can't be told.** It needs a timeout of its own, or a load balancer's health check. `--health-checks` gives
   the benchmark's clients one of a second, and that second counts.
 
-In the same drill the next generation began 1.5 s after a worker fell silent, 2.4 s after the leader did, and 1.1 s after the leader was killed
+In the same drill, with the first version of this work, the next generation began 1.5 s after a worker fell silent, 2.4 s after the leader did, and 1.1 s after the leader was killed
 (3.2 s before). Opening it took 0.14 to 0.75 s.
 
 ## Second homes
@@ -43,6 +43,30 @@ In the same drill the next generation began 1.5 s after a worker fell silent, 2.
 A partition's second home is the worker that `balance` would give it if its owner alone were lost. So there is no second placement to keep in step
 with the first, and a worker's partitions are spread over all others. When shares are 8 or 9 partitions, the same nine workers were the second
 home of everything, until ties were broken by a hash.
+
+## Measured as it is now
+
+Only on one machine that other work kept very busy, so this gives a direction and no more. Two clusters ran side by side, and a node of each was stopped
+with SIGSTOP for 15 s, three times. There was no backfill, and without faults staleness peaked at about 3 s. Both runs were exact.
+
+```text
+seamline bench --scenario steady --seconds 150 --health-checks --workers 4 --threads 1 --memory 2GiB --standing 200 --rows 10000000 \
+    --rate 5000 --views speeding --check-one-copy -- --slow-store --coordinators 2 --second-homes on
+```
+
+| | second homes on | off, and so given up after 3 s |
+| --- | --- | --- |
+| slowest barrier in each 15 s before any fault | 1.24, 0.75, 0.88 s | 1.32, 0.75, 0.96 s |
+| staleness, a silent worker (twice) | **5.3, 6.1 s** | 8.4, 9.4 s |
+| from its silence to the next commit | 3.3, 3.6 s | 5.3, 6.6 s |
+| staleness, a silent leader | **5.2 s** | 5.2 s |
+
+**The 5 s are not met,** and the drill on nine machines has not been repeated with second homes as they are now. A run of `--scenario silent-worker` with
+900 views gave nothing: creating its 200 new views one by one, on a slow store, took all its time.
+
+What is left to gain: a cluster that already peaks at 3 s has only 2 s for a failover. A fetch reads its owners' manifests one after another, which on a slow store
+takes 2 to 3 s, so the pause grows to 20 or 30 s and a second home lags by up to a minute. And a failure gives partitions to a worker that is still warming
+its cache to join, which once made a first commit take 14 s.
 
 ## Wrong guesses
 
