@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [backfill-rule](backfill-rule.md) | the one backfill, and the known bugs that it rules out |
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
 | [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
+| [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
 | [sharing](sharing.md) | indexes that views share, and who pays for them |
 
 | keeping the other views fresh | |
