@@ -27,6 +27,8 @@ use crate::scalar::{Fold, Function, Id, Node, Scalar};
 
 /// The cost of a row that is stored on every worker, for each worker. It is held in a hash table too, and takes memory.
 const BROADCAST_ROW: f64 = 2.0;
+/// The bytes of text that double the cost of storing a row.
+const TEXT_BYTES_PER_ROW: f64 = 40.0;
 /// The cost of probing a hash table for one row.
 const PROBED_ROW: f64 = 0.05;
 /// The cost of one row of the scans that changes to a broadcast input will cause.
@@ -54,6 +56,8 @@ pub(super) struct Candidate {
     pub cost: f64,
     /// The scan that its rows come from, if nothing is stored between it and them.
     pub scan: Option<Scan>,
+    /// What the text in each of its rows adds to the cost of storing it.
+    text: f64,
     /// The inputs whose columns that scan reads.
     scanned: Set,
     unique_keys: Vec<UniqueKey>,
@@ -125,7 +129,20 @@ impl<'a> CostModel<'a> {
     pub fn input(&self, index: usize) -> Candidate {
         let input = &self.graph.inputs[index];
         let (Estimate { rows, scan, .. }, unique_keys) = (&input.estimate, input.unique_keys.clone());
-        Candidate { set: 1 << index, rows: *rows, cost: 0.0, scan: *scan, scanned: 1 << index, unique_keys, join: None }
+        // A column that the input's own filter reads is taken to be needed no further.
+        let tests = if let Rel::Filter(_, tests) = &input.rel { &tests[..] } else { &[] };
+        let text =
+            input.estimate.variable_bytes(&tests.iter().flat_map(Scalar::columns).collect()) / TEXT_BYTES_PER_ROW;
+        Candidate {
+            text,
+            set: 1 << index,
+            rows: *rows,
+            cost: 0.0,
+            scan: *scan,
+            scanned: 1 << index,
+            unique_keys,
+            join: None,
+        }
     }
 
     /// The cheapest way to join two trees with `left` on the left, if they can be.
@@ -162,7 +179,9 @@ impl<'a> CostModel<'a> {
             let cost = match method {
                 JoinMethod::Broadcast if is_to_one || is_existence => {
                     let grouped = grouping.map_or(0.0, |(grouping, _)| grouping.row_cost * rows);
-                    self.probe(&pairing, 0, left.rows, left.scan)? + grouped
+                    let text = right.text
+                        * (BROADCAST_ROW * right.rows * self.planner.statistics.workers() + MERGED_ROW * rows);
+                    self.probe(&pairing, 0, left.rows, left.scan)? + text + grouped
                 }
                 JoinMethod::Reduced(side) => self.reduced(&pairing, side)?,
                 _ => return None,
@@ -182,6 +201,7 @@ impl<'a> CostModel<'a> {
             rows,
             cost: left.cost + right.cost + cost,
             scan: (method == JoinMethod::Broadcast).then_some(scan),
+            text: left.text + right.text,
             scanned: if left.scan.is_some() { left.scanned } else { left.set },
             unique_keys: unique::of_join(kind, [&left.unique_keys, &right.unique_keys], &on),
             join: Some(([left.clone(), right.clone()], method)),
@@ -237,8 +257,9 @@ impl<'a> CostModel<'a> {
         }
         let [left_in_place, right_in_place] = [0, 1].map(|side| self.rows_in_place(sides[side], pairing.key(side)));
         // A backfill can be cut within a key only on the left, so that is the place for the side with many rows for each.
-        let right_cost = right_rows * if is_to_one { 1.0 } else { 1.0 + 2.0 * MERGED_ROW };
-        let right_cost = right_cost - right_in_place.map_or(0.0, |_| right_rows);
+        let [left_row, right_row] = sides.map(|side| 1.0 + side.text);
+        let right_cost =
+            right_rows * (right_in_place.map_or(right_row, |_| 0.0) + if is_to_one { 0.0 } else { 2.0 * MERGED_ROW });
         let joined = MERGED_ROW * (left_rows + rows) + grouping.map_or(0.0, |(grouping, _)| grouping.row_cost * rows);
         let stage = STAGE * self.planner.statistics.threads();
         // Rows with few keys between them go to few threads, for which the others wait.
@@ -248,10 +269,10 @@ impl<'a> CostModel<'a> {
                 let own = &grouping.keys & &self.graph.ids(sides[0].set);
                 let groups = self.whole.distinct(&pairing.key(0).flat_map(Scalar::columns).chain(own).collect());
                 let groups = groups.min(left_rows);
-                stage + GROUPED_ROW * left_rows + groups + joined * groups / left_rows
+                stage + left_row * (GROUPED_ROW * left_rows + groups) + joined * groups / left_rows
             }
             (_, Some(scanned)) => right_in_place.map_or(stage, |_| 0.0) + PROBED_ROW * scanned + joined,
-            (_, None) => stage + skew * (left_rows + joined),
+            (_, None) => stage + skew * (left_row * left_rows + joined),
         };
         left_cost + right_cost
     }
@@ -281,7 +302,7 @@ impl<'a> CostModel<'a> {
     fn probe(&self, pairing: &Pairing, side: usize, rows: f64, scan: Option<Scan>) -> Option<f64> {
         let (statistics, broadcasts) = (self.planner.statistics, self.planner.broadcasts);
         let (probed, broadcast) = (pairing.sides[side], pairing.sides[1 - side]);
-        let stored = if scan.is_some() { 0.0 } else { rows + STAGE * statistics.threads() };
+        let stored = if scan.is_some() { 0.0 } else { (1.0 + probed.text) * rows + STAGE * statistics.threads() };
         let is_of_scan = |value: &Scalar| !value.can_fail() && self.graph.read_by(value) & !probed.scanned == 0;
         let is_key_scanned = scan.is_none() || pairing.key(side).all(is_of_scan);
         let scan = scan.unwrap_or(Scan { rows, is_of_relations: false });

@@ -192,6 +192,13 @@ impl Estimate {
         self
     }
 
+    /// The average bytes of text and other variable-length values in a row, in the sampled columns but `except`.
+    pub fn variable_bytes(&self, except: &BTreeSet<Id>) -> f64 {
+        let columns = self.samples.iter().flat_map(|sample| &sample.columns).filter(|(id, _)| !except.contains(id));
+        let variable = columns.map(|(_, column)| column).filter(|it| it.data_type().primitive_width().is_none());
+        variable.map(|it| it.to_data().get_slice_memory_size().unwrap_or(0) as f64 / it.len().max(1) as f64).sum()
+    }
+
     /// How many distinct combinations of these columns it has. Those of different tables count as independent.
     pub fn distinct(&self, ids: &BTreeSet<Id>) -> f64 {
         let sampled: f64 = self.samples.iter().filter_map(|sample| sample.distinct(ids)).product();
