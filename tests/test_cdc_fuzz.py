@@ -150,7 +150,9 @@ class Run:
 
     def check_rejects_exist(self, table):
         """Each reject must be about a value that upstream still has."""
-        for key, column, count in self.cluster.sql(f"SELECT key, column_name, row_count FROM {table.name}_rejected"):
+        rejects = self.cluster.sql(f"SELECT key, column_name, row_count FROM {table.name}_rejected")
+        assert rejects, f"{table.name} is unreadable for a rejected value, but lists none"
+        for key, column, count in rejects:
             pairs = ", ".join(f"'{it}', concat({it})" for it in table.key)
             query = f"SELECT count({column}) FROM {table.name} WHERE jsonb_build_object({pairs}) = %s"
             assert self.theirs.execute(query, [key]).fetchone()[0] >= count, (table.name, key, column)

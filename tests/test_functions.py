@@ -1,6 +1,7 @@
 """Random calls of every function, operator and cast, and random literals, against PostgreSQL.
 
-`FUZZ_CALLS=1000000 pytest tests/test_functions.py -n 4` compares that many on fresh seeds, which a failure names.
+`SEAMLINE_PATIENCE_S=600 FUZZ_CALLS=1000000 pytest tests/test_functions.py -n 4` compares that many on fresh seeds, which a
+failure names. The patience keeps the harness from taking so long a test for a hung one.
 `FUZZ_SEED` repeats one, and `FUZZ_ONLY=regexp_` keeps to the functions that a pattern finds.
 """
 
