@@ -9,6 +9,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::PartitionScan;
+use seamline_core::index::Index;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Member, ObjectName, RelationId, Result, SqlState};
 use seamline_model::{Row, clock_at, recompute, rows_of};
@@ -139,7 +140,7 @@ impl Audit {
         let committed = Committed { commit, at: clock::now(), catalog, scans, rows, objects, own_objects };
         tracing::info!("{committed}");
         if let Some(last) = self.latest() {
-            compare_views(&last, &committed);
+            compare_views(&last, &committed, &self.steps.hopeless);
             indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);
             compare_scans(&last, &committed, &self.ledger.unpaused);
         }
@@ -186,7 +187,7 @@ fn copies(parts: &[Changes], width: usize) -> Vec<Row> {
 }
 
 /// Checks and counts what has become of each view from one commit to the next.
-fn compare_views(last: &Committed, next: &Committed) {
+fn compare_views(last: &Committed, next: &Committed, hopeless: &BTreeSet<RelationId>) {
     let has_recovered = last.commit.generation != next.commit.generation;
     let owners = |Committed { commit, .. }: &Committed| -> Vec<String> {
         let partitions = 0..commit.ownership.partition_count() as u16;
@@ -210,7 +211,7 @@ fn compare_views(last: &Committed, next: &Committed) {
     }
     for (old, relation) in last.catalog.iter().filter(|(_, relation)| relation.name == "replaced") {
         let (new, successor) = next.catalog.find(&relation.name).expect("a view that is only ever replaced");
-        let is_whole = (successor.is_ready() || Mark::WorkStalled.count() > 0) && next.commit.last_whole(new).is_some();
+        let is_whole = last.is_readable(new) && (successor.is_ready() || successor.view().is_some_and(is_too_costly));
         assert!(new == old || is_whole && next.catalog.get(old).is_none(), "a swap is not whole");
         Mark::ViewReplaced.hit_if(new != old);
         Mark::RecoveredMidReplacement.hit_if(has_recovered && last.unfinished().any(|(_, it)| it.replaces.is_some()));
@@ -219,9 +220,13 @@ fn compare_views(last: &Committed, next: &Committed) {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         let was_ready = before.is_some_and(|before| before.is_ready());
         // An index that a stall has failed sends its readers back to the queue, and they take theirs along.
-        let is_lost = |id| last.catalog.get(id).is_some() && next.catalog.get(id).is_none_or(|it| !it.is_ready());
+        let is_lost = |id| next.catalog.get(id).map_or(hopeless.contains(&id), |it| !it.is_ready());
         let has_lost_an_input =
             before.and_then(|it| it.view()).is_some_and(|it| it.shared().chain(it.plan.upstream()).any(is_lost));
+        // It may also have moved to that index since the last commit.
+        let could_serve = |index: &Index| view.wants.iter().any(|want| index.covers(&want.index));
+        let has_lost_an_input =
+            has_lost_an_input || hopeless.iter().filter_map(|&id| next.catalog.get(id)?.index()).any(could_serve);
         let may_be_unready = has_failed(view) || has_lost_an_input && Mark::WorkStalled.count() > 0;
         assert!(relation.is_ready() || !was_ready || may_be_unready, "{} is no longer ready", relation.name);
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);

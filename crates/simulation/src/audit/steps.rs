@@ -1,10 +1,10 @@
 //! The backfill's invariant, at the end of every epoch, whether or not it is ever committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use seamline_core::cluster::PartitionScan;
-use seamline_core::{Epoch, EpochReport, Generation, Result};
+use seamline_core::{Epoch, EpochReport, Generation, RelationId, Result};
 use seamline_dataflow::{Dataflow, Witness};
 use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
@@ -20,6 +20,8 @@ pub(super) struct Steps {
     shipping: Option<(Generation, usize)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
+    /// The views and indexes that a worker has given up.
+    pub hopeless: BTreeSet<RelationId>,
 }
 
 type Accounts = BTreeMap<ArrangementId, Account>;
@@ -33,6 +35,7 @@ struct Account {
 impl Audit {
     /// One worker has ended an epoch. Once all have, the invariant is checked.
     pub fn step_taken(&mut self, generation: Generation, epoch: Epoch, dataflow: &Dataflow, report: &EpochReport) {
+        self.steps.hopeless.extend(report.builds.iter().filter(|it| it.hopeless.is_some()).map(|it| it.view));
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
         let entry = self.entry.as_ref().expect("a generation starts in the log");
         let is_deposed = generation < entry.generation;
