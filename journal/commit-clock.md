@@ -45,9 +45,48 @@ An epoch's cost is far from linear in its size. On 2 workers of 1 thread, with 1
 | --- | --- |
 | fixed | after 150% of capacity for a minute, and then 70%: within 5 s again after 145 s |
 | in proportion to staleness beyond 2.5 s (`b5757d4`) | after 62 s, from a load 42% higher. But at 70% for minutes, staleness swung between 4.5 and 9.7 s |
-| doubling in 20 s while it is full, and halving as slowly (`bbc995d`, chosen) | see below |
+| doubling in 20 s while it is full, and halving as slowly (`bbc995d`, chosen) | after 3, 5 and 10 s. For the load of 70%, see below |
 
 The second forgot its size whenever it had caught up, and so had to fall behind again to get it back. It also reached 64 MiB within seconds, where an
 epoch takes 3 s: every burst then makes statements wait, and the benchmark measures a "capacity" at which the 5 s can't be kept. A large inbox costs nothing
 while it isn't full, so the third keeps it. **The slow growth also keeps the benchmark's measured capacity near that of 16 MiB,** so its loads of 70% and 90% are
 lower than the second design's, though no lower than they were.
+
+## What it came to
+
+At `52dbd77`, on 8-core EPYC VMs whose speeds differ, with `--rows 100000000 --check-one-copy`. Every run that ended was exact.
+
+`seamline bench --workers 3 --threads 2`, a VM to itself:
+
+| | before (`b8fb4f5`) | now |
+| --- | --- | --- |
+| most staleness, s | 2.76, 2.84 | 1.36, 1.22; but **2.09** on another VM, during the checks |
+| the eight views, s | 4.77, 4.68 | **5.29, 4.93**, with all else that changed in between |
+| p99 of a read of one key while 64 views are built, ms (`--scenario point-reads --rows 80000000 --rate 25000 --together --copies 8`) | 11.6 | 15.1, 9.5, 8.2 |
+
+So this setting doesn't reproduce the 34 ms that eight machines had shown, and proves no gain. With `--scenario steady --seconds 20 -- --freshness F`, one run each:
+
+| `--freshness` | most staleness under the steady load, s | commits a second | objects written a second by a worker, merges included | the eight views, s |
+| --- | --: | --: | --: | --: |
+| 0.5 s | 0.63 | 2.3 | 9.4 | 7.35 |
+| 1 s | 1.08 | 1.1 | 4.4 | 6.26 |
+| 2.5 s | 2.59 | 0.4, by the setting | 1.5 | 5.15 |
+
+The coordinator writes one more for each commit. **Freshness costs time to ready,** probably because smaller intakes take more of the time that scans would have had.
+
+`--workers 2 --threads 1`, two runs at a time on each VM, which disturbs both:
+
+| flags | most staleness, s |
+| --- | --- |
+| `--scenario overload --standing 60 --seconds 30`, once it has recovered | 3.43, 3.97, 4.32 |
+| `--scenario slow-store --copies 4` | 4.66, 4.41, 4.75 |
+| `--scenario hostile --copies 2` | 2.87, 2.91, 2.84 |
+| `--scenario load-steps --standing 60 --copies 2 --together` | **6.38, 5.15**, and one in which **a view was refused**. Each shared its VM with a failing run of the next row |
+| `--scenario heavy-load --standing 60 --views region_daily --copies 8` | 4.30, **13.5**, one **refused** at 9.8, and five **stopped after 500 s** at 15 and more. Three of those had filled their disk |
+| `--scenario heavy-load-control --standing 60 --seconds 120` | 3.46, **5.13** |
+| `--scenario jam --views lane_market`, two runs | scans stopped within 0 and **2.13** s of a pause; answers took up to **3.6 s** |
+
+**A load of 70% for minutes still breaks the promise.** The measured capacity is now 540,000 to 720,000 changes a second, so these tables of 100M rows take as many changes in four
+minutes. Staleness rose as they grew, and a view that waits for idle time to catch up prolongs the run. Three of the eight had passed 5 s within the controls' two minutes. The controls were too short,
+and not at the same rates, to say how much of that the new views cause. The jump to 90% held before and doesn't now; we have not separated the higher load, the shared VMs and
+the new controller as its cause. Next: controls as long as the runs, with `--capacity`, at 300M rows and on VMs of their own; and letting a view that lacks little try an epoch without idle time.

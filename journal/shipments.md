@@ -24,6 +24,19 @@ backfill that sends it rows, but no commit.
 - **A hot key's owner** is sent a bounded part in each round, and stops receiving while it stores. That replaces room and clearance.
 - **A pause, or a view's joining, recalls its part.** Every worker does that in the same epoch, and drops the rows when they come.
 
+## Compared
+
+The commit before (`bbc995d`) and shipments (`23ddc7a`), alternately on one VM for each row:
+
+| `seamline bench --check-one-copy` | | in the barrier | shipments |
+| --- | --- | --- | --- |
+| `--workers 3 --threads 2 --rows 100000000` | most staleness, s | 1.47, 1.32 | 1.14, 1.17 |
+| | the eight views, s | 5.89, 4.58 | 5.48, 4.86 |
+| `--workers 2 --threads 1 --rows 50000000 --copies 2 --together --scenario slow-store` | most staleness, s | 3.13, 3.22 | 2.69, 3.16 |
+| | until the last is ready, s | 17.6, 15.5 | 15.6, 20.5 |
+
+Staleness during backfills is lower, and time to ready is the same within the noise. Neither was run with many workers, or with a store that is short of bandwidth.
+
 ## Wrong guesses
 
 - *A view has caught up when what it has emitted is under half a second old.* Behind long epochs that is never so, as a shipment takes an epoch to begin and
