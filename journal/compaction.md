@@ -53,8 +53,10 @@ and staleness from 4.5 s to **7.9** (14.5 with `--variant retention`). So we tri
 
 The epochs' column is noisy, but no price beat doing nothing. So fewer runs do make epochs cheaper, and cost more than they save. **The growth is
 explained, and not removed.** It is logarithmic in the state, now that large merges can't starve. The next thing to try is to search a shared index once for
-all the views that read it, and a group's head once for both its old and its new value. No run of an hour has been made, nor one of 900 views
-on a quiet machine since the rule went.
+all the views that read it, and a group's head once for both its old and its new value. No run of an hour has been made.
+
+Without the rule (`467e93a`), 110 s of the 900 views on quiet cores had slowest barriers of 1.5 to 2.3 s and at most 4.9 s of staleness. That is no better than
+before fuel, the paged layout and the new commit clock, when six minutes had 1.3 to 1.7 s and 4.3 s on another machine. Which of the three costs it is not known.
 
 ## One object for a commit: built, and removed
 

@@ -30,4 +30,15 @@ The commit clock changed after the first row, so compare only along a row.
 | and the paged layout, three runs | 3.53, 3.69, 3.80 | 3.47, 3.68, 3.59 | 3.79, 3.66, 3.95 |
 
 With `--standing 1`, one worker carried 5.15 against 5.85 for three before, and 5.73 against 5.51 after.
-Sixteen threads against eight workers of two have not been measured, nor have backfills.
+
+## Sixteen threads fall short
+
+At `467e93a`, on 32 quiet cores, with `--standing 100 --producers 2` and 32 GiB in all, three runs each, alternately:
+
+| | millions of changes a second | processor time of the whole run, s | the standing views' backfills, s |
+| --- | --- | --- | --- |
+| 8 workers of 2 threads | 3.48, 3.98, 4.27 | 434, 392, 416 | 3.2, 2.9, 3.0 |
+| 1 worker of 16 | 1.92, 1.99, 2.01 | 268, 276 | 4.8, 4.8, 4.8 |
+
+That is **50%**, where the aim is 85%, and threads are idle. It has not been profiled. The suspects are an inbox whose size doesn't follow the threads, so that
+the one worker's epochs are an eighth as large; and the single tasks that find and append the pages of a flush and of the small merges.
