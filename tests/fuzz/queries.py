@@ -62,7 +62,7 @@ class Queries:
 
     def view(self):
         self.breadth, self.has_sets, known = BREADTH, False, dict(self.relations)
-        prefix, places, self.may_fail = "", None, self.chance(0.1)
+        prefix, places, self.may_fail, self.unguarded = "", None, self.chance(0.1), []
         if self.chance(0.15):
             shared, self.relations["shared"] = self.query(1, [])
             prefix = f"WITH shared AS ({shared}) "
@@ -71,6 +71,7 @@ class Queries:
             prefix = f"WITH tied AS ({tied}) "
         sql, columns = self.query(self.pick([0, 1, 1, 2, 2, 3]), [])
         self.relations = known
+        is_unguarded = any(division.sql in prefix + sql for division in self.unguarded)
         if places:
             nulls = ", NULL" * len(columns)
             shown = f"SELECT token, place::bigint{nulls} FROM ({places}) p (token, place)"
@@ -78,8 +79,8 @@ class Queries:
             return View(sql, None, has_ties=True)
         if self.chance(0.05) and (divisors := [column for column in columns if column.kind == "int"]):
             sql = f"{prefix}SELECT *, 12 / ({self.pick(divisors).sql} - 3) AS quotient FROM ({sql}) q"
-            return View(sql, None, self.may_fail)
-        return View(prefix + sql, None if self.may_fail else columns, self.may_fail)
+            return View(sql, None, is_unguarded)
+        return View(prefix + sql, None if self.may_fail else columns, is_unguarded)
 
     # Ties
 
@@ -332,7 +333,8 @@ class Queries:
             forms += [f"coalesce(CASE {divisor} WHEN 0 THEN {literal(self.random, kind)} END, {value.sql})"]
             return Column(self.pick(forms), kind)
         if self.may_fail and kind == "int" and self.divides(scope, 0.4):
-            return quotient(f"{self.guarded(scope)[0]} - {self.pick([0, 4, 9])}")
+            self.unguarded.append(quotient(f"{self.guarded(scope)[0]} - {self.pick([0, 4, 9])}"))
+            return self.unguarded[-1]
         if depth > 0 and self.chance(0.4) and self.may_widen():
             return self.scalar_subquery(scope, kind, depth)
         if self.chance(0.7):
