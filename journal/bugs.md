@@ -488,3 +488,10 @@
 - **Cause.** The check took it that a ready view stays ready, which trailing has ended. So did `CREATE`, which could have left a failed view
   behind if it was cancelled in the moment of becoming ready.
 - **Fix.** The check also accepts a view that was ready when the cancel was sent. `CREATE` cancels again until the view is gone or ready.
+
+## A newcomer passed its check against nobody
+
+- **Found by** seed 2001579, at `629a20e`.
+- **Cause.** A worker that couldn't dial reached a new leader before the members did, so it had no peers to check, and got partitions.
+- **Why the checks missed it.** It takes a takeover while a misconfigured worker waits, which none of 900 earlier seeds showed.
+- **Fix.** Newcomers check again when a member arrives. Test: `a_newcomer_that_came_while_the_members_were_away_must_reach_them_too`.

@@ -67,7 +67,7 @@ impl Reachability {
     ) -> Vec<(LinkId, Vec<LinkId>)> {
         let may_be_cleared = |worker: &LinkId| self.cuts_of(*worker).all(|(_, at)| now >= *at + CUT_REMEMBERED_FOR);
         let mut due = BTreeSet::from_iter(left_out.iter().copied().filter(may_be_cleared));
-        due.append(&mut self.wanted);
+        due.extend(self.wanted.extract_if(.., |worker| !self.checking.contains_key(worker)));
         due.retain(|worker| !self.checking.contains_key(worker));
         let peers_of = |worker| Vec::from_iter(workers.iter().copied().filter(|peer| *peer != worker));
         let checks = Vec::from_iter(due.into_iter().map(|worker| (worker, peers_of(worker))));
@@ -84,7 +84,9 @@ impl Reachability {
         now: Duration,
     ) {
         let Some(peers) = self.checking.remove(&worker) else { return };
-        self.unchecked.remove(&worker);
+        if !self.wanted.contains(&worker) {
+            self.unchecked.remove(&worker);
+        }
         self.cuts.retain(|&(from, to), at| from != worker && to != worker || now < *at + CUT_REMEMBERED_FOR);
         for (peer, outcome) in peers.into_iter().zip(outcomes).filter(|(peer, _)| is_present(*peer)) {
             match outcome {

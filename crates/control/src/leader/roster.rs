@@ -35,7 +35,7 @@ pub(crate) struct Node {
     /// The last commit that answered a `FLUSH` while it was no member.
     pub(crate) missed_flush: Epoch,
     first_generation: Option<Generation>,
-    /// Whether it is a member of the latest generation.
+    /// Whether it is a member of the latest generation, or has come as one of the last commit.
     is_member: bool,
     /// What it was last told with [`FromLeader::LivePeers`].
     live_peers: Option<Arc<BTreeSet<String>>>,
@@ -98,6 +98,12 @@ impl Roster {
         let store = if is_expected { Reach::Has(Duration::ZERO) } else { Reach::Unproven };
         if !is_expected && introduction.role == Role::Worker {
             self.reachability.add_newcomer(link);
+        } else if introduction.role == Role::Worker {
+            // This one makes no check, and those that newcomers have made left it out.
+            let is_newcomer = |node: &Node| node.introduction.role == Role::Worker && !node.is_member;
+            for (newcomer, _) in self.nodes.iter().filter(|(_, node)| is_newcomer(node)) {
+                self.reachability.add_newcomer(*newcomer);
+            }
         }
         let node = Node {
             introduction,
@@ -109,7 +115,7 @@ impl Roster {
             stranded_until: Duration::ZERO,
             missed_flush: Epoch::default(),
             first_generation: None,
-            is_member: false,
+            is_member: is_expected,
             live_peers: None,
         };
         self.nodes.insert(link, node);

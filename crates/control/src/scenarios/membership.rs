@@ -130,6 +130,14 @@ fn a_newcomer_gets_no_partitions_until_it_reaches_all_its_peers() {
 }
 
 #[test]
+fn a_newcomer_that_came_while_the_members_were_away_must_reach_them_too() {
+    let mut story = Story::running(true);
+    story.is_cut = |from, _| from == "c";
+    story.lose("a").lose("b").connect("c").wait(100).connect("a").connect("b");
+    assert_eq!(starts(story.wait(60_000)), "aaabbb");
+}
+
+#[test]
 fn a_member_that_restarts_on_another_store_gets_no_partitions_even_if_it_is_the_last() {
     let mut story = Story::running(true);
     story.lose("b").arrive("b", introduce("b", Role::Worker)).say("b", ToLeader::Probed(false));
