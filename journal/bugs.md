@@ -495,3 +495,8 @@
 - **Cause.** A worker that couldn't dial reached a new leader before the members did, so it had no peers to check, and got partitions.
 - **Why the checks missed it.** It takes a takeover while a misconfigured worker waits, which none of 900 earlier seeds showed.
 - **Fix.** Newcomers check again when a member arrives. Test: `a_newcomer_that_came_while_the_members_were_away_must_reach_them_too`.
+## A swap for a replacement that was already trailing
+
+- **Found by** review. `CREATE OR REPLACE` could drop a working view for a successor that had begun to trail.
+- **Cause.** The swap looked only at the commit, which is some epochs old when it is published. So did the simulation's check.
+- **Fix.** The swap also waits while the successor trails at present. Test: `a_replacement_that_starts_to_trail_…` in `scenarios/trailing.rs`.

@@ -249,10 +249,10 @@ impl LiveGeneration {
         }
     }
 
-    /// Lets the replacements that a commit with this `catalog` has whole take their places.
+    /// Lets the replacements that a commit with this `catalog` has whole take their places, unless they trail by now.
     pub(crate) fn swap_in(&mut self, catalog: &Catalog, trailing: &Trailing) {
         let is_whole = |id| catalog.get(id).is_some_and(|view| view.is_ready()) && trailing.cause(id).is_none();
-        let swaps = commands::swaps(&self.catalog, is_whole);
+        let swaps = commands::swaps(&self.catalog, |id| is_whole(id) && !self.trailing.contains(&id));
         if !swaps.is_empty() {
             self.define(swaps);
             self.ask(Need::Commit, self.cadence.next_epoch());

@@ -59,15 +59,33 @@ fn a_view_that_overruns_its_first_epoch_has_no_whole_result_and_is_refused_as_a_
     story.wait(50_000).expect_views("v failed 10/16 -");
 }
 
+fn replace_v(story: &mut Story) -> &mut Story {
+    let relation = Relation::clone(story.committed.get(V).unwrap());
+    let Kind::View(view) = &relation.kind else { panic!() };
+    let kind = Kind::View(View { state: ViewState::Queued, ..view.clone() });
+    story.command(Command::Replace(Relation { kind, ..relation }))
+}
+
 #[test]
 fn a_replacement_that_is_never_whole_leaves_the_old_view_in_place() {
     let mut story = backfilling(true);
     story.finish_stages("a", 2).finish_stages("b", 2).wait(2000).trailing = [W].into();
-    let relation = Relation::clone(story.committed.get(V).unwrap());
-    let Kind::View(view) = &relation.kind else { panic!() };
-    let kind = Kind::View(View { state: ViewState::Queued, ..view.clone() });
-    story.command(Command::Replace(Relation { kind, ..relation }));
-    story.wait(60_000).expect_views("v ready 10/10 -; v__4 failed 10/16 -");
+    replace_v(&mut story).wait(60_000).expect_views("v ready 10/10 -; v__4 failed 10/16 -");
+}
+
+#[test]
+fn a_replacement_that_starts_to_trail_during_its_commit_is_swapped_in_only_after_it_rejoins() {
+    let mut story = backfilling(true);
+    story.finish_stages("a", 2).finish_stages("b", 2).wait(2000).finish_stages("a", 1);
+    replace_v(&mut story).wait(2000).finish_stages("a", 2);
+    while !story.committed.get(W).unwrap().is_ready() {
+        story.resume().stall(|event| matches!(event, Event::Published(_))).wait(10);
+    }
+    story.trailing = [W].into();
+    story.wait(500).resume().wait(2000);
+    assert!(story.committed.get(V).is_some(), "the working view was dropped");
+    story.has_caught_up = true;
+    assert_eq!(story.wait(3000).committed.find("v").unwrap().0, W);
 }
 
 /// The estimate after `seconds`, of a backfill whose workers report this.

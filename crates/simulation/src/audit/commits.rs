@@ -9,13 +9,14 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::PartitionScan;
-use seamline_core::index::Index;
+use seamline_core::index::Supply;
 use seamline_core::plan::{JoinKind, Plan};
-use seamline_core::{Catalog, Changes, Commit, Member, ObjectName, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Changes, Commit, Epoch, Member, ObjectName, RelationId, Result, SqlState};
 use seamline_model::{Row, clock_at, recompute, rows_of};
 use seamline_store::{ArrangementId, Catalogs, Manifest};
 
 use super::ledger::Table;
+use super::steps::Steps;
 use super::{Audit, at_once, contents, indexes};
 use crate::clock;
 use crate::marks::Mark;
@@ -140,7 +141,7 @@ impl Audit {
         let committed = Committed { commit, at: clock::now(), catalog, scans, rows, objects, own_objects };
         tracing::info!("{committed}");
         if let Some(last) = self.latest() {
-            compare_views(&last, &committed, &self.steps.hopeless);
+            compare_views(&last, &committed, &self.steps);
             indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);
             compare_scans(&last, &committed, &self.ledger.unpaused);
         }
@@ -187,7 +188,7 @@ fn copies(parts: &[Changes], width: usize) -> Vec<Row> {
 }
 
 /// Checks and counts what has become of each view from one commit to the next.
-fn compare_views(last: &Committed, next: &Committed, hopeless: &BTreeSet<RelationId>) {
+fn compare_views(last: &Committed, next: &Committed, Steps { hopeless, trailed, .. }: &Steps) {
     let has_recovered = last.commit.generation != next.commit.generation;
     let owners = |Committed { commit, .. }: &Committed| -> Vec<String> {
         let partitions = 0..commit.ownership.partition_count() as u16;
@@ -216,6 +217,13 @@ fn compare_views(last: &Committed, next: &Committed, hopeless: &BTreeSet<Relatio
         Mark::ViewReplaced.hit_if(new != old);
         Mark::RecoveredMidReplacement.hit_if(has_recovered && last.unfinished().any(|(_, it)| it.replaces.is_some()));
     }
+    let state = |at: &Committed, id| Some(at.catalog.get(id)?.view()?.state.clone());
+    let has_just_failed = |&&id: &&RelationId| {
+        matches!(state(last, id), Some(ViewState::Ready { .. } | ViewState::Backfilling { .. }))
+            && matches!(state(next, id), Some(ViewState::Failed(_)))
+    };
+    let newly_failed =
+        Vec::from_iter(hopeless.iter().filter(has_just_failed).filter_map(|&id| next.catalog.get(id)?.index()));
     for (id, relation) in next.catalog.iter() {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         let was_ready = before.is_some_and(|before| before.is_ready());
@@ -224,16 +232,20 @@ fn compare_views(last: &Committed, next: &Committed, hopeless: &BTreeSet<Relatio
         let has_lost_an_input =
             before.and_then(|it| it.view()).is_some_and(|it| it.shared().chain(it.plan.upstream()).any(is_lost));
         // It may also have moved to that index since the last commit.
-        let could_serve = |index: &Index| view.wants.iter().any(|want| index.covers(&want.index));
+        let wants = before.and_then(|it| it.view()).into_iter().flat_map(|it| &it.wants);
+        let mut shareable = wants.filter(|want| want.supply != Supply::Private);
         let has_lost_an_input =
-            has_lost_an_input || hopeless.iter().filter_map(|&id| next.catalog.get(id)?.index()).any(could_serve);
+            has_lost_an_input || shareable.any(|want| newly_failed.iter().any(|index| index.covers(&want.index)));
         let may_be_unready = has_failed(view) || has_lost_an_input && Mark::WorkStalled.count() > 0;
         assert!(relation.is_ready() || !was_ready || may_be_unready, "{} is no longer ready", relation.name);
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
         let has_cause = is_too_costly(view) || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
-        let may_be_waiting = !was_due || !relation.is_ready();
+        // A replacement that starts to trail before its swap has to rejoin first.
+        let has_trailed = (last.commit.epoch.0 + 1..next.commit.epoch.0)
+            .any(|epoch| trailed.contains(&(next.commit.generation, Epoch(epoch), id)));
+        let may_be_waiting = !was_due || !relation.is_ready() || has_trailed;
         assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
         Mark::ViewCreated.hit_if(before.is_none());

@@ -22,6 +22,8 @@ pub(super) struct Steps {
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
     /// The views and indexes that a worker has given up.
     pub hopeless: BTreeSet<RelationId>,
+    /// The views that trailed at the end of each epoch.
+    pub trailed: BTreeSet<(Generation, Epoch, RelationId)>,
 }
 
 type Accounts = BTreeMap<ArrangementId, Account>;
@@ -36,6 +38,8 @@ impl Audit {
     /// One worker has ended an epoch. Once all have, the invariant is checked.
     pub fn step_taken(&mut self, generation: Generation, epoch: Epoch, dataflow: &Dataflow, report: &EpochReport) {
         self.steps.hopeless.extend(report.builds.iter().filter(|it| it.hopeless.is_some()).map(|it| it.view));
+        let trailing = report.builds.iter().filter(|it| it.overrun.is_some());
+        self.steps.trailed.extend(trailing.map(|it| (generation, epoch, it.view)));
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
         let entry = self.entry.as_ref().expect("a generation starts in the log");
         let is_deposed = generation < entry.generation;

@@ -105,7 +105,9 @@ impl Session {
         match audit.latest().expect("a commit").catalog.get(id).filter(|it| it.is_named()) {
             Some(view) => {
                 // A view that was ready when the cancel was decided may have failed by the commit that answers it.
-                let was_ready = view.is_ready() || before.catalog.get(id).is_some_and(|view| view.is_ready());
+                // Only a stall makes a ready view fail.
+                let was_ready_before = before.catalog.get(id).is_some_and(|view| view.is_ready());
+                let was_ready = view.is_ready() || was_ready_before && Mark::WorkStalled.count() > 0;
                 let was_too_late = is_cancel && was_ready && outcome.relations.is_empty();
                 assert!(was_too_late, "the drop of {name} is acknowledged, but not committed");
             }
