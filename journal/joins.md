@@ -43,7 +43,25 @@ The second was rejected on paper: by estimate, 99 TPC-DS views have some 300 suc
 changes all dimensions. The views that need a scan in the same epoch put their keys together (`dataflow/broadcast/rescan.rs`). The
 planner takes a broadcast join only up to 32M scanned rows for each thread, and above that the index.
 
-FIGURES
+## What it came to
+
+`peers/run tpc tpcds`, at scale 10 on 8 cores, with all tables changing; [BENCHMARKS.md](../BENCHMARKS.md#tpc-ds-and-tpc-h) has the totals.
+
+| seconds | partitioned joins only (`ddf6b6f`, one run) | now, three runs | DuckDB |
+| --- | --: | --: | --: |
+| q3, two dimensions | 1.35 | 0.14, 0.14, 0.12 | 0.03 |
+| q21, 133M rows of inventory | 3.19 | 0.23, 0.31, 0.27 | 0.03 |
+| q61, six dimensions | 2.11 | 0.34, 0.32, 0.36 | 0.05 |
+| q72, a reduced join | refused | 1.97, 2.23, 2.89 | 0.24 |
+| q4, a numeric quotient for each row | 16.5 | 5.72, 5.82, 4.68 | 0.58 |
+
+The median query went from 37 times DuckDB to 6, and the target is 3. What is left, by one run without load:
+
+- **Waiting.** The cores were idle for 36% of the run, and for about half of a short query. A view has up to eleven stages, and each ends with a shipment and a barrier.
+- **Unpacking and probing,** in the short queries; **grouping by many text columns** (q4, q67); and **numerics** without a scale.
+
+The price in upkeep shows with all 99 views kept: five cores of eight, under a load that changes every dimension every second or two. Much of that any
+plan must pay, as one store is joined with a hundredth of the facts. How much is rescans we have not measured, nor the stored bytes of each design.
 
 ## What went wrong
 
@@ -54,6 +72,8 @@ FIGURES
   replicated input has changed stays whole.
 - **The first cost model scanned the ten-row table and looked up the facts,** as a table in place seemed to need no further stage. That
   left a join to ten threads at most.
+- **The second counted rows and not bytes.** It broadcast 570,000 rows with six text columns for TPC-H's q10. Counting text took the 22 queries from 22 s to 17 on one VM,
+  but q10 is still slower than with partitioned joins.
 - **A quarter of a scan's time was NULL bits,** copied one at a time. The public benchmark has no NULLs in the columns that it joins on.
 
 ## Left for later
@@ -61,5 +81,6 @@ FIGURES
 - A view keeps its plan. If its large side grows a hundredfold, a change to the small side takes long enough for the view to trail.
   It should then get an index in the background.
 - A scan unpacks every column that it needs before the first join drops most rows.
+- `EXPLAIN` doesn't show the estimates.
 - A table that is still empty gets partitioned joins, as before.
 - Joins aren't reordered across a subquery's select list.
