@@ -118,7 +118,9 @@ impl Numeric {
     }
 
     pub fn log(&self, base: &Self) -> Result<Self> {
-        check_logarithm(base.sign()).and(check_logarithm(self.sign()))?;
+        if !self.sign().is_nan() && !base.sign().is_nan() {
+            check_logarithm(base.sign()).and(check_logarithm(self.sign()))?;
+        }
         let (Self::Finite(a, a_scale), Self::Finite(b, b_scale)) = (self, base) else {
             return Self::from_float(self.sign() / base.sign(), 1);
         };
@@ -141,7 +143,9 @@ impl Numeric {
             // Only its side of 1 matters, which a float may be too coarse to show.
             let (base, side) = (self.roughly(), self.multiply(self).add(&Self::new(-1, 0)).sign());
             let base = if base.abs() == 1.0 { base * side.exp2() } else { base };
-            return Self::from_float(base.powf(exponent.roughly()), 1);
+            // Likewise an exponent too small for a float is still not zero.
+            let times = if exponent.roughly() == 0.0 { exponent.sign() / 2.0 } else { exponent.roughly() };
+            return Self::from_float(base.powf(times), 1);
         };
         if let Some(small) = whole.as_ref().and_then(|whole| i32::try_from(whole).ok()) {
             return Self::whole_power(base, *base_scale, small);

@@ -318,8 +318,15 @@ impl Binder<'_> {
     /// Compares two values, or two rows of them from left to right.
     fn compare_exprs(&mut self, comparison: Comparison, left: &Expr, right: &Expr) -> Result<Scalar> {
         let (Expr::Tuple(left), Expr::Tuple(right)) = (unnest(left), unnest(right)) else {
-            let (left, right) = (self.expr(left)?, self.expr(right)?);
-            return self.compare(comparison, left, right);
+            return match (self.expr(left)?, self.expr(right)?) {
+                // This is a test for NULL, which a type without equality can take too.
+                (Value::Null, Value::Typed(other)) | (Value::Typed(other), Value::Null)
+                    if comparison == Comparison::Same =>
+                {
+                    Ok(other.is_null())
+                }
+                (left, right) => self.compare(comparison, left, right),
+            };
         };
         if left.len() != right.len() {
             return Err(SqlState::SYNTAX_ERROR.error("unequal number of entries in row expressions"));
