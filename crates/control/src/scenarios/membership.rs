@@ -91,20 +91,38 @@ fn starts(story: &mut Story) -> String {
     owners
 }
 
+/// Each way for two workers to blame each other: whether a bystander reports first, and the milliseconds between the two.
+const MUTUAL_BLAME: [(bool, u64); 4] = [(false, 1), (false, 1_000), (true, 1), (true, 1_000)];
+
+fn blame_each_other(story: &mut Story, (bystander_is_first, gap): (bool, u64)) {
+    let first = story.generation;
+    if bystander_is_first {
+        story.report("a", Progress::Failed("a link broke".into())).wait(1_000).skip();
+    }
+    story.say("a", ToLeader::Progress(first, Progress::Unreachable("b".into()))).wait(gap);
+    story.say("b", ToLeader::Progress(first, Progress::Unreachable("a".into())));
+}
+
 #[test]
 fn of_two_workers_that_blame_each_other_one_is_left_out_until_the_cut_heals() {
-    for bystander_is_first in [false, true] {
+    for blame in MUTUAL_BLAME {
         let mut story = Story::running(true);
-        let first = story.generation;
         story.is_cut = |_, _| true;
-        if bystander_is_first {
-            story.report("a", Progress::Failed("a link broke".into())).wait(1_000).skip();
-        }
-        story.say("a", ToLeader::Progress(first, Progress::Unreachable("b".into()))).wait(1);
-        story.say("b", ToLeader::Progress(first, Progress::Unreachable("a".into())));
+        blame_each_other(&mut story, blame);
         assert_eq!(starts(story.wait(60_000)), "aaaaaa");
         story.is_cut = |_, _| false;
         assert_eq!(starts(story.wait(60_000)), "aaabbb");
+    }
+}
+
+#[test]
+fn blame_for_a_cut_that_has_healed_leaves_nobody_out_later() {
+    for blame in MUTUAL_BLAME {
+        let mut story = Story::running(true);
+        blame_each_other(&mut story, blame);
+        let soon = starts(story.wait(20_000));
+        assert!(soon.ends_with("aaabbb"), "{soon}");
+        assert_eq!(starts(story.wait(60_000)), "");
     }
 }
 

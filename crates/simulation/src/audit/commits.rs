@@ -113,8 +113,10 @@ impl Audit {
                     "{} trails, though work is free",
                     relation.name
                 );
-                let is_whole = |it: &&Arc<Committed>| it.is_readable(id);
-                let expected = self.history.values().rev().find(is_whole).map(|it| it.commit.epoch);
+                // A commit in which the view is being built anew lets go of its old result, which may be damaged.
+                let is_ready = |it: &&Arc<Committed>| it.catalog.get(id).is_some_and(|view| view.is_ready());
+                let mut since_built = self.history.values().rev().take_while(is_ready);
+                let expected = since_built.find(|it| it.is_readable(id)).map(|it| it.commit.epoch);
                 assert_eq!(commit.last_whole(id).map(|it| it.epoch), expected, "{}'s last whole result", relation.name);
                 Mark::TrailedWithUpstream.hit_if(trailing_upstream.is_some());
                 Mark::TrailedFromItsFirstEpoch.hit_if(expected.is_none());
