@@ -90,3 +90,22 @@ The coordinator writes one more for each commit. **Freshness costs time to ready
 minutes. Staleness rose as they grew, and a view that waits for idle time to catch up prolongs the run. Three of the eight had passed 5 s within the controls' two minutes. The controls were too short,
 and not at the same rates, to say how much of that the new views cause. The jump to 90% held before and doesn't now; we have not separated the higher load, the shared VMs and
 the new controller as its cause. Next: controls as long as the runs, with `--capacity`, at 300M rows and on VMs of their own; and letting a view that lacks little try an epoch without idle time.
+
+## Old against new, on tables larger than memory
+
+`seamline bench --scenario load-steps --workers 2 --threads 1 --rows 300000000 --check-one-copy --standing 60 --copies 2 --together`, each run on an 8-core VM of its own.
+The workers have 4 GiB each for about 5 GB of state, and the store and their folders are in the VM's memory. "Now" is about `a6becf5`.
+
+| | before (`ddf6b6f`), two runs | now, three runs |
+| --- | --: | --: |
+| the 60 standing views are ready, s | 44, 47 | **78, 76, 79** |
+| capacity, changes a second | 642,000, 640,000 | **353,000, 342,000, 356,000** |
+| the 16 new views' scans, s | 85, 80 | **244, 163, 145** |
+| most staleness, s | 3.6, 3.5 | not reported: no run was seen to end |
+
+**This is a regression of about half,** and it has not been bisected. Three more runs, of `heavy-load`, measured capacities of 340,000, 443,000 and 519,000.
+Five of the six ended when the VM ran out of memory, with the killed worker at 3.0 of its 4 GiB; in the sixth, which we stopped, the store and the workers' copies had taken 23 of the 32 GB.
+
+The first suspect is [the paged cache](paged-storage.md). Mapped files used as much of the machine's memory as they liked (the old workers' peak was 5.6 GiB), while a block that doesn't fit
+`--memory` is now read and checksummed again. A profile is flat, though: going by addresses in a stripped binary, its highest points are the loads that gather looked-up rows and search a block, about a sixth of the foreground's time.
+Next: the same runs with `--memory 8GiB` and on a real disk, which tells the cost of the bound from the cost of the layout.

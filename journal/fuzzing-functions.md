@@ -27,4 +27,6 @@ SEAMLINE_PATIENCE_S=600 FUZZ_CALLS=1000000 pytest tests/test_functions.py -n 4 -
 The rest were errors where PostgreSQL has a value (negative `oid`s, `0e382483`, `lcm(0, min)`), values where it has an error, and `42883` for overloads that deserve `0A000`.
 Dates, intervals and regular expressions had just been rewritten by PostgreSQL's rules, and gave one difference between them.
 
+A later run of a million calls found four more, all fixed since: `log` and `power` of `NaN`, and `IS DISTINCT FROM NULL` on `json`. No run of a million has yet found none.
+
 **A wrong guess.** We expected the rare differences to be in arithmetic. Most were in *choosing* a function, for literals without a type.

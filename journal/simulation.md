@@ -165,3 +165,10 @@ No seed has yet shown a wrong row or a lost write. A seed's story changes with t
 
 Of the 18, four were the reviewer's wrong time for a return, and pass without it. One was seed 119472. The other 13 were
 needless recoveries, when a worker's own lack of the bucket overlapped an outage for all, and are [fixed](bugs.md).
+
+**Since views trail and commits clock themselves,** a few thousand fresh seeds have run, in parts as the code changed. Two things are open:
+
+- Seed 1000259 fails at `1fb18a8`: one view's scan returns to its start in the commit in which another begins to be rebuilt. We have not traced it.
+- 31 of the 32 planted mistakes are caught. `stale_reports` no longer is in 500 seeds, probably because only one barrier is in flight; three of the leader's scenarios fail with it.
+
+Seeds 2001075 and 2001583 failed on a wrong check, which expected a trailing view to keep a result from before it was rebuilt. A second reader agreed with its replacement.
