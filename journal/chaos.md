@@ -117,6 +117,24 @@ bucket. Two kinds were the system's, though no numbered promise covers them:
 - **A cut between the only two workers** held up all streams until it healed, 12 s later, on `d2961d1` and on `ebd734c`. The first time, the leader
   kept trying both; the second, it left one out after 10 s, and took it back at once. This is **not fixed**. Among four workers, on real machines, one was left out after 7.7 s.
 
+## A fifth checker, after trailing views, planned joins and the paged store
+
+Someone who read the documents but no source recorded clients of 46 shapes of view, at about 2,000 changes a second over 120,000 rows, and compared their reads with a replay in SQLite.
+Nodes were killed (and came back with their folder, an old one or none), paused, added and drained, and their caches damaged. The checker caught all seven errors planted in its record.
+
+| | an earlier build | `fd35673` |
+| --- | --: | --: |
+| runs, and faults | 5, 148 | 3, 145 |
+| reads of views compared, and stale reads | 10,219; 7,760 | 8,005; 5,732 |
+| wrong answers or lost writes | none | none |
+| most staleness while no node failed, s | **8.2** | 2.2; 4.4 with `--slow-store` |
+| `seamline chaos`: faults, and violations | 305, none | 300, none (seeds 2846731061 and 347632196) |
+
+- **The 8.2 s broke the fourth promise,** once: a second view began to trail beside another, just after damage to a cache, on a machine with twice the load that it had cores for.
+  It did not recur, and **nothing was changed to fix it.** Our guess is that a view's try at rejoining gets a budget that grows with its backlog.
+- In that run, streams resumed after 11.6 to 13.7 s when faults overlapped. At `fd35673`, two short pauses and costly batches left a producer without an acknowledgement for 9.5 s.
+- Not covered: heavy load, long backfills, S3, etcd, power loss, sources and sinks, and types other than `bigint`. Only `seamline chaos` cut the network.
+
 ## Wrong guesses
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and
