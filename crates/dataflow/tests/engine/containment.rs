@@ -104,11 +104,16 @@ fn a_join_that_would_never_end_fails_its_view() {
 
 #[test]
 fn live_changes_that_pair_too_many_rows_for_a_step_are_swept_in_the_middle_of_a_scan() {
-    for_seeds(5, |seed| async move {
+    for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 100, 16_000, 1 << 30).await;
         slow_the_steps(&mut cluster).await;
         let view = pause_at_the_join(&mut cluster, table).await;
-        write(&mut cluster, table, 1000..1200);
+        write(&mut cluster, table, 1000..1010);
+        for _ in 0..20 {
+            cluster.commit().await;
+        }
+        assert_eq!(state(&cluster, view), ViewState::Backfilling { stage: 1 });
+        write(&mut cluster, table, 1010..1400);
         assert!(commit_until_swept(&mut cluster).await.0 > 0);
         cluster.define(Definition::SetRateLimit(view, None));
         cluster.finish_backfills().await;
