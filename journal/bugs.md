@@ -500,3 +500,12 @@
 - **Found by** review. `CREATE OR REPLACE` could drop a working view for a successor that had begun to trail.
 - **Cause.** The swap looked only at the commit, which is some epochs old when it is published. So did the simulation's check.
 - **Fix.** The swap also waits while the successor trails at present. Test: `a_replacement_that_starts_to_trail_…` in `scenarios/trailing.rs`.
+
+## An index was failed for a query that it doesn't have
+
+- **Found by** seed 1000259: a view's scan went back to its start, and a ready view became unreadable in the same commit.
+- **Cause.** Both shared an index that was trailing. One of its catch-up steps met a stall of the processor, and the limit of 30 s for
+  a single row failed it with "make the query cheaper". The readers of a failed index are rebuilt.
+- **Fix.** A flow that only copies columns is not subject to that limit. The simulation now rejects any index that fails while its
+  relation is sound, and any ready view that is rebuilt.
+- **Missed because** the check of ready views had been given an excuse for exactly this, instead of asking why an index could fail.

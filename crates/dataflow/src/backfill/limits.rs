@@ -28,8 +28,11 @@ pub fn is_too_much(tuning: &Tuning, Cost { time, bytes, pairs }: Cost) -> bool {
 }
 
 /// Why work that can't be cut any further fails its view, if it does. The `given_bytes` of a bulk load are not its fault.
-pub fn refusal(tuning: &Tuning, Cost { time, bytes, .. }: Cost, given_bytes: u64) -> Option<Error> {
-    if time > MAX_ROW_TIME {
+///
+/// A flow that `is_copy` never fails for time: the cause can't be its query, and an index that fails makes all its readers
+/// start again.
+pub fn refusal(tuning: &Tuning, Cost { time, bytes, .. }: Cost, given_bytes: u64, is_copy: bool) -> Option<Error> {
+    if time > MAX_ROW_TIME && !is_copy {
         let seconds = MAX_ROW_TIME.as_secs();
         let reason = format!("a single row or group takes over {seconds} s of processor time. Make the query cheaper");
         return Some(SqlState::REFUSED.error(reason));

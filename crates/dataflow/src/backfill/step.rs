@@ -117,7 +117,7 @@ impl Step {
                 backlog.prefetch(&host.store, &whole(uncovered), PREFETCH_ROWS).await?;
             }
         }
-        let (tuning, pairs_left) = (host.tuning, self.pairs_left);
+        let (tuning, pairs_left, is_copy) = (host.tuning, self.pairs_left, self.flow.is_copy());
         let mut page_rows =
             self.page_rows.min(self.inputs[0].rows_in(PAGE_BYTES.min(tuning.output_bytes as usize / 64)));
         if let Some(leg) = self.legs.iter().find(|leg| leg.sweep.is_some()) {
@@ -132,7 +132,7 @@ impl Step {
                 _ if is_scanning() && cost.pairs > pairs_left => {
                     Some(Some(limits::refuse("its joins would pair billions of rows")))
                 }
-                1 if is_scanning() => limits::refusal(&tuning, cost, given_bytes).map(Some),
+                1 if is_scanning() => limits::refusal(&tuning, cost, given_bytes, is_copy).map(Some),
                 _ => limits::is_too_much(&tuning, cost).then_some(None),
             };
             let attempt = self.attempt(host, &meter, page_rows, |cost| limits::is_enough(&tuning, cost), &catching_up);

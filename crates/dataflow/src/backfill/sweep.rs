@@ -67,11 +67,12 @@ impl Sweep<'_> {
         let (tuning, mut pieces, mut total) = (host.tuning, Vec::new(), Cost::default());
         let given_bytes =
             self.backlogs.iter().map(Trace::unpacked_bytes).sum::<u64>() / self.ownership.partition_count() as u64;
+        let is_copy = self.flow.is_copy();
         while cursor.position < self.partition.end && !limits::is_enough(&tuning, total) {
             let (cuts, rows, next) = self.next_page(&host.store, &cursor, page_rows).await?;
             let is_last_resort = page_rows == 1 && (cursor.within.is_some() || !self.flow.operator.is_bilinear());
             let objection = move |cost| match is_last_resort {
-                true => limits::refusal(&tuning, cost, given_bytes).map(Some),
+                true => limits::refusal(&tuning, cost, given_bytes, is_copy).map(Some),
                 false => limits::is_too_much(&tuning, cost).then_some(None),
             };
             let meter = Meter::default();

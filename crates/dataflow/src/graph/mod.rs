@@ -24,13 +24,15 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use seamline_core::catalog::{Kind, View};
+use seamline_core::expr::Expr;
 use seamline_core::index::{Index, Want};
 use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::operator::Operator;
-use crate::output::{Sink, Target};
+use crate::output::{Sink, Target, Transform};
+use crate::scalar::Scalar;
 
 /// The type of the last column, and the key, of a table that was given no key.
 pub(crate) const HIDDEN_KEY: DataType = DataType::Decimal128(38, 0);
@@ -95,6 +97,14 @@ impl Flow {
     /// The view that it belongs to.
     pub fn view(&self) -> RelationId {
         self.errors.id.relation
+    }
+
+    /// Whether the flow only copies columns into another order, as an index's does. It evaluates no expression.
+    pub fn is_copy(&self) -> bool {
+        let is_column = |value: &Scalar| matches!(value.expr(), Expr::Column(_));
+        let mut transforms = self.sinks.iter().flat_map(|sink| &sink.transforms);
+        matches!(self.operator, Operator::Pass(_))
+            && transforms.all(|it| matches!(it, Transform::Project(values) if values.iter().all(is_column)))
     }
 
     /// The user's table or view that it scans, if it does. Such scans are the ones that are counted and rate-limited.

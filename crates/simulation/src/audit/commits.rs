@@ -9,7 +9,6 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::PartitionScan;
-use seamline_core::index::Supply;
 use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{Catalog, Changes, Commit, Epoch, Member, ObjectName, RelationId, Result, SqlState};
 use seamline_model::{Row, clock_at, recompute, rows_of};
@@ -190,7 +189,7 @@ fn copies(parts: &[Changes], width: usize) -> Vec<Row> {
 }
 
 /// Checks and counts what has become of each view from one commit to the next.
-fn compare_views(last: &Committed, next: &Committed, Steps { hopeless, trailed, .. }: &Steps) {
+fn compare_views(last: &Committed, next: &Committed, Steps { trailed, .. }: &Steps) {
     let has_recovered = last.commit.generation != next.commit.generation;
     let owners = |Committed { commit, .. }: &Committed| -> Vec<String> {
         let partitions = 0..commit.ownership.partition_count() as u16;
@@ -219,29 +218,13 @@ fn compare_views(last: &Committed, next: &Committed, Steps { hopeless, trailed, 
         Mark::ViewReplaced.hit_if(new != old);
         Mark::RecoveredMidReplacement.hit_if(has_recovered && last.unfinished().any(|(_, it)| it.replaces.is_some()));
     }
-    let state = |at: &Committed, id| Some(at.catalog.get(id)?.view()?.state.clone());
-    let has_just_failed = |&&id: &&RelationId| {
-        matches!(state(last, id), Some(ViewState::Ready { .. } | ViewState::Backfilling { .. }))
-            && matches!(state(next, id), Some(ViewState::Failed(_)))
-    };
-    let newly_failed =
-        Vec::from_iter(hopeless.iter().filter(has_just_failed).filter_map(|&id| next.catalog.get(id)?.index()));
     for (id, relation) in next.catalog.iter() {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         let was_ready = before.is_some_and(|before| before.is_ready());
-        // An index that a stall has failed sends its readers back to the queue, and they take theirs along.
-        let is_lost = |id| next.catalog.get(id).map_or(hopeless.contains(&id), |it| !it.is_ready());
-        let has_lost_an_input =
-            before.and_then(|it| it.view()).is_some_and(|it| it.shared().chain(it.plan.upstream()).any(is_lost));
-        // It may also have moved to that index since the last commit.
-        let wants = before.and_then(|it| it.view()).into_iter().flat_map(|it| &it.wants);
-        let mut shareable = wants.filter(|want| want.supply != Supply::Private);
-        let has_lost_an_input =
-            has_lost_an_input || shareable.any(|want| newly_failed.iter().any(|index| index.covers(&want.index)));
-        let may_be_unready = has_failed(view) || has_lost_an_input && Mark::WorkStalled.count() > 0;
-        assert!(relation.is_ready() || !was_ready || may_be_unready, "{} is no longer ready", relation.name);
+        assert!(relation.is_ready() || !was_ready || has_failed(view), "{} is no longer ready", relation.name);
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
-        let has_cause = is_too_costly(view) || relation.upstream().iter().any(upstream_has_failed);
+        let has_cause =
+            is_too_costly(view) && view.index.is_none() || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
         // A replacement that starts to trail before its swap has to rejoin first.

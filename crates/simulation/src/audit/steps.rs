@@ -20,8 +20,6 @@ pub(super) struct Steps {
     shipping: Option<(Generation, usize)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
-    /// The views and indexes that a worker has given up.
-    pub hopeless: BTreeSet<RelationId>,
     /// The views that trailed at the end of each epoch.
     pub trailed: BTreeSet<(Generation, Epoch, RelationId)>,
 }
@@ -37,7 +35,6 @@ struct Account {
 impl Audit {
     /// One worker has ended an epoch. Once all have, the invariant is checked.
     pub fn step_taken(&mut self, generation: Generation, epoch: Epoch, dataflow: &Dataflow, report: &EpochReport) {
-        self.steps.hopeless.extend(report.builds.iter().filter(|it| it.hopeless.is_some()).map(|it| it.view));
         let trailing = report.builds.iter().filter(|it| it.overrun.is_some());
         self.steps.trailed.extend(trailing.map(|it| (generation, epoch, it.view)));
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
