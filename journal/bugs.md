@@ -509,3 +509,12 @@
 - **Fix.** A flow that only copies columns is not subject to that limit. The simulation now rejects any index that fails while its
   relation is sound, and any ready view that is rebuilt.
 - **Missed because** the check of ready views had been given an excuse for exactly this, instead of asking why an index could fail.
+## A call of `random()` had several values for one row
+
+- **Symptom.** `CASE floor(random() * 3) WHEN 0 ... WHEN 1 ... WHEN 2 ... END` was NULL for 30% of the rows. `nullif`, `= ANY`, row comparisons,
+  `avg`, `variance` and `GROUP BY floor(random() * 3)` were wrong in the same way, and `sum(random()) = sum(random())` was true.
+- **Cause.** The binder copies operands, and merges equal ones. Both are sound only for deterministic expressions.
+- **Why the checks missed it.** Both fuzzers compare answers with PostgreSQL's, so both leave volatile functions out.
+- **Fix.** Each call has an id that its copies share, and is computed once as a column (`sql/scalar/volatile`, `sql/rel/volatile`). Patching each construct
+  would have missed the next one. A volatile operand of `IN (subquery)` or below grouping sets is refused. Test: `cases/volatile.txt`, whose answers
+  don't depend on the values drawn.

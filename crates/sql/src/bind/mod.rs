@@ -8,6 +8,7 @@ mod expr;
 mod query;
 mod statement;
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition, ObjectName};
@@ -109,6 +110,8 @@ pub struct Binder<'a> {
     /// What `now()` is, outside views.
     now: SystemTime,
     ids: Ids,
+    /// The volatile calls so far, by their place in the text. Some syntax is bound twice, as the operand of `BETWEEN` is.
+    volatile_calls: BTreeMap<Location, Scalar>,
     /// The innermost is last, in both.
     scopes: Vec<Scope>,
     ctes: Vec<Cte>,
@@ -174,6 +177,7 @@ impl<'a> Binder<'a> {
             rebound: None,
             now: context.now,
             ids,
+            volatile_calls: BTreeMap::new(),
             scopes,
             ctes,
             depth: 0,
@@ -264,7 +268,8 @@ impl<'a> Binder<'a> {
         self.finish_with(table, if self.in_view { Ties::Everywhere } else { Ties::InCopies })
     }
 
-    fn finish_with(&mut self, table: Table, ties: Ties) -> Query {
+    fn finish_with(&mut self, mut table: Table, ties: Ties) -> Query {
+        table.rel.share_volatile_calls();
         let vars = table.vars();
         let fields = table.columns.into_iter().map(|column| Field { name: column.name, ty: column.var.ty }).collect();
         let broadcasts = match (self.context.setting)("broadcast_joins").as_deref() {

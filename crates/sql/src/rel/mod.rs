@@ -20,6 +20,7 @@ mod reduce;
 mod ties;
 mod unique;
 mod view;
+mod volatile;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

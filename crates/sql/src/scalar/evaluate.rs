@@ -94,12 +94,21 @@ fn select(mask: BooleanBuffer, then: &ArrayRef, otherwise: &ArrayRef) -> Result<
 impl Scalar {
     /// Its value for each row. Its columns' ids are indices into `columns`.
     pub fn evaluate(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        if self.is_volatile() {
+            let (stable, columns) = self.with_random_columns(columns, rows)?;
+            return stable.column(&columns, rows);
+        }
+        self.column(columns, rows)
+    }
+
+    /// Like `evaluate`, for an expression with no volatile call.
+    fn column(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
         if rows == 0 { Ok(new_empty_array(&self.ty.data_type())) } else { broadcast(self.run(columns, rows)?, rows) }
     }
 
     /// The value of one that reads no column.
     pub fn constant(&self) -> Result<ArrayRef> {
-        self.run(&[], 1)
+        self.evaluate(&[], 1)
     }
 
     /// A column or a constant.
@@ -114,7 +123,7 @@ impl Scalar {
         let mut open = BooleanBuffer::new_set(rows);
         match function {
             Function::And | Function::Or => {
-                let mut result = arguments[0].evaluate(columns, rows)?.as_boolean().clone();
+                let mut result = arguments[0].column(columns, rows)?.as_boolean().clone();
                 for argument in &arguments[1..] {
                     let decisive = if function == Function::Or { result.values().clone() } else { !result.values() };
                     let next = broadcast(argument.run_where(&!&(&decisive & &valid(&result)), columns)?, rows)?;
@@ -141,7 +150,7 @@ impl Scalar {
                 add(open, otherwise).map(|()| result.expect("a branch"))
             }
             Function::Coalesce => {
-                let mut result = arguments[0].evaluate(columns, rows)?;
+                let mut result = arguments[0].column(columns, rows)?;
                 for argument in &arguments[1..] {
                     if result.null_count() > 0 {
                         open = !&valid(&result);
@@ -154,16 +163,11 @@ impl Scalar {
                 let list = Self::gather(arguments[0].ty, arguments[1..].iter())?;
                 is_in(&arguments[0].run(columns, rows)?, &list)
             }
-            Function::Random if self.ty == Type::Uuid => {
-                // Six bits say that the others are random.
-                let uuid = || rand::random::<u128>() & !(0xf << 76 | 3 << 62) | 4 << 76 | 2 << 62;
-                Vec::collect(self.ty, (0..rows).map(|_| Ok(Some(uuid().to_be_bytes().to_vec()))))
-            }
             Function::Arithmetic(_) | Function::Math(Math::Round(_)) if self.ty == Type::Numeric => {
                 Output::collect(self.ty, self.numerics(columns, rows)?.into_iter().map(Ok))
             }
             Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
-            Function::Random => f64::collect(self.ty, (0..rows).map(|_| Ok(Some(rand::random())))),
+            Function::Random(_) => unreachable!("`evaluate` made it a column"),
             _ => {
                 let (mut values, mut bytes) = (Vec::with_capacity(arguments.len()), 0);
                 for argument in arguments {
@@ -181,7 +185,7 @@ impl Scalar {
     }
 
     fn evaluate_or_null(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        self.evaluate(columns, rows).or_else(|_| {
+        self.column(columns, rows).or_else(|_| {
             if rows == 1 {
                 return Self::null(self.ty).constant();
             }
@@ -261,7 +265,7 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
         | Function::Case
         | Function::Coalesce
         | Function::In
-        | Function::Random
+        | Function::Random(_)
         | Function::OrNull => {
             unreachable!("{function:?} evaluates its own arguments")
         }

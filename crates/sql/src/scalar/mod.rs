@@ -21,6 +21,7 @@ mod regex;
 mod strings;
 mod sums;
 mod templates;
+mod volatile;
 mod window;
 
 use std::cmp::Ordering;
@@ -92,7 +93,8 @@ pub enum Function {
     AtMostOne,
     /// Its first argument, unless that is NULL; then it fails with the second as its message.
     Required,
-    Random,
+    /// A volatile call, with the id that its copies share: see [`volatile`].
+    Random(Id),
     Arithmetic(Arithmetic),
     Math(Math),
     Strings(Strings),
@@ -219,7 +221,7 @@ impl Scalar {
         {
             return Self::null(ty);
         }
-        let constant = function != Function::Random && arguments.iter().all(|argument| argument.as_literal().is_some());
+        let constant = arguments.iter().all(|argument| argument.as_literal().is_some());
         let call = Self { ty, node: Node::Call(function, arguments) };
         match constant.then(|| call.constant()) {
             Some(Ok(value)) => Self::of_value(ty, &value),
@@ -376,11 +378,6 @@ impl Scalar {
     /// How many calls it makes.
     pub fn size(&self) -> usize {
         usize::from(matches!(self.node, Node::Call(..))) + self.arguments().iter().map(Self::size).sum::<usize>()
-    }
-
-    /// Whether it may differ from one evaluation to the next.
-    pub fn is_volatile(&self) -> bool {
-        matches!(self.node, Node::Call(Function::Random, _)) || self.arguments().iter().any(Self::is_volatile)
     }
 
     /// Whether some row might make it fail.

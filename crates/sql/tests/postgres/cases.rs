@@ -130,4 +130,6 @@ macro_rules! files {
     )*};
 }
 
-files!(arrays, functions, sets, json, numbers, strings, times, queries, views, ties, guards, ranges, statements);
+files!(
+    arrays, functions, sets, json, numbers, strings, times, queries, views, ties, guards, ranges, statements, volatile
+);

@@ -72,7 +72,7 @@ impl Folds<'_> {
     /// own, so no row takes a numeric, and the total still shows the largest scale that any row had.
     fn sum_by_scales(&mut self, value: &Scalar) -> Option<Scalar> {
         let mut precisions = BTreeMap::new();
-        (value.ty == Type::Numeric && !self.distinct && !value.is_volatile()).then_some(())?;
+        (value.ty == Type::Numeric && !self.distinct).then_some(())?;
         with_outcomes(value, value.ty, &mut |outcome| {
             let (precision, scale) = outcome.ty.digits()?;
             let widest = precisions.entry(scale).or_default();

@@ -33,7 +33,11 @@ impl Binder<'_> {
         let (schema, name, at) = self.qualified(&function.name)?;
         let name =
             schema.filter(|schema| schema != "pg_catalog").map_or(name.clone(), |schema| format!("{schema}.{name}"));
-        self.call(name, function).map_err(|error| self.at(at, error))
+        let value = self.call(name, function).map_err(|error| self.at(at, error))?;
+        Ok(match value.as_volatile_call() {
+            Some(_) => self.volatile_calls.entry(at).or_insert(value).clone(),
+            None => value,
+        })
     }
 
     fn call(&mut self, name: String, function: &ast::Function) -> Result<Scalar> {
@@ -196,8 +200,8 @@ impl Binder<'_> {
             ("current_date", []) => now(self).cast(Type::Date),
             _ if self.in_view => return Err(unmaintainable(format!("the non-immutable function {name}()"))),
             ("statement_timestamp" | "clock_timestamp", []) => literal(self.context.now),
-            ("random", []) => Scalar::call(Function::Random, Vec::new(), Type::Double),
-            ("gen_random_uuid", []) => Scalar::call(Function::Random, Vec::new(), Type::Uuid),
+            ("random", []) => Scalar::random(&mut self.ids, Type::Double),
+            ("gen_random_uuid", []) => Scalar::random(&mut self.ids, Type::Uuid),
             ("current_epoch", []) => Scalar::literal(Type::BigInt, self.context.epoch),
             ("version", []) => text(concat!("PostgreSQL 15.0 (Seamline ", env!("CARGO_PKG_VERSION"), ")")),
             ("current_database" | "current_catalog", []) => text("seamline"),

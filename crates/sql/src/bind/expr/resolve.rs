@@ -6,7 +6,7 @@ use super::coerce::{Family, Value, is_implicit, rank};
 use super::library::signatures;
 use super::signature::{Body, Signature, describe, undefined};
 use crate::bind::{Binder, Name};
-use crate::error::{AMBIGUOUS_FUNCTION, refuse, unsupported};
+use crate::error::{AMBIGUOUS_FUNCTION, unsupported};
 use crate::parse::reparse;
 use crate::scalar::{Arithmetic, Calendar, Function, Math, Node, Scalar};
 use crate::value::{MAX_PRECISION, Rounding, Type};
@@ -160,9 +160,8 @@ impl Binder<'_> {
         converted.chain(signature.implied.clone().map(Ok)).collect()
     }
 
-    /// The expression in `text`, of these arguments. It may use one twice.
+    /// The expression in `text`, of these arguments.
     pub(in crate::bind) fn substitute(&mut self, text: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
-        refuse([(arguments.iter().any(Scalar::is_volatile), "a random argument of this function")])?;
         let name = |(value, letter): (Scalar, char)| Name { table: None, column: letter.into(), value, merged: false };
         let expr = reparse(text, |parser| parser.parse_expr())?;
         self.apart(text, |binder| {

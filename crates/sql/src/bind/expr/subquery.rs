@@ -265,6 +265,7 @@ impl Binder<'_> {
     pub(in crate::bind) fn any(&mut self, left: &Expr, comparison: Comparison, query: &Query) -> Result<Scalar> {
         let left = if let Expr::Tuple(row) = unnest(left) { self.exprs(row)? } else { vec![self.expr(left)?] };
         let table = self.query(query)?;
+        let is_volatile = table.rel.is_volatile() || left.iter().any(|value| value.clone().settle().is_volatile());
         if left.len() != table.columns.len() {
             return Err(SqlState::SYNTAX_ERROR.error(format!(
                 "subquery has too {} columns",
@@ -273,7 +274,7 @@ impl Binder<'_> {
         }
         refuse([
             (left.len() > 1 && comparison != Comparison::Equal, "a row with ANY or ALL"),
-            (table.rel.is_volatile(), "random() in a subquery of IN, ANY or ALL"),
+            (is_volatile, "random() on either side of IN, ANY or ALL with a subquery"),
         ])?;
         let pairs = left
             .into_iter()

@@ -156,7 +156,10 @@ impl Binder<'_> {
     /// Puts all that is computed from groups in terms of their `keys`, and returns the columns that it then reads.
     fn regroup(&mut self, keys: &[(Var, Scalar)], constants_too: bool, above: Vec<&mut Scalar>) -> BTreeSet<Id> {
         let (scope, mut read) = (self.scope(), BTreeSet::new());
-        let key_for = |part: &Scalar| keys.iter().find(|key| key.1 == *part).map(|key| Scalar::from(key.0));
+        let key_for = |part: &Scalar| {
+            let same = keys.iter().find(|key| key.1 == *part);
+            same.or_else(|| keys.iter().find(|key| key.1.is_written_like(part))).map(|key| Scalar::from(key.0))
+        };
         let computed_key_for = |part: &Scalar| key_for(part).filter(|_| part.as_literal().is_none());
         for scalar in above.into_iter().chain(scope.windows.iter_mut().flat_map(|(_, window)| window.operands())) {
             match key_for(scalar).filter(|_| constants_too) {
@@ -205,7 +208,8 @@ impl Binder<'_> {
         if sets.len() == 1 && groupings.is_empty() {
             return Ok(self.group_once(rel, keys, aggregates));
         }
-        refuse([(sets.len() > 1 && rel.is_volatile(), "random() below several grouping sets")])?;
+        let is_volatile = || rel.clone().aggregate(keys.clone(), aggregates.clone()).is_volatile();
+        refuse([(sets.len() > 1 && is_volatile(), "random() below several grouping sets")])?;
         let mut results = keep(aggregates.iter().map(|(var, _)| *var));
         if aggregates.iter().all(|(_, call)| !call.distinct && call.function != Fold::Concatenate) {
             rel = self.group_once(rel, keys.clone(), aggregates.clone());

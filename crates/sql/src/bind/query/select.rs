@@ -227,7 +227,11 @@ impl Binder<'_> {
                     )),
                 }
             }
-            _ => self.scalar(expr),
+            _ => {
+                let own = self.scalar(expr)?;
+                let mut listed = outputs.iter().map(|output| output.1.clone().settle());
+                Ok(listed.find(|output| output.is_written_like(&own)).unwrap_or(own))
+            }
         }
     }
 }
