@@ -419,6 +419,16 @@
   function of the stored state, so it can't drift; the view fails with `22003` while the total is too large, and is right
   again afterwards (`dataflow/graph/overflow.rs`). A join on a unique key needs no check. Test:
   `test_a_join_with_more_rows_than_a_bigint_counts_fails_until_it_has_fewer`.
+
+## A join with few rows was said to overflow
+
+- **Symptom.** A range join of 17M rows with 17M on one key failed with `22003`, though each row had a match or two.
+- **Cause.** The check above took the pairs with equal keys for the join's size, and so ignored its range or any other condition.
+  All of a view's joins also shared one total, with the strictest of their limits.
+- **Why the checks missed it.** The overflow test had only joins without a condition, and the range joins' tests had few rows.
+- **Fix.** Each join also sums the weights that it emits. That sum is exact while the pairs with equal keys are below 2^63, and it
+  alone is held to the join's own limit. Test: `test_only_the_pairs_that_match_count_toward_a_join_s_limit`.
+
 ## A short write displaced gigabytes
 
 - **Found by** following a PostgreSQL table of 2,000 rows of 300 KB with `--memory 512MiB`: `TRUNCATE`, `DELETE` and an `UPDATE` of a narrow

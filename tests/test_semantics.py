@@ -233,3 +233,18 @@ def test_a_join_with_more_rows_than_a_bigint_counts_fails_until_it_has_fewer(clu
         else:
             with refused("22003"):
                 cluster.sql("SELECT * FROM v")
+
+
+@pytest.mark.parametrize(
+    ("condition", "pairs"),
+    [("x.n BETWEEN y.n AND y.n + 1", 39), ("x.n * y.n = 6", 4)],
+    ids=["a range", "another condition"],
+)
+def test_only_the_pairs_that_match_count_toward_a_join_s_limit(cluster, condition, pairs):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, k int, n int)")
+    cluster.sql("INSERT INTO t SELECT id, 7, id % 20 FROM generate_series(1, 5000) id")
+    # 25M rows on one key, stored as 20 with weights.
+    cluster.sql("CREATE MATERIALIZED VIEW many AS SELECT a.k, a.n FROM t a JOIN t b ON a.k = b.k")
+    cluster.sql(f"CREATE MATERIALIZED VIEW pairs AS SELECT x.n FROM many x JOIN many y ON x.k = y.k AND {condition}")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM pairs")
+    assert cluster.sql("SELECT * FROM v") == [(pairs * (250 * 5000) ** 2,)]

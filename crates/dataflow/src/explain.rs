@@ -162,7 +162,7 @@ impl Teller<'_> {
                     names.extend(if probe.kind == JoinKind::Mark { vec!["matched".into()] } else { right });
                 }
                 Transform::PairCount => names = vec!["pairs".into()],
-                Transform::FailAbove(limit) => return format!("fail while the joins have more than {limit} rows"),
+                Transform::FailAbove(limit) => return format!("fail while the join has more than {limit} rows"),
                 Transform::NotNull(_) => {}
             }
         }

@@ -215,8 +215,8 @@ impl Lowering<'_> {
             [(totals, Lens::clear(sums.end)), other],
             *kind,
             condition.as_ref().map(|test| test.moved(joined)),
-            *strategy,
         );
+        self.check_overflow(join, &pairs);
         let groups = key_exprs.iter().map(|expr| place(expr).map_or_else(|| expr.moved(joined), Expr::Column));
         let groups = pairs.project(&groups.chain(sums.clone().map(Expr::Column)).collect::<Vec<_>>());
         let (key_types, sum_types) = groups.types.split_at(keys.len());

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{JoinKind, JoinStrategy};
+use seamline_core::plan::JoinKind;
 use seamline_store::Layout;
 
 use super::lower::{Lowering, Stream};
@@ -31,7 +31,6 @@ impl Lowering<'_> {
         kind: JoinKind,
         on: &[(usize, usize)],
         condition: Option<Expr>,
-        strategy: JoinStrategy,
     ) -> Stream {
         let on = self.in_stored_order(on.to_vec(), &left, |pair| pair.0);
         let (left_key, right_key): (Vec<_>, Vec<_>) =
@@ -39,7 +38,7 @@ impl Lowering<'_> {
         let left_part = if kind == JoinKind::Inner { Part::Matched } else { Part::Kept };
         let right_part = if kind == JoinKind::Mark && condition.is_none() { Part::Counted } else { Part::Matched };
         let sides = [self.side(&left, &left_key, left_part), self.side(&right, &right_key, right_part)];
-        let mut pairs = self.probe(sides, kind, condition, strategy);
+        let mut pairs = self.probe(sides, kind, condition);
         pairs.key = left.key;
         pairs
     }
@@ -69,13 +68,7 @@ impl Lowering<'_> {
         (self.arrange(&rows, Layout::new(rows.types.clone(), key, &[])), Lens::clear(rows.types.len()))
     }
 
-    pub(super) fn probe(
-        &mut self,
-        sides: [Input; 2],
-        kind: JoinKind,
-        condition: Option<Expr>,
-        strategy: JoinStrategy,
-    ) -> Stream {
+    pub(super) fn probe(&mut self, sides: [Input; 2], kind: JoinKind, condition: Option<Expr>) -> Stream {
         let mut types = Vec::new();
         for (input, lens) in &sides {
             let layout = self.layout(*input);
@@ -88,10 +81,6 @@ impl Lowering<'_> {
         let is_selective = !right_lens.filters.is_empty() || right != rows_of(right.relation);
         let condition = condition.as_ref().map(Scalar::from);
         let join = Join { kind, lenses: [left_lens, right_lens], condition, is_selective };
-        let pairs = self.flow(Operator::Join(join), vec![left, right], types, None);
-        if strategy == JoinStrategy::ManyToMany && kind != JoinKind::Mark {
-            self.count_pairs([left, right]);
-        }
-        pairs
+        self.flow(Operator::Join(join), vec![left, right], types, None)
     }
 }

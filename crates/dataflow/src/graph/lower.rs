@@ -24,13 +24,13 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
     // The view's rows come first, and their layout is known last.
     let mut lowering = Lowering {
         view: id,
+        plan: &view.plan,
         upstream,
         layouts: vec![errors; 2],
         flows: Vec::new(),
         lowered: Vec::new(),
         supplies: &view.wants,
         wants: Vec::new(),
-        pair_counts: Vec::new(),
         replicated: Vec::new(),
         probe_count: 0,
     };
@@ -42,7 +42,6 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         None => Layout::new(rows.types.clone(), &key, &[]),
     });
     lowering.feed(&rows, rows_of(id));
-    lowering.check_overflow(&view.plan);
     Graph { layouts: lowering.layouts, flows: finish(lowering.flows), index: view.index.clone(), wants: lowering.wants }
 }
 
@@ -109,6 +108,8 @@ impl Stream {
 
 pub(super) struct Lowering<'a> {
     pub view: RelationId,
+    /// The whole view's plan.
+    pub plan: &'a Plan,
     pub upstream: &'a mut dyn FnMut(RelationId) -> Arc<Graph>,
     pub layouts: Vec<Arc<Layout>>,
     pub flows: Vec<Flow>,
@@ -117,8 +118,6 @@ pub(super) struct Lowering<'a> {
     /// The view's wants as the catalog has them, and those that have arisen so far.
     pub supplies: &'a [Want],
     pub wants: Vec<(Want, ArrangementId)>,
-    /// For each many-to-many join so far, the number of pairs that each of its keys has.
-    pub pair_counts: Vec<Stream>,
     /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
     pub replicated: Vec<(Plan, Vec<usize>, ArrangementId)>,
     pub probe_count: ProbeId,
@@ -131,6 +130,7 @@ impl Lowering<'_> {
             return stream.clone();
         }
         let stream = self.lower_anew(plan);
+        self.check_overflow(plan, &stream);
         if !matches!(
             plan,
             Plan::Scan { .. } | Plan::Filter(..) | Plan::Project(..) | Plan::Unnest { .. } | Plan::Union(_)
@@ -155,9 +155,9 @@ impl Lowering<'_> {
             Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::Broadcast } => {
                 self.broadcast_join(left, right, *kind, on, condition.as_ref())
             }
-            Plan::Join { left, right, kind, on, condition, strategy } => {
+            Plan::Join { left, right, kind, on, condition, .. } => {
                 let (left, right) = (self.lower(left), self.lower(right));
-                self.join(left, right, *kind, on, condition.clone(), *strategy)
+                self.join(left, right, *kind, on, condition.clone())
             }
             Plan::RangeJoin(join) => self.range_join(join),
             Plan::TopN { input, keys, order, ranking, limit } => {

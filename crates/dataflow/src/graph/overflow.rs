@@ -2,16 +2,17 @@
 //!
 //! Weights are 64-bit and wrap. Wrapping sums and products are still exact modulo 2^64, so a view that has overflowed is
 //! right again once the rows that caused it are gone; what is needed meanwhile is an error. Only a many-to-many join
-//! can make more rows than were ever written. So each such join has a second flow on the same two arrangements, which
-//! multiplies each key's row counts in 128 bits. The products of all of a view's joins add up to one total, and the
-//! view has an error for as long as that total is over its limit.
+//! can make more rows than were ever written, so each such join keeps two totals:
 //!
-//! The total is a function of the arrangements as they are stored, wrapped or not, so it can't drift. If several joins
-//! overflow, the first of them has exact inputs, and its part of the total raises the error.
+//! * its *size*, the sum of the weights that it emits. That is the true row count, but only modulo 2^64.
+//! * a *bound* on its size, in 128 bits: the pairs with equal keys, before any range or other condition is tested.
+//!
+//! While the bound is below 2^63 the size has not wrapped, and the view has an error just when the size is over its limit.
+//! A larger bound is an error too. Both totals are functions of the arrangements as they are stored, wrapped or not, so
+//! neither can drift. If several joins overflow, the first of them has exact inputs, and raises the error.
 
 use arrow::datatypes::DataType;
-use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
-use seamline_store::ArrangementId;
+use seamline_core::plan::{JoinKind, JoinStrategy, Plan, Ranking};
 
 use super::errors_of;
 use super::lower::{Lowering, Stream};
@@ -24,38 +25,42 @@ const DOWNSTREAM_GROWTH: u64 = 1 << 15;
 const UNNEST_GROWTH: u64 = 1 << 23;
 
 impl Lowering<'_> {
-    /// Counts the pairs with equal keys in a join's two inputs toward the view's total.
-    pub(super) fn count_pairs(&mut self, sides: [ArrangementId; 2]) {
-        let inputs = sides.map(|side| self.whole(side)).into();
-        let counts = self.reduce(inputs, vec![(0, Reading::Weight), (1, Reading::Weight)]);
+    /// Adds the flows that raise the error, if `join` is many-to-many. `rows` are what its flow emits.
+    pub(super) fn check_overflow(&mut self, join: &Plan, rows: &Stream) {
+        let is_many_to_many = match join {
+            Plan::Join { strategy, kind, .. } => *strategy == JoinStrategy::ManyToMany && *kind != JoinKind::Mark,
+            Plan::RangeJoin(join) => join.kind != JoinKind::Mark,
+            _ => false,
+        };
+        if !is_many_to_many {
+            return;
+        }
+        let sides = self.flows[rows.branches[0].0].inputs.clone().into_iter().map(|side| self.whole(side)).collect();
+        let counts = self.reduce(sides, vec![(0, Reading::Weight), (1, Reading::Weight)]);
         let key = Vec::from_iter(0..counts.types.len() - 2);
         let mut pairs = counts.then(Transform::NotNull(key)).then(Transform::PairCount);
         pairs.types = vec![DataType::Decimal128(38, 0)];
-        self.pair_counts.push(pairs);
-    }
-
-    /// Adds the flow that raises the error, if `plan` has any many-to-many join.
-    pub(super) fn check_overflow(&mut self, plan: &Plan) {
-        let Some(pairs) = Stream::union(std::mem::take(&mut self.pair_counts)) else { return };
-        let total = self.totals(&pairs, &[], &[], vec![Measure::Sum(0), Measure::Count(0)]);
-        let total = vec![self.whole(total)];
-        let total = self.reduce(total, vec![(0, Reading::Sum { sum: 0, count: 1 })]);
-        let limit = i64::MAX as u64 / growth(plan, DOWNSTREAM_GROWTH).max(1);
-        self.feed(&total.then(Transform::FailAbove(limit)), errors_of(self.view));
+        let bound = self.totals(&pairs, &[], &[], vec![Measure::Sum(0), Measure::Count(0)]);
+        let size = self.totals(&rows.clone().select(&[]), &[], &[], Vec::new());
+        let totals = vec![self.whole(bound), self.whole(size)];
+        let totals = self.reduce(totals, vec![(0, Reading::Sum { sum: 0, count: 1 }), (1, Reading::Weight)]);
+        let limit = i64::MAX as u64 / growth(self.plan, join, DOWNSTREAM_GROWTH).max(1);
+        self.feed(&totals.then(Transform::FailAbove(limit)), errors_of(self.view));
     }
 }
 
-/// The greatest factor by which the rows of a many-to-many join in `plan` are multiplied before their weights are added
-/// up, given that those of `plan` itself are multiplied by `above`.
-fn growth(plan: &Plan, above: u64) -> u64 {
-    let (own, below) = match plan {
-        Plan::Join { strategy: JoinStrategy::ManyToMany, kind: JoinKind::Inner | JoinKind::Left, .. } => (above, above),
-        Plan::RangeJoin(join) if join.kind != JoinKind::Mark => (above, above),
-        Plan::Aggregate { .. } => (0, 1),
-        Plan::Union(inputs) => (0, above.saturating_mul(inputs.len() as u64)),
+/// The greatest factor by which the rows of `join` are multiplied within `plan` before their weights are added up, given
+/// that those of `plan` itself are multiplied by `above`. It is 0 if `plan` doesn't have that join.
+fn growth(plan: &Plan, join: &Plan, above: u64) -> u64 {
+    let below = |input: usize| match plan {
+        Plan::Aggregate { .. } | Plan::TopN { ranking: Ranking::RowNumber, .. } => 1,
+        Plan::Join { kind: JoinKind::Mark, .. } if input == 1 => 1,
+        Plan::RangeJoin(join) if join.kind == JoinKind::Mark && input == 1 => 1,
+        Plan::Union(inputs) => above.saturating_mul(inputs.len() as u64),
         // Each element costs work, so nested unnests can't multiply much further than one.
-        Plan::Unnest { .. } => (0, above.max(UNNEST_GROWTH)),
-        _ => (0, above),
+        Plan::Unnest { .. } => above.max(UNNEST_GROWTH),
+        _ => above,
     };
-    plan.inputs().into_iter().map(|input| growth(input, below)).fold(own, u64::max)
+    let inputs = plan.inputs().into_iter().enumerate();
+    if plan == join { above } else { inputs.map(|(at, input)| growth(input, join, below(at))).max().unwrap_or(0) }
 }

@@ -22,9 +22,6 @@ impl Lowering<'_> {
             }
             self.arrange(&rows, Layout::new(types, &key, &[level, ranges[side][0]].map(SortKey::ascending)))
         });
-        if kind != JoinKind::Mark {
-            self.count_pairs(arranged);
-        }
         let [left, right] = streams;
         let types = [left.types, if kind == JoinKind::Mark { vec![DataType::Boolean] } else { right.types }].concat();
         let join = RangeJoin { kind, ranges, condition: condition.as_ref().map(Scalar::from) };

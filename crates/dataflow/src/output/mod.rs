@@ -76,7 +76,7 @@ pub(crate) enum Transform {
     Level([usize; 2]),
     /// Replaces the row by the product of its last two columns: see [`overflow::pair_count`].
     PairCount,
-    /// Replaces the row by an error if its one column is above this limit, and otherwise drops it.
+    /// Replaces the row by an error if it says that a join has more rows than this, and otherwise drops it.
     FailAbove(u64),
 }
 

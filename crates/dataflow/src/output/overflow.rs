@@ -16,12 +16,13 @@ pub(super) fn pair_count(rows: &Changes) -> Changes {
     Changes { columns: vec![Arc::new(products)], weights: rows.weights.clone() }
 }
 
-/// A row of a view's errors for each row whose one column is above `limit`, or has wrapped below zero.
+/// A row of a view's errors for each row of a join's bound and size, unless the size is exact and within `limit`.
 pub(super) fn fail_above(totals: &Changes, limit: u64) -> Changes {
-    let totals_column = totals.columns[0].as_primitive::<Decimal128Type>();
-    let is_over = BooleanArray::from_unary(totals_column, |total| !(0..=i128::from(limit)).contains(&total));
-    let weights = totals.filter(&is_over).weights;
-    let message = format!("bigint out of range: the view's joins have more than {limit} rows");
+    let bounds = totals.columns[0].as_primitive::<Decimal128Type>().iter().map(Option::unwrap_or_default);
+    let sizes = totals.columns[1].as_primitive::<Int64Type>().values();
+    let is_over = |(bound, &size): (i128, &i64)| !(0..=i128::from(i64::MAX)).contains(&bound) || size as u64 > limit;
+    let weights = totals.filter(&BooleanArray::from_iter(bounds.zip(sizes).map(is_over))).weights;
+    let message = format!("bigint out of range: a join of the view has more than {limit} rows");
     let repeat = |text: &str| Arc::new(StringArray::from(vec![text; weights.len()])) as ArrayRef;
     Changes { columns: vec![repeat(SqlState::OUT_OF_RANGE.as_str()), repeat(&message)], weights }
 }
