@@ -528,3 +528,11 @@
 - **Fix.** Each call has an id that its copies share, and is computed once as a column (`sql/scalar/volatile`, `sql/rel/volatile`). Patching each construct
   would have missed the next one. A volatile operand of `IN (subquery)` or below grouping sets is refused. Test: `cases/volatile.txt`, whose answers
   don't depend on the values drawn.
+## A followed table ignored its collation's letter case, and its enums' labels
+
+- **Found by** review. `upper('é')` of a column in `C.UTF-8` stayed `é`. `mood = 'typo'` matched nothing, where PostgreSQL raises `22P02`, and
+  two different enums could be compared.
+- **Cause.** Both were documented as limits, though a followed table must give PostgreSQL's answer or an error. The binder knew neither fact.
+- **Why the checks missed it.** The fuzzer had no such collation, and ignored every query that PostgreSQL refused.
+- **Fix.** The catalog has each followed table's labels and whether its collation is `C` ([upstream-schemas.md](upstream-schemas.md#letter-case-and-enum-labels)).
+  Test: `test_case_in_c_utf8_…` in `test_cdc_schemas.py`.

@@ -15,6 +15,21 @@ what a user sees. Options without figures were only reasoned about.
 Chosen: `Type::Foreign`, stored as printed, with no implicit cast. So every function refuses it without knowing of it, and only what is provably
 the same is allowed: showing it, equality where that is equality of the text, and PostgreSQL's own cast to text.
 
+## Letter case and enum labels
+
+`C.UTF-8` sorts as `C` does, but gives a case and a class to letters outside ASCII. It is the default of many containers, so it must stay usable.
+
+| option | why not |
+| --- | --- |
+| a foreign type, as for `en_US` | `ORDER BY`, `LIKE` and `length` would be refused, though their answers are right |
+| Unicode case mapping | the answer depends on the version of upstream's libc, and the binder would have to propagate collations through every expression |
+
+Chosen: in a statement that reads such a table, directly or through views, the functions that depend on case or class fail on text outside ASCII.
+The price is an error also where the text came from another table.
+
+An enum's type has its OID, and the catalog has its labels, committed before any row that uses them. A view records the labels that it names.
+After a rename its query would fail upstream, so reading it fails too; without that it would silently become empty.
+
 ## Values that we can't hold
 
 Reads must fail at exactly the epochs at which upstream has such a value, through crashes, and a row's repair may omit its other large values.

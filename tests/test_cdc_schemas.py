@@ -47,6 +47,39 @@ def test_types_that_seamline_lacks_give_postgresqls_answer_or_an_error(cluster, 
     assert cluster.value("SELECT min(w) FROM in_c") == "B"
 
 
+def test_case_in_c_utf8_and_enum_literals_give_postgresqls_answer_or_an_error(cluster, upstream):
+    upstream.sql(
+        "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE size AS ENUM ('ok', 'big')",
+        """CREATE TABLE t (id int PRIMARY KEY, w text COLLATE "C.utf8", m mood, s size)""",
+        "INSERT INTO t VALUES (1, 'a b', 'sad', 'ok'), (2, 'é', 'ok', 'ok')",
+    )
+    follow(cluster, upstream, "t")
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT * FROM t WHERE m <> 'sad'", "CREATE VIEW plain AS SELECT w FROM v")
+    cased = ["upper(w)", "initcap(w || 'x')", "w ILIKE 'É'", "w ~* 'É'", r"w ~ '\w'", "substring(w FROM '[[:alpha:]]')"]
+    agree(cluster, upstream, "SELECT max(w), min(length(w)), bool_or(w LIKE 'é%'), bool_and(w ~ '^é') FROM t")
+    for call in cased:
+        agree(cluster, upstream, f"SELECT {call.replace('É', 'A')} FROM t WHERE id = 1")
+        for relation in ["t", "plain"]:
+            with refused("0A000", "collation = 'C'"):
+                cluster.sql(f"SELECT {call} FROM {relation}")
+
+    for test in ["m = 'big'", "m IN ('ok', 'big')", "coalesce(m, 'big') IS NULL", "CASE m WHEN 'big' THEN true END"]:
+        with refused("22P02"):
+            cluster.sql(f"SELECT {test} FROM v")
+    with cluster.connect() as connection:
+        assert connection.execute("SELECT id FROM t WHERE m = %s", ["ok"]).fetchall() == [(2,)]
+        with refused("22P02"):
+            connection.execute("SELECT id FROM t WHERE m = %s", ["big"])
+    with refused("0A000"):
+        cluster.sql("SELECT m = s FROM t")
+    upstream.sql("ALTER TYPE mood ADD VALUE 'big'", "UPDATE t SET m = 'big' WHERE id = 2")
+    agree(cluster, upstream, "SELECT id FROM t WHERE m = 'big'")
+    upstream.sql("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'; INSERT INTO t VALUES (3)")
+    agree(cluster, upstream, "SELECT id FROM t WHERE m = 'blue'")
+    with refused("22P02", "sad"):
+        cluster.sql("SELECT * FROM plain")
+
+
 def test_a_value_that_cannot_be_held_fails_reads_until_it_is_gone(cluster, upstream):
     upstream.sql(
         "CREATE TABLE t (id int PRIMARY KEY, day date, list int[], big text)",

@@ -94,6 +94,7 @@ impl Options {
             owner,
             state,
             retypings: Vec::new(),
+            types: Default::default(),
         })
     }
 }

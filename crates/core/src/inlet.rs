@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 
 use crate::cluster::{Acknowledgement, Snapshot};
-use crate::source::{Secret, SourceState};
+use crate::source::{Secret, SourceState, UpstreamTypes};
 use crate::write::{RowSizes, Write};
 use crate::{Epoch, RelationId, Result};
 
@@ -58,8 +58,8 @@ pub trait Inlet: Send + Sync {
     /// See [`Command::DetachSource`](crate::cluster::Command::DetachSource). Returns once that is committed.
     async fn detach(&self, table: RelationId, store: String) -> Result<()>;
 
-    /// Replaces a source's settings, and returns once that is committed.
-    async fn set_settings(&self, table: RelationId, settings: Secret) -> Result<()>;
+    /// Replaces a source's settings and types, and returns once that is committed.
+    async fn set_settings(&self, table: RelationId, settings: Secret, types: UpstreamTypes) -> Result<()>;
 
     /// See [`Retyping`](crate::source::Retyping). Returns once that is committed.
     async fn retype(&self, table: RelationId, column: usize, sql_type: String) -> Result<()>;

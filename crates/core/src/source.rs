@@ -1,5 +1,6 @@
 //! Tables that another system feeds, as the catalog has them. Their connectors write through an [`inlet`](crate::inlet).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,26 @@ pub struct Source {
     pub state: SourceState,
     /// The changes of its columns' types upstream, oldest first.
     pub retypings: Vec<Retyping>,
+    /// What queries of it must know about its types upstream.
+    pub types: UpstreamTypes,
+}
+
+/// The part of an upstream database's catalog that decides what queries of a followed table mean.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UpstreamTypes {
+    /// The labels of each enum that it has a column of, by the enum's OID.
+    pub enums: BTreeMap<u32, BTreeSet<String>>,
+    /// Whether upstream gives a case and a class to characters outside ASCII, which the `C` collation doesn't.
+    pub has_unicode_ctype: bool,
+}
+
+/// A label of an upstream enum that a query names.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EnumLabel {
+    /// The enum's OID upstream.
+    pub oid: u32,
+    /// The label.
+    pub label: String,
 }
 
 /// A column that has been given another integer type upstream. It is stored as before, so that existing views needn't be

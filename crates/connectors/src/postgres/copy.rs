@@ -86,7 +86,7 @@ impl TableCopy<'_> {
     ) -> Result<Lsn> {
         let (job, table) = (self.job, self.target.table);
         let (offset, link) = self.take_snapshot(&mut connection, name).await?;
-        job.inlet.set_settings(table, Vault::default().seal(&link)).await?;
+        job.inlet.set_settings(table, Vault::default().seal(&link), link.types()).await?;
         // An earlier attempt may have retyped columns too.
         let latest = job.inlet.snapshot().await?.catalog().get(table).cloned();
         for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {

@@ -4,9 +4,10 @@
 //! enum label, a column that is dropped and added again. So a [`Link`] keeps the [`Shape`] for which the table's rows are
 //! right, and each later shape must be shown to leave those rows as they are. In doubt, the table is copied again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::catalog::{Kind, Relation};
+use seamline_core::source::UpstreamTypes;
 use seamline_sql::{Foreign, Type};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,8 @@ pub struct Link {
     in_c: bool,
     /// The columns whose user gave them another type than upstream's.
     casts: BTreeSet<String>,
+    /// The OID by which each enum column's type is known here. Upstream's differs once it is restored from a dump.
+    enums: BTreeMap<String, u32>,
 }
 
 impl Link {
@@ -66,13 +69,35 @@ impl Link {
         }
         if columns.is_empty() {
             return Err(format!("{name} has no columns"));
-        } else if !in_c && columns.iter().any(|column| column.collation == Collation::CodePoints) {
-            notices
-                .push("text has the C collation here: it sorts as upstream, but only ASCII letters have a case".into());
         }
+        let enums = table.columns.iter().filter_map(|own| match Type::of(own) {
+            Type::Foreign(Foreign::Enum(oid)) => Some((own.name.clone(), oid)),
+            _ => None,
+        });
         let key = key.iter().map(|&index| table.columns[index].name.clone()).collect();
-        let link = Self { shape: shape.with_columns(columns), key, in_c, casts };
+        let link = Self { shape: shape.with_columns(columns), key, in_c, casts, enums: enums.collect() };
+        if link.types().has_unicode_ctype {
+            let notice = "upstream's collation is not C, so upper, lower, initcap, ILIKE and character classes fail on \
+                non-ASCII text; with the option collation = 'C' they treat it as the C collation does";
+            notices.push(notice.into());
+        }
         Ok((link.for_copy(shape)?, notices))
+    }
+
+    /// What queries of the table must know.
+    pub fn types(&self) -> UpstreamTypes {
+        let columns = || self.shape.columns.iter();
+        let labels = |it: &Column| Some((*self.enums.get(&it.name)?, it.labels.as_ref()?.keys().cloned().collect()));
+        let is_unicode = !self.shape.has_c_default || columns().any(|it| it.collation == Collation::CodePoints);
+        UpstreamTypes { enums: columns().filter_map(labels).collect(), has_unicode_ctype: is_unicode && !self.in_c }
+    }
+
+    /// Fails if views that were planned for this link would lack the checks that the collations of the `next` call for.
+    fn check_collations(&self, next: Self) -> Result<Self, Reason> {
+        match next.types().has_unicode_ctype && !self.types().has_unicode_ctype {
+            true => Err(format!("a collation in {} is no longer C", next.shape.name)),
+            false => Ok(next),
+        }
     }
 
     /// The link for a table that is copied from upstream as it is `now`, if its columns and its key still fit.
@@ -82,13 +107,17 @@ impl Link {
             let same = now.columns.iter().find(|column| column.number == then.number && column.name == then.name);
             let same = same.ok_or_else(|| self.lost(then))?;
             match (then.local_type(self.in_c), same.local_type(self.in_c)) {
-                (Ok(before), Ok(after)) if behave_alike(before, after) => Ok(same.clone()),
+                (Ok(before), Ok(after))
+                    if before == after || before.foreign().is_none() && behave_alike(before, after) =>
+                {
+                    Ok(same.clone())
+                }
                 _ => Err(self.retyped(then)),
             }
         });
         let shape = now.with_columns(columns.collect::<Result<_, _>>()?);
         self.check_key(now.needs_no_key() && self.key.is_empty(), &now.key)?;
-        Ok(Self { shape, ..self.clone() })
+        self.check_collations(Self { shape, ..self.clone() })
     }
 
     /// The link for a table that its user wants copied again from `shape`, whose columns are found anew by their names.
@@ -105,7 +134,7 @@ impl Link {
                 ));
             }
         }
-        Ok(Self { casts: self.casts.clone(), ..link })
+        self.check_collations(Self { casts: self.casts.clone(), ..link })
     }
 
     /// The integer columns that `table` reads as another type than upstream now has, each with that type.
@@ -204,6 +233,7 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
     match (listed, local) {
         (None | Some(Foreign(self::Foreign::Other)), _) if is_opaque_key => Ok(Foreign(self::Foreign::Other)),
         (None, _) | (Some(Text | Varchar(_)), Foreign(_)) => Ok(local),
+        (Some(own @ Foreign(self::Foreign::Enum(_))), Foreign(self::Foreign::Enum(_))) => Ok(own),
         (Some(Varchar(_)), Text | Varchar(_)) => Ok(Varchar(None)),
         (Some(own @ (Text | Varchar(_))), _)
         | (Some(own @ (SmallInt | Int | BigInt | Numeric | Decimal { .. })), SmallInt | Int | BigInt) => Ok(own),
@@ -222,6 +252,7 @@ fn behave_alike(a: Type, b: Type) -> bool {
 fn is_same_meaning(a: Type, b: Type) -> bool {
     match (a, b) {
         (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
+        (Type::Foreign(Foreign::Enum(_)), Type::Foreign(Foreign::Enum(_))) => true,
         (Type::Decimal { scale: a, .. }, Type::Decimal { scale: b, .. }) => a == b,
         _ => a == b,
     }

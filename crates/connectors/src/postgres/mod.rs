@@ -54,9 +54,9 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     let (link, notices) = Link::new(&mut table, &shape, in_c).map_err(invalid)?;
 
     // Only the slot has the password, so that a newer table can give it anew for all.
-    let (link, slot) = (Vault::default().seal(&link), format!("seamline_{:016x}", rand::random::<u64>()));
+    let (settings, slot) = (Vault::default().seal(&link), format!("seamline_{:016x}", rand::random::<u64>()));
     let owner = vault.owner().await?;
-    table.source = Some(options.into_source(CONNECTOR, link, Some(slot), owner.clone()));
+    table.source.insert(options.into_source(CONNECTOR, settings, Some(slot), owner.clone())).types = link.types();
     Ok(Defined {
         relation: table,
         slot: Some(Slot { database: database.identity(), owner, settings: vault.seal(&database) }),

@@ -19,6 +19,8 @@ pub struct Shape {
     /// With its schema, and quoted as need be.
     pub name: String,
     pub is_owned: bool,
+    /// Whether its database's default collation is `C`. Text that is computed from other types has that collation.
+    pub has_c_default: bool,
     /// Whether tables inherit from it, other than as partitions.
     has_children: bool,
     /// The table itself and its partitions at all levels, by OID.
@@ -154,7 +156,7 @@ impl Column {
         let unfit = |why: &str| Err(format!("is {}{why}", self.base_name));
         let ty = match (self.base_oid, native) {
             _ if self.prints_names => return unfit(", whose values change with the names of other objects"),
-            _ if self.labels.is_some() => Type::Foreign(Foreign::Enum),
+            _ if self.labels.is_some() => Type::Foreign(Foreign::Enum(self.base_oid)),
             (BPCHAR, _) if let Some(length) = length => Type::Foreign(Foreign::Char(length)),
             (BPCHAR, _) => return unfit(" without a length"),
             (INET, _) => Type::Foreign(Foreign::Inet),

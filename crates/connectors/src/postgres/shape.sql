@@ -3,6 +3,9 @@ SELECT json_build_object(
     'oid', c.oid::int8,
     'name', format('%I.%I', n.nspname, c.relname),
     'is_owned', pg_has_role(c.relowner, 'USAGE'),
+    'has_c_default', (
+        SELECT datctype IN ('C', 'POSIX') AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'
+        FROM pg_database d WHERE datname = current_database()),
     'has_children', c.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
     'members', (
         WITH RECURSIVE tree(oid, attachment, was_born_attached) AS (
@@ -42,8 +45,8 @@ SELECT json_build_object(
             'collation', CASE
                 WHEN a.attcollation = 0 THEN 'c'
                 WHEN NOT l.collisdeterministic THEN 'nondeterministic'
-                WHEN locale.name IN ('C', 'POSIX') THEN 'c'
-                WHEN locale.name ~* '^C\.utf-?8$' THEN 'code_points'
+                WHEN locale.name IN ('C', 'POSIX') AND locale.ctype IN ('C', 'POSIX') THEN 'c'
+                WHEN locale.name ~* '^(C|POSIX|C\.utf-?8)$' THEN 'code_points'
                 ELSE 'linguistic' END,
             'labels', CASE WHEN base.typtype = 'e' THEN (
                 SELECT coalesce(json_object_agg(enumlabel, concat(oid, ':', xmin)), '{}')
@@ -59,13 +62,11 @@ SELECT json_build_object(
         FROM pg_attribute a
         LEFT JOIN pg_collation l ON l.oid = a.attcollation
         -- Through JSON, because these columns differ between versions. An ICU collation gets no name.
-        CROSS JOIN LATERAL (
-            SELECT CASE l.collprovider
-                WHEN 'c' THEN l.collcollate::text
-                WHEN 'd' THEN (
-                    SELECT datcollate::text FROM pg_database d
-                    WHERE datname = current_database() AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c')
-                END AS name) locale
+        LEFT JOIN LATERAL (
+            SELECT l.collcollate::text, l.collctype::text WHERE l.collprovider = 'c'
+            UNION ALL SELECT datcollate::text, datctype::text FROM pg_database d WHERE l.collprovider = 'd'
+                AND datname = current_database() AND coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') = 'c'
+            ) locale(name, ctype) ON true
         -- The type under any domains.
         CROSS JOIN LATERAL (
             WITH RECURSIVE chain(oid, modifier) AS (

@@ -23,7 +23,7 @@ fn log(offsets: &[Lsn]) -> Log {
             "part_types": [], "part_relations": [], "prints_names": false, "parts_version": ""})
     };
     let own = json!({"name": "t", "is_logged_table": true, "identity": "d", "file": 1, "attachment": "", "was_born_attached": true});
-    let shape = json!({"oid": 7, "name": "t", "is_owned": true, "has_children": false, "members": {"7": own},
+    let shape = json!({"oid": 7, "name": "t", "is_owned": true, "has_c_default": true, "has_children": false, "members": {"7": own},
         "key": ["id"], "publications": {}, "columns": [column("id", 1, 23, "integer"), column("note", 2, 25, "text")]});
     let mut relation = (*table("id int PRIMARY KEY, note text").relation).clone();
     let (link, _) = Link::new(&mut relation, &serde_json::from_value(shape).unwrap(), false).unwrap();

@@ -38,9 +38,11 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             });
             Ok((detached.map(|(id, _)| Definition::AdoptSource(id)).collect(), Outcome::default()))
         }
-        Command::SetSourceSettings(id, settings) => {
+        Command::SetSourceSettings(id, settings, types) => {
             let exists = catalog.get(id).is_some_and(|table| table.source.is_some());
-            Ok((Vec::from_iter(exists.then_some(Definition::SetSourceSettings(id, settings))), Outcome::default()))
+            let definitions =
+                vec![Definition::SetSourceSettings(id, settings), Definition::SetUpstreamTypes(id, types)];
+            Ok((if exists { definitions } else { Vec::new() }, Outcome::default()))
         }
         Command::Retype(id, column, sql_type) => {
             let exists = catalog.get(id).is_some_and(|table| table.source.is_some() && column < table.columns.len());

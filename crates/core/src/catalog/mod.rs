@@ -15,7 +15,7 @@ pub use self::relation::{Column, Kind, Noun, Relation};
 pub use self::view::{Placement, Reference, Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Supply;
-use crate::source::{Retyping, Secret, Slot, Source, SourceState, rejects_of};
+use crate::source::{Retyping, Secret, Slot, Source, SourceState, UpstreamTypes, rejects_of};
 use crate::subscription::Retention;
 use crate::user::User;
 
@@ -54,6 +54,8 @@ pub enum Definition {
     Retain(RelationId, Retention),
     /// Replaces what a table's connector knows of its source.
     SetSourceSettings(RelationId, Secret),
+    /// Replaces what queries know of a followed table's types.
+    SetUpstreamTypes(RelationId, UpstreamTypes),
     /// Has newer queries read the column at this index of a followed table as this type.
     Retype(RelationId, usize, String),
 }
@@ -222,6 +224,9 @@ impl Catalog {
             }
             Definition::SetSourceSettings(id, settings) => {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").settings = settings.clone();
+            }
+            Definition::SetUpstreamTypes(id, types) => {
+                self.relation_mut(*id).source.as_mut().expect("a table with a source").types = types.clone();
             }
             Definition::SetSlot(name, Some(slot)) => {
                 drop(Arc::make_mut(&mut self.slots).insert(name.clone(), slot.clone()))

@@ -1,5 +1,6 @@
 //! A view: its query, as written and as planned, and how far it is built.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::{Index, Supply, Want};
 use crate::plan::Plan;
+use crate::source::EnumLabel;
 use crate::{Error, RelationId};
 
 /// A query as the user wrote it. Its names stand for the relations that had them then, whatever is renamed since.
@@ -16,6 +18,8 @@ pub struct Sql {
     pub text: String,
     /// The names in it, in order.
     pub references: Vec<Reference>,
+    /// Its enum literals. It is valid only while upstream has these labels.
+    pub enum_labels: BTreeSet<EnumLabel>,
 }
 
 /// A relation's name in a query.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Noun, Relation};
-use crate::source::{Secret, Slot, SourceState};
+use crate::source::{Secret, Slot, SourceState, UpstreamTypes};
 use crate::subscription::Retention;
 use crate::user::{Role, UserChange};
 use crate::{Generation, RelationId};
@@ -33,8 +33,8 @@ pub enum Command {
     DetachSource(RelationId, String),
     /// Resumes all detached sources as this cluster's own. For a cluster that has been moved.
     AdoptSources,
-    /// Replaces what a table's connector knows of its source. One that is gone is skipped.
-    SetSourceSettings(RelationId, Secret),
+    /// Replaces what a table's connector, and queries of it, know of its source. One that is gone is skipped.
+    SetSourceSettings(RelationId, Secret, UpstreamTypes),
     /// Has newer queries read the column at this index of a followed table as this type. One that is gone is skipped.
     Retype(RelationId, usize, String),
     /// Has a table that is ready or stopped copied again from its database, with these settings. Any other is skipped.

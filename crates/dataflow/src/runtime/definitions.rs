@@ -28,6 +28,7 @@ impl Dataflow {
             | Definition::DetachSource(..)
             | Definition::AdoptSource(_)
             | Definition::SetSourceSettings(..)
+            | Definition::SetUpstreamTypes(..)
             | Definition::Retype(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..) => {}

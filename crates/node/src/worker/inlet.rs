@@ -8,7 +8,7 @@ use futures::{FutureExt, Stream, stream};
 use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
 use seamline_core::inlet::{Batch, Inlet};
-use seamline_core::source::{Secret, SourceState};
+use seamline_core::source::{Secret, SourceState, UpstreamTypes};
 use seamline_core::write::RowSizes;
 use seamline_core::{Epoch, RelationId, Result};
 
@@ -127,8 +127,8 @@ impl Inlet for Seated {
         self.command(Command::DetachSource(table, store)).await
     }
 
-    async fn set_settings(&self, table: RelationId, settings: Secret) -> Result<()> {
-        self.fenced(Command::SetSourceSettings(table, settings)).await
+    async fn set_settings(&self, table: RelationId, settings: Secret, types: UpstreamTypes) -> Result<()> {
+        self.fenced(Command::SetSourceSettings(table, settings, types)).await
     }
 
     async fn retype(&self, table: RelationId, column: usize, sql_type: String) -> Result<()> {

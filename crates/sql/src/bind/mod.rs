@@ -5,10 +5,11 @@
 //! those columns.
 
 mod expr;
+mod followed;
 mod query;
 mod statement;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition, ObjectName};
@@ -16,6 +17,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::Command;
+use seamline_core::source::{EnumLabel, UpstreamTypes};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
 use self::expr::coerce::Value;
@@ -118,6 +120,10 @@ pub struct Binder<'a> {
     depth: usize,
     /// The relations named so far, if a view is being defined.
     references: Option<Vec<Reference>>,
+    /// The types of the followed tables that the statement reads, as far as it is bound.
+    followed: Vec<&'a UpstreamTypes>,
+    /// The enum literals met so far.
+    enum_labels: BTreeSet<EnumLabel>,
     /// What joins are planned from, if anything is known.
     pub statistics: Option<&'a Statistics>,
 }
@@ -182,6 +188,8 @@ impl<'a> Binder<'a> {
             ctes,
             depth: 0,
             references: None,
+            followed: Vec::new(),
+            enum_labels: BTreeSet::new(),
             statistics: None,
         }
     }
@@ -309,6 +317,7 @@ impl<'a> Binder<'a> {
         let (ids, own) = (std::mem::take(&mut self.ids), Binder::new(self.context, text, Vec::new(), false));
         let mut binder =
             Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
+        binder.followed.clone_from(&self.followed);
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         self.ids = binder.ids;
         bound

@@ -47,6 +47,8 @@ pub enum Strings {
     /// `to_hex`.
     Hex,
     Overlay,
+    /// Its argument, or an error if that has a character outside ASCII.
+    RequireAscii,
 }
 
 /// Where the character after the first `count` starts.
@@ -78,6 +80,13 @@ impl Strings {
                 let present = |row| parts[1..].iter().filter_map(|part| part(row)).collect::<Vec<_>>();
                 rows.each(|row| parts[0](row).map(|separator| join(&present(row), separator)).transpose())
             }
+            Self::RequireAscii => rows.map(|text: &'a str| match text.chars().find(|c| !c.is_ascii()) {
+                None => Ok(text),
+                Some(c) => Err(SqlState::NOT_SUPPORTED.error(format!(
+                    "the case and class of \"{c}\" in a followed table's collation are not supported; \
+                     create the table with the option collation = 'C' to use those of the C collation"
+                ))),
+            }),
             Self::Length => rows.map(|text| Ok(length(text) as i32)),
             Self::OctetLength => rows.map(|text: &str| Ok(text.len() as i32)),
             Self::Lower => rows.texts(reader(&rows.0[0]), |text: &str, out| {

@@ -14,8 +14,8 @@ use super::Type;
 /// A PostgreSQL type that is held as its printed text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Foreign {
-    /// An enum. Its labels can be tested for equality, but their order is not known.
-    Enum,
+    /// The enum with this OID. Its labels can be tested for equality, but their order is not known.
+    Enum(u32),
     /// `character(n)`, padded to this many characters. Values of one length can be tested for equality.
     Char(u32),
     /// Text in a collation other than `C`, which has another order and other letter cases.
@@ -33,7 +33,8 @@ impl Foreign {
     pub(super) fn named(name: &str, modifiers: &[u32]) -> Option<Self> {
         match (name, modifiers) {
             ("upstream_char", &[length @ 1..=10_485_760]) => Some(Self::Char(length)),
-            (_, []) => [Self::Enum, Self::Collated, Self::Nondeterministic, Self::Inet, Self::Other]
+            ("upstream_enum", &[oid]) => Some(Self::Enum(oid)),
+            (_, []) => [Self::Collated, Self::Nondeterministic, Self::Inet, Self::Other]
                 .into_iter()
                 .find(|it| it.to_string() == name),
             _ => None,
@@ -42,7 +43,7 @@ impl Foreign {
 
     /// Whether two values are equal in PostgreSQL just when their stored texts are.
     pub fn has_equality(self) -> bool {
-        matches!(self, Self::Enum | Self::Char(_) | Self::Collated)
+        matches!(self, Self::Enum(_) | Self::Char(_) | Self::Collated)
     }
 
     /// Whether a cast to text would keep a collation that Seamline lacks.
@@ -64,7 +65,7 @@ impl Foreign {
     /// How a query can use a column of this type.
     pub fn advice(self) -> &'static str {
         match self {
-            Self::Enum => "it can be shown, grouped and tested for equality; cast it to text to use its labels",
+            Self::Enum(_) => "it can be shown, grouped and tested for equality; cast it to text to use its labels",
             Self::Char(_) => "it can be shown, grouped and tested for equality; cast it to text for anything else",
             Self::Collated | Self::Nondeterministic => {
                 "add COLLATE \"C\" to use it as text, or create its table with the option collation = 'C'"
@@ -82,7 +83,7 @@ impl Foreign {
 impl fmt::Display for Foreign {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Enum => f.write_str("upstream_enum"),
+            Self::Enum(oid) => write!(f, "upstream_enum({oid})"),
             Self::Char(length) => write!(f, "upstream_char({length})"),
             Self::Collated => f.write_str("upstream_collated"),
             Self::Nondeterministic => f.write_str("upstream_nondeterministic"),

@@ -347,6 +347,14 @@ impl Type {
         matches!(self, Self::Text | Self::Varchar(_) | Self::Name | Self::Char)
     }
 
+    /// Whether `COLLATE` applies to it.
+    pub(crate) fn is_collatable(self) -> bool {
+        match self.element().unwrap_or(self) {
+            Self::Foreign(foreign) => foreign.is_collated() || matches!(foreign, Foreign::Char(_)),
+            ty => ty.is_text() && ty != Self::Char,
+        }
+    }
+
     /// Whether equal values are always stored alike, as those of a primary key must be.
     pub fn can_be_key(self) -> bool {
         self.is_ordered() && !matches!(self, Self::Numeric | Self::Interval | Self::Char)

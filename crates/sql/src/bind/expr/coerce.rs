@@ -149,7 +149,7 @@ pub fn common_type<'a>(values: impl IntoIterator<Item = &'a Value>, construct: &
     }
     Ok(match common.unwrap_or(Type::Text) {
         // PostgreSQL would leave the literal unpadded, or bring it to the type's own form.
-        Type::Foreign(foreign) if has_text && !matches!(foreign, Foreign::Enum | Foreign::Collated) => {
+        Type::Foreign(foreign) if has_text && !matches!(foreign, Foreign::Enum(_) | Foreign::Collated) => {
             return Err(foreign.refusal(&format!("{construct} with a literal")));
         }
         Type::Decimal { precision, scale, .. } if has_null && !has_text => Type::inferred(precision, scale),
@@ -179,6 +179,7 @@ impl Binder<'_> {
                 Scalar::null(to)
             }
             Value::Quoted(text, at) => {
+                self.check_enum_literal(to, &text).map_err(|error| self.at(at, error))?;
                 Scalar::of_value(to, &to.parse([Some(text.as_str())]).map_err(|(_, error)| self.at(at, error))?)
             }
             Value::Typed(scalar) if to.is_text() && to != Type::Name && !scalar.ty.is_text() => {
@@ -246,7 +247,7 @@ impl Binder<'_> {
             Foreign::Collated | Foreign::Nondeterministic => return Err(foreign.refusal("a cast")),
             Foreign::Char(_) => "rtrim(a, ' ')",
             Foreign::Inet => "a || CASE WHEN a LIKE '%/%' THEN '' WHEN a LIKE '%:%' THEN '/128' ELSE '/32' END",
-            Foreign::Enum | Foreign::Other => "a",
+            Foreign::Enum(_) | Foreign::Other => "a",
         };
         self.substitute(definition, vec![value.cast(Type::Text)])
     }

@@ -24,7 +24,7 @@ use self::coerce::Value;
 pub use self::coerce::sql_type;
 use self::operator::as_comparison;
 use super::{Binder, Parameter, bounded_value};
-use crate::error::{AMBIGUOUS_COLUMN, UNDEFINED_PARAMETER, unsupported};
+use crate::error::{AMBIGUOUS_COLUMN, TYPE_MISMATCH, UNDEFINED_PARAMETER, unsupported};
 use crate::parse::{fold, is_reserved};
 use crate::scalar::{Comparison, Function, Scalar};
 use crate::value::{Foreign, Numeric, Type};
@@ -93,6 +93,10 @@ impl Binder<'_> {
                 match &self.parameters[number - 1] {
                     Parameter { ty: None, .. } => Value::Parameter(number - 1),
                     Parameter { ty: Some(ty), value: None } => Scalar::null(*ty).into(),
+                    Parameter { ty: Some(Type::Foreign(Foreign::Enum(_))), value: Some(value) } => {
+                        // The tables that have the enum may be named later in the statement, so its context checks the label.
+                        Value::Quoted(value.clone(), at)
+                    }
                     Parameter { ty: Some(ty), value: Some(value) } => Scalar::literal(*ty, value).into(),
                 }
             }
@@ -187,6 +191,9 @@ impl Binder<'_> {
                 ) =>
             {
                 let (value, is_default) = (self.scalar(expr)?, collation.to_string().contains("default"));
+                if !value.ty.is_collatable() {
+                    return Err(TYPE_MISMATCH.error(format!("collations are not supported by type {}", value.ty)));
+                }
                 let is_collated = value.ty.foreign().is_some_and(Foreign::is_collated);
                 Ok(if is_collated && !is_default { value.cast(Type::Text) } else { value })
             }

@@ -232,7 +232,8 @@ impl Binder<'_> {
             self.convert(text, Type::Text)?,
             strings(Strings::Escape, vec![self.convert(pattern, Type::Text)?, escape]),
         ];
-        let sides = sides.map(|side| if any_case { strings(Strings::Lower, vec![side]) } else { side });
+        let lower = |side| strings(Strings::Lower, self.guard_collation(Function::Strings(Strings::Lower), vec![side]));
+        let sides = if any_case { sides.map(lower) } else { sides };
         Ok(Scalar::test(Function::Strings(Strings::Like), sides.into()))
     }
 

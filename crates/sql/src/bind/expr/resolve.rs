@@ -152,7 +152,8 @@ impl Binder<'_> {
             }
             _ => signature.gives,
         };
-        Ok(Scalar::call(function, self.converted(arguments, &signature)?, gives))
+        let arguments = self.converted(arguments, &signature)?;
+        Ok(Scalar::call(function, self.guard_collation(function, arguments), gives))
     }
 
     fn converted(&mut self, arguments: Vec<Value>, signature: &Signature) -> Result<Vec<Scalar>> {

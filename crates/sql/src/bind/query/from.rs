@@ -206,6 +206,7 @@ impl Binder<'_> {
             }
             (None, Some((id, relation))) => {
                 self.refer(id, relation, written, has_alias);
+                self.note_followed(relation)?;
                 if let Kind::PlainView(sql) = &relation.kind {
                     return self.expand(relation, sql);
                 }

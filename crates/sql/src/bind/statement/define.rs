@@ -56,7 +56,7 @@ fn key_column(key: &ast::IndexColumn, columns: &[Column]) -> Result<usize> {
     })
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     pub(in crate::bind) fn create_table(
         &mut self,
         name: &ObjectName,
@@ -125,7 +125,7 @@ impl Binder<'_> {
         // Some expressions are bound twice.
         references.sort_by_key(|reference| reference.at.start);
         references.dedup();
-        let sql = Sql { text: self.text[view.at.clone()].into(), references };
+        let sql = Sql { text: self.text[view.at.clone()].into(), references, enum_labels: self.enum_labels.clone() };
         let kind = if self.in_view { Kind::View(query.rel.to_view(sql)?) } else { Kind::PlainView(sql) };
         let columns = columns(query.fields.into_iter().map(|field| (field.name, field.ty)))?;
         let (relation, if_not_exists) = (Relation { name, columns, kind, source: None }, view.if_not_exists);
@@ -182,7 +182,7 @@ impl Binder<'_> {
         Ok(Statement::CreateView(Command::Create { relation, if_not_exists: new.if_not_exists }))
     }
 
-    pub(in crate::bind) fn existing(&self, name: &ObjectName) -> Result<(RelationId, &Arc<Relation>)> {
+    pub(in crate::bind) fn existing(&self, name: &ObjectName) -> Result<(RelationId, &'a Arc<Relation>)> {
         let name = self.own_name(name)?;
         let missing = || SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"));
         self.context.catalog.find(&name).ok_or_else(missing)

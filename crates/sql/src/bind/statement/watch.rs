@@ -29,6 +29,7 @@ impl Binder<'_> {
             let message = format!("\"{}\" is not a table or a materialized view", relation.name);
             return Err(SqlState::WRONG_KIND.error(message));
         }
+        self.note_followed(relation)?;
         let fields = fields([("_epoch", Type::BigInt), ("_weight", Type::BigInt)], relation);
         Ok(Subscription { relation: id, since, fields })
     }

@@ -1,0 +1,68 @@
+//! What the binder must know about the PostgreSQL tables that a statement reads, directly or through views, to give
+//! PostgreSQL's answer or an error: the labels of their enums, and whether their collation is other than `C`.
+
+use std::collections::BTreeSet;
+
+use seamline_core::catalog::Relation;
+use seamline_core::source::{EnumLabel, UpstreamTypes};
+use seamline_core::{Result, SqlState};
+
+use super::Binder;
+use crate::scalar::{Function, Scalar, Strings};
+use crate::value::{Foreign, Type};
+
+const INVALID_TEXT_REPRESENTATION: SqlState = SqlState::new("22P02");
+
+impl<'a> Binder<'a> {
+    /// Records the followed tables under a relation that the statement reads. Fails if a view on the way names an enum
+    /// label that has been renamed since, because its query would now fail upstream.
+    pub(super) fn note_followed(&mut self, relation: &'a Relation) -> Result<()> {
+        let (mut pending, mut seen, mut labels) = (vec![relation], BTreeSet::new(), Vec::new());
+        while let Some(relation) = pending.pop() {
+            self.followed.extend(relation.source.iter().map(|source| &source.types));
+            let Some(sql) = relation.sql() else { continue };
+            labels.extend(&sql.enum_labels);
+            let unseen = sql.references.iter().filter(|it| seen.insert(it.relation));
+            pending.extend(unseen.filter_map(|it| self.context.catalog.get(it.relation)).map(|it| &**it));
+        }
+        labels.into_iter().try_for_each(|label| check_label(&self.followed, label))
+    }
+
+    /// Fails if `ty` is an enum and `text` is none of its labels.
+    pub(super) fn check_enum_literal(&mut self, ty: Type, text: &str) -> Result<()> {
+        let Type::Foreign(Foreign::Enum(oid)) = ty else { return Ok(()) };
+        let label = EnumLabel { oid, label: text.into() };
+        check_label(&self.followed, &label)?;
+        self.enum_labels.insert(label);
+        Ok(())
+    }
+
+    /// The arguments of `function`, made to fail on any non-ASCII text whose result would depend on upstream's collation.
+    /// Collations propagate through expressions, and the binder doesn't track them, so this holds for the whole statement.
+    pub(super) fn guard_collation(&self, function: Function, mut arguments: Vec<Scalar>) -> Vec<Scalar> {
+        let guarded = match function {
+            _ if !self.followed.iter().any(|types| types.has_unicode_ctype) => 0,
+            Function::Strings(Strings::Lower | Strings::Upper | Strings::Initcap) => 1,
+            Function::Patterns(_) if may_classify(&arguments[1], &arguments[arguments.len() - 1]) => 2,
+            _ => 0,
+        };
+        for argument in &mut arguments[..guarded] {
+            *argument = Scalar::call(Function::Strings(Strings::RequireAscii), vec![argument.clone()], Type::Text);
+        }
+        arguments
+    }
+}
+
+fn check_label(followed: &[&UpstreamTypes], EnumLabel { oid, label }: &EnumLabel) -> Result<()> {
+    match followed.iter().filter_map(|types| types.enums.get(oid)).any(|labels| labels.contains(label)) {
+        true => Ok(()),
+        false => Err(INVALID_TEXT_REPRESENTATION.error(format!("invalid input value for enum: \"{label}\""))),
+    }
+}
+
+/// Whether a regular expression may ask for a character's class or case: by an escape, a bracketed class or a flag.
+fn may_classify(pattern: &Scalar, flags: &Scalar) -> bool {
+    let (Some(Some(pattern)), Some(Some(flags))) = (pattern.as_literal(), flags.as_literal()) else { return true };
+    let has_class_escape = pattern.split('\\').skip(1).any(|rest| rest.starts_with(|c: char| c.is_ascii_alphabetic()));
+    has_class_escape || pattern.contains("[:") || pattern.contains("(?") || flags.contains(['i', 'x'])
+}
