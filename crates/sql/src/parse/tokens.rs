@@ -2,7 +2,7 @@
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 use seamline_core::{Result, SqlState};
 
 use super::MAX_RECURSION;
@@ -36,7 +36,27 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             _ => {}
         }
     }
+    mark_as_of_joins(&mut tokens);
     Ok(tokens)
+}
+
+/// Has the parser read the `ASOF` of `ASOF [INNER | LEFT] JOIN` as `GLOBAL`, the one flag that it allows before any join.
+/// Its own `ASOF JOIN` is another dialect's.
+fn mark_as_of_joins(tokens: &mut [TokenWithSpan]) {
+    for next in 1..tokens.len() {
+        let is_join = |word: &Word| matches!(word.keyword, Keyword::JOIN | Keyword::INNER | Keyword::LEFT);
+        let precedes_name = |token: &Token| matches!(token, Token::Word(word) if matches!(word.keyword, Keyword::AS | Keyword::FROM | Keyword::JOIN));
+        if matches!(&tokens[next].token, Token::Word(word) if is_join(word))
+            && next
+                .checked_sub(2)
+                .is_some_and(|before| !precedes_name(&tokens[before].token) && tokens[before].token != Token::Period)
+            && let Token::Word(word) = &mut tokens[next - 1].token
+            && word.quote_style.is_none()
+            && word.value.eq_ignore_ascii_case("asof")
+        {
+            word.keyword = Keyword::GLOBAL;
+        }
+    }
 }
 
 /// Rewrites `interval(0) '1.6 s'` as `'1.6 s'::interval(0)`. The parser would drop the precision.

@@ -24,6 +24,15 @@ struct Joined {
     names: Vec<Name>,
 }
 
+/// How a join was written, beyond its kind.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Plain,
+    /// A right join, which is a left join with its sides swapped.
+    Swapped,
+    AsOf,
+}
+
 fn check_aliases(left: &[Name], right: &[Name]) -> Result<()> {
     let mut tables: Vec<_> = right.iter().filter_map(|name| name.table.as_ref()).collect();
     tables.dedup();
@@ -39,7 +48,7 @@ impl Binder<'_> {
         let mut all = Joined { rel: Rel::unit(), names: Vec::new() };
         for item in items {
             let next = self.joins(item, &all.names)?;
-            all = self.join(all, JoinKind::Inner, next, &JoinConstraint::None, false)?;
+            all = self.join(all, JoinKind::Inner, next, &JoinConstraint::None, Form::Plain)?;
         }
         self.scope().names = all.names;
         Ok(all.rel)
@@ -49,7 +58,7 @@ impl Binder<'_> {
     fn joins(&mut self, item: &TableWithJoins, earlier: &[Name]) -> Result<Joined> {
         use JoinOperator::*;
         let mut left = self.deeper(|binder| binder.factor(&item.relation, earlier))?;
-        for ast::Join { relation, join_operator, .. } in &item.joins {
+        for ast::Join { relation, join_operator, global: is_as_of } in &item.joins {
             let right = self.deeper(|binder| binder.factor(relation, &[earlier, &left.names].concat()))?;
             let (kind, constraint) = match join_operator {
                 Join(constraint) | Inner(constraint) | CrossJoin(constraint) => (JoinKind::Inner, constraint),
@@ -64,20 +73,25 @@ impl Binder<'_> {
                     SqlState::SYNTAX_ERROR.error("syntax error: a join takes ON or USING, unless it is a CROSS JOIN")
                 );
             }
-            left = self.join(left, kind, right, constraint, matches!(join_operator, Right(_) | RightOuter(_)))?;
+            let form = match join_operator {
+                Right(_) | RightOuter(_) => Form::Swapped,
+                _ if *is_as_of => Form::AsOf,
+                _ => Form::Plain,
+            };
+            left = self.join(left, kind, right, constraint, form)?;
         }
         Ok(left)
     }
 
-    /// A right join is a left join that is `swapped`.
     fn join(
         &mut self,
         mut left: Joined,
         kind: JoinKind,
         mut right: Joined,
         constraint: &JoinConstraint,
-        swapped: bool,
+        form: Form,
     ) -> Result<Joined> {
+        let swapped = form == Form::Swapped;
         check_aliases(&left.names, &right.names)?;
         let shared: Vec<String> = match constraint {
             JoinConstraint::Using(columns) => {
@@ -92,10 +106,12 @@ impl Binder<'_> {
             _ => Vec::new(),
         };
         let (mut names, mut tests, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        let ordered = shared.last().filter(|_| form == Form::AsOf).cloned();
         for column in shared {
             let sides = vec![merge(&mut left.names, &column, "left")?, merge(&mut right.names, &column, "right")?];
             let mut values = self.unify(sides.clone(), "JOIN/USING")?;
-            tests.push(self.compare(Comparison::Equal, sides[0].clone(), sides[1].clone())?);
+            let comparison = if ordered.as_ref() == Some(&column) { Comparison::AtLeast } else { Comparison::Equal };
+            tests.push(self.compare(comparison, sides[0].clone(), sides[1].clone())?);
             let ty = values[0].ty;
             let mut value = if kind == JoinKind::Full {
                 Scalar::call(Function::Coalesce, values, ty)
@@ -114,6 +130,9 @@ impl Binder<'_> {
             tests =
                 self.within(Clause::Row("JOIN conditions"), |binder| binder.condition(test, "JOIN/ON"))?.conjuncts();
             self.scope().names = outer;
+        }
+        if form == Form::AsOf {
+            right.rel = self.nearest(&left.rel, right.rel, std::mem::take(&mut tests))?;
         }
         // A function of each row needs no join.
         if let (JoinKind::Inner, Rel::Project(set, columns)) = (kind, &right.rel)

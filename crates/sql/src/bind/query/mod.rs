@@ -1,6 +1,7 @@
 //! Whole queries: `WITH`, `VALUES`, set operations, `ORDER BY` and `LIMIT`.
 
-pub mod from;
+pub mod as_of;
+mod from;
 pub mod group;
 pub mod select;
 pub mod sets;
