@@ -14,7 +14,7 @@ def joined(test="true", columns="o.id"):
 
 
 def explain(cluster, subject):
-    return "\n".join(line for [line] in cluster.sql(f"EXPLAIN {subject}"))
+    return "\n".join(line for [line] in cluster.sql(f"EXPLAIN (COSTS OFF) {subject}"))
 
 
 def storage(cluster):

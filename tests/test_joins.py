@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from harness import churn
+from harness import churn, refused
 from shop import CUSTOMERS, ORDERS
 
 #: Each has a broadcast join when those are forced.
@@ -27,7 +27,7 @@ BROADCAST = {
 
 
 def explain(cluster, query, *settings):
-    return "\n".join(line for [line] in cluster.sql(*settings, f"EXPLAIN CREATE MATERIALIZED VIEW v AS {query}"))
+    return "\n".join(line for [line] in cluster.sql(*settings, f"EXPLAIN (COSTS OFF) CREATE MATERIALIZED VIEW v AS {query}"))
 
 
 @pytest.mark.parametrize("placement", ["owner", "other"])
@@ -88,3 +88,35 @@ def test_filters_cross_equalities_and_unused_outer_joins_go(shop):
     assert len(re.findall(r"filter on \(product\)", crossed)) == 2, crossed
     assert "products" not in explain(shop, "SELECT o.id FROM orders o LEFT JOIN products p ON p.id = o.product")
     assert "clicks" in explain(shop, "SELECT o.id FROM orders o LEFT JOIN clicks c ON c.product = o.product")
+
+
+def test_an_asof_join_is_the_lateral_join_that_it_stands_for(cluster):
+    cluster.sql(
+        "CREATE TABLE trades (id int PRIMARY KEY, k int, at int)",
+        "CREATE TABLE quotes (k int, at int, price int, PRIMARY KEY (k, at))",
+        "INSERT INTO trades SELECT n, nullif(n % 9, 8), nullif(n * 7 % 101, 50) FROM generate_series(1, 400) n",
+    )
+    pairs = {
+        f"SELECT id, price FROM trades t ASOF {kind} JOIN quotes q {condition}": f"""SELECT id, price FROM trades t {kind} JOIN
+            LATERAL (SELECT price FROM quotes q WHERE q.k = t.k AND {test} ORDER BY q.at {order} LIMIT 1) q ON true"""
+        for kind, condition, test, order in [
+            ("", "ON q.k = t.k AND t.at >= q.at", "q.at <= t.at", "DESC"),
+            ("LEFT", "ON q.at > t.at AND q.k = t.k AND price > 100", "q.at > t.at AND price > 100", "ASC"),
+            ("LEFT", "USING (k, at)", "q.at <= t.at", "DESC"),
+        ]
+    }
+    for number, query in enumerate(pairs):
+        assert "range join" in explain(cluster, query)
+        cluster.sql(f"CREATE MATERIALIZED VIEW v{number} AS {query}")
+    for change in [
+        "INSERT INTO quotes SELECT n % 7, n, n * 3 FROM generate_series(10, 90) n",
+        "DELETE FROM quotes WHERE at % 3 = 0",
+        "UPDATE trades SET at = at + 5 WHERE id % 2 = 0",
+    ]:
+        cluster.sql(change)
+        for number, (query, lateral) in enumerate(pairs.items()):
+            expected = cluster.sql(f"{lateral} ORDER BY id")
+            assert cluster.sql(f"SELECT * FROM v{number} ORDER BY id") == cluster.sql(f"{query} ORDER BY id") == expected != []
+    with refused("42601"):
+        cluster.sql("SELECT * FROM trades t ASOF JOIN quotes q ON q.k = t.k")
+    assert cluster.sql("SELECT count(asof.id) FROM trades AS asof JOIN trades USING (id)") == [(400,)]

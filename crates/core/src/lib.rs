@@ -17,6 +17,7 @@ pub mod ipc;
 pub mod memory;
 pub mod plan;
 pub mod source;
+pub mod statistics;
 pub mod subscription;
 pub mod terms;
 pub mod user;

@@ -18,6 +18,7 @@ mod graph;
 mod host;
 mod operator;
 mod output;
+mod profile;
 mod read;
 mod request;
 mod runtime;

@@ -1,12 +1,12 @@
 //! What one worker can ask of another outside epochs. A request names immutable data and nothing else, so any worker,
-//! of any generation, gives the same answer.
+//! of any generation, gives the same answer; only a profile also has the answering worker's own accounts.
 
 use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use seamline_core::cluster::Sample;
-use seamline_core::{Result, Scanner, SqlState};
+use seamline_core::{Extent, RelationId, Result, Scanner, SqlState};
 use seamline_store::{History, persevere};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ use crate::Host;
 use crate::backfill::step::{Step, Stepped};
 use crate::host::panics::contain;
 use crate::host::run_on;
+use crate::profile::Profile;
 use crate::sample::SampleRead;
 use crate::selection::{HistoryRead, PageRead, Selected};
 
@@ -31,6 +32,8 @@ pub(crate) enum Ask {
     Read(PageRead),
     History(HistoryRead),
     Sample(SampleRead),
+    /// Of this view, with the worker's manifest.
+    Profile(RelationId, Extent),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +42,7 @@ pub(crate) enum Reply {
     Read(Selected),
     History(Option<History>),
     Sample(Sample),
+    Profile(Profile),
 }
 
 /// Reaches other workers.
@@ -53,6 +57,7 @@ pub async fn serve(host: &Host, request: Request) -> Result<Response> {
     let reply = match request.0 {
         Ask::Read(read) => Reply::Read(read.run(host).await?),
         Ask::Sample(read) => Reply::Sample(read.run(host).await?),
+        Ask::Profile(view, manifest) => Reply::Profile(Profile::of_worker(host, view, manifest).await?),
         Ask::History(read) => Reply::History(read.run(host).await?),
         Ask::Step(step) => {
             let lent = host.in_background();

@@ -110,6 +110,7 @@ impl Rig {
                     ..Tuning::default()
                 },
                 broadcasts: Default::default(),
+                spending: Default::default(),
                 pages: Default::default(),
             };
             Worker::start(name.into(), Addresses { peer: name.into(), ..Addresses::default() }, host, environment(name))

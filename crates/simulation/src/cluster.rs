@@ -225,6 +225,7 @@ impl Cluster {
                 threads: 1,
                 memory_bytes: shape.memory_bytes,
                 broadcasts: Default::default(),
+                spending: Default::default(),
                 pages: Default::default(),
                 processor_time: match (shape.is_governed, shape.has_costly_work) {
                     (true, _) => || erratic_processor_time(true),

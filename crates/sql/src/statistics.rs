@@ -10,9 +10,8 @@ use arrow::array::ArrayRef;
 use futures::future::join_all;
 use seamline_core::RelationId;
 use seamline_core::cluster::{Sample, Snapshot};
+use seamline_core::statistics::SAMPLE_ROWS;
 
-/// How many rows of each relation are sampled. Two such samples have several matches even on a key with 50M values.
-const SAMPLE_ROWS: usize = 1 << 14;
 /// While every relation has fewer rows than this, any plan is quick, and their sizes say little about the data to come.
 const MIN_TELLING_ROWS: u64 = 10_000;
 

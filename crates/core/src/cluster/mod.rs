@@ -109,7 +109,7 @@ pub trait Snapshot: Send + Sync {
     }
 
     /// How something is or would be run, in lines for people to read.
-    fn explain(&self, subject: Subject) -> Vec<String>;
+    async fn explain(&self, subject: Subject) -> Result<Vec<String>>;
 
     /// What each relation that has anything in the store has there.
     async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>>;
@@ -118,9 +118,20 @@ pub trait Snapshot: Send + Sync {
 /// What [`Snapshot::explain`] is asked about.
 pub enum Subject {
     /// A materialized view or an index. It needn't be in the catalog, though all that it reads is.
-    View(Relation),
+    View(Relation, Figures),
     /// A read.
     Read(Read),
+}
+
+/// Which figures are shown beside a view's operators.
+#[derive(Clone, Copy, Debug)]
+pub enum Figures {
+    /// None.
+    None,
+    /// What its backfill would take now, judging by samples of what it reads.
+    Estimated,
+    /// What this view, which it is, has taken so far.
+    Measured(RelationId),
 }
 
 /// Random rows of a relation, for the planner.

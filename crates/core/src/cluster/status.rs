@@ -63,7 +63,7 @@ pub struct Cost {
 /// Processor time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Spent {
-    /// In this generation.
+    /// Since the workers started.
     pub total: Duration,
     /// How many cores it has kept busy over the last seconds.
     pub cores: f64,

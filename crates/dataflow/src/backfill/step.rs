@@ -26,6 +26,7 @@ use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::budget::{Budget, Budgeted, Given};
 use crate::host::meter::{Cost, Meter};
+use crate::host::spending::Work;
 use crate::operator::{Region, Update};
 use crate::output::{Output, negate};
 
@@ -76,6 +77,13 @@ pub(crate) struct Stepped {
     pub scanner: Option<String>,
     /// What the next step should start with.
     pub page_rows: usize,
+}
+
+impl Stepped {
+    pub fn work(&self) -> Work {
+        let rows = self.reached.iter().map(|(.., rows)| rows).sum();
+        Work { rows, time: self.time, bytes: self.pieces.iter().map(Piece::bytes).sum() }
+    }
 }
 
 impl Step {

@@ -307,6 +307,7 @@ impl Lowering<'_> {
         let index = upstream.first().filter(|_| inputs[0].relation != self.view).and_then(|graph| graph.index.as_ref());
         let scanned = index.map_or(inputs[0].relation, |index| index.on);
         self.flows.push(Flow {
+            number: self.flows.len(),
             upstream: (![self.view, RelationId::UNIT, RelationId::CLOCK].contains(&scanned)).then_some(scanned),
             operator,
             inputs,

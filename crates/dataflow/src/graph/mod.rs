@@ -30,6 +30,7 @@ use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
 
+use crate::host::spending::FlowNumber;
 use crate::operator::Operator;
 use crate::output::{Sink, Target, Transform};
 use crate::scalar::Scalar;
@@ -65,6 +66,7 @@ pub(crate) struct Graph {
 /// Reads arrangements through an operator, and feeds others.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Flow {
+    pub number: FlowNumber,
     pub operator: Operator,
     /// They have keys of the same types, and so lie in the same partitions; or all but the first are replicated.
     pub inputs: Vec<ArrangementId>,

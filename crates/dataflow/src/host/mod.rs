@@ -16,7 +16,7 @@ use seamline_store::{Sizes, Store, joined};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Broadcasts, Pages};
+use crate::{Broadcasts, Pages, Spending};
 
 /// A worker's store and threads. It outlives generations.
 #[derive(Clone)]
@@ -41,6 +41,8 @@ pub struct Host {
     pub pages: Pages,
     /// The work that its broadcast joins share.
     pub broadcasts: Broadcasts,
+    /// The work that each view has done here.
+    pub spending: Spending,
     /// The sizes of things.
     pub tuning: Tuning,
 }

@@ -1,4 +1,4 @@
-//! The processor time that each view has taken on this worker. It is added up here, and sent only when somebody looks.
+//! The work that each view has done on this worker. It is added up here, and sent only when somebody looks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use seamline_core::RelationId;
 use seamline_core::cluster::Spent;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Host;
@@ -15,34 +16,87 @@ use crate::host::meter::Meter;
 /// How far back "lately" reaches: time spent this long ago counts for a third.
 const LATELY: Duration = Duration::from_secs(5);
 
-/// Each view's account in one generation. Clones share them.
+/// Which of its view's flows one is. It stays the same when the view moves to a shared index.
+pub(crate) type FlowNumber = usize;
+
+/// Some work of a flow.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Work {
+    /// The rows or changes that it read.
+    pub rows: u64,
+    /// Processor time.
+    pub time: Duration,
+    /// The size of its output, as that is sent to the owners.
+    pub bytes: u64,
+}
+
+/// All the work of a flow.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct FlowWork {
+    /// In steps: while its view was new, or trailed.
+    pub backfill: Work,
+    /// In epochs.
+    pub maintenance: Work,
+}
+
+impl std::ops::AddAssign for FlowWork {
+    fn add_assign(&mut self, other: Self) {
+        for (sum, it) in [(&mut self.backfill, other.backfill), (&mut self.maintenance, other.maintenance)] {
+            *sum = Work { rows: sum.rows + it.rows, time: sum.time + it.time, bytes: sum.bytes + it.bytes };
+        }
+    }
+}
+
+/// Each view's account, since this worker started. Clones share them.
 #[derive(Clone, Default)]
-pub struct Spending(Arc<Mutex<BTreeMap<RelationId, (Spent, Instant)>>>);
+pub struct Spending(Arc<Mutex<BTreeMap<RelationId, Account>>>);
+
+struct Account {
+    /// As of `at`.
+    spent: Spent,
+    at: Instant,
+    flows: BTreeMap<FlowNumber, FlowWork>,
+}
 
 impl Spending {
-    /// The accounts as they are now.
+    /// The processor time of each view, as of now.
     pub fn read(&self) -> BTreeMap<RelationId, Spent> {
         let now = Instant::now();
-        self.0.lock().iter().map(|(&view, &(spent, at))| (view, aged(spent, now - at))).collect()
+        self.0.lock().iter().map(|(&view, it)| (view, aged(it.spent, now - it.at))).collect()
     }
 
-    pub(crate) fn add(&self, view: RelationId, time: Duration) {
+    pub(crate) fn of_flows(&self, view: RelationId) -> BTreeMap<FlowNumber, FlowWork> {
+        self.0.lock().get(&view).map(|account| account.flows.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn add(&self, view: RelationId, flow: FlowNumber, work: FlowWork) {
+        let time = work.backfill.time + work.maintenance.time;
+        self.update(view, time, |account| *account.flows.entry(flow).or_default() += work);
+    }
+
+    fn update(&self, view: RelationId, time: Duration, also: impl FnOnce(&mut Account)) {
         let (now, mut accounts) = (Instant::now(), self.0.lock());
-        let (spent, at) = accounts.entry(view).or_insert((Spent::default(), now));
-        (*spent, *at) = (aged(*spent, now - *at), now);
-        *spent += Spent { total: time, cores: time.div_duration_f64(LATELY) };
+        let account =
+            accounts.entry(view).or_insert(Account { spent: Spent::default(), at: now, flows: BTreeMap::new() });
+        (account.spent, account.at) = (aged(account.spent, now - account.at), now);
+        account.spent += Spent { total: time, cores: time.div_duration_f64(LATELY) };
+        also(account);
     }
 
-    /// Does `work` on a view's account.
+    /// Does `work` that belongs to no one flow, on a view's account.
     pub(crate) async fn charge<T>(&self, host: &Host, view: RelationId, work: impl Future<Output = T>) -> T {
         let meter = Meter::default();
         let outcome = meter.count(host, work).await;
-        self.add(view, meter.read().time);
+        self.update(view, meter.read().time, |_| {});
         outcome
     }
 
     pub(crate) fn forget(&self, view: RelationId) {
         self.0.lock().remove(&view);
+    }
+
+    pub(crate) fn retain(&self, is_kept: impl Fn(RelationId) -> bool) {
+        self.0.lock().retain(|&view, _| is_kept(view));
     }
 }
 

@@ -93,7 +93,7 @@ impl Dataflow {
     pub(super) fn remove(&mut self, id: RelationId) {
         self.views.remove(&id);
         self.graphs.forget(id);
-        self.scheduler.spending.forget(id);
+        self.host.spending.forget(id);
         self.state.remove(id);
     }
 

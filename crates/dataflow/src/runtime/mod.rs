@@ -40,7 +40,7 @@ use crate::runtime::scheduler::Scheduler;
 use crate::runtime::shipment::Shipper;
 use crate::runtime::view::View;
 use crate::write::{ByTable, Searches, Writer, Written};
-use crate::{Caller, Host, Peers, Spending, Witness};
+use crate::{Caller, Host, Peers, Witness};
 
 /// A worker's place in a generation.
 pub struct Assignment {
@@ -122,6 +122,7 @@ impl Dataflow {
             Some(commit) => dataflow.resume(&commit).await?,
             None => dataflow.seed_unit(),
         }
+        dataflow.host.spending.retain(|view| dataflow.views.contains_key(&view));
         Ok(dataflow)
     }
 
@@ -191,11 +192,6 @@ impl Dataflow {
         keyed.map(|(id, _)| (id, of_values(self.state.trace(rows_of(id)).row_bytes()))).collect()
     }
 
-    /// The views' accounts, which it keeps up to date.
-    pub fn spending(&self) -> Spending {
-        self.scheduler.spending.clone()
-    }
-
     /// What it takes to check the backfills' invariant at this moment.
     pub fn witness(&self) -> Witness {
         Witness::of(self.views.values(), &self.state, &self.exchange, !self.shipper.is_idle())
@@ -235,8 +231,8 @@ impl Dataflow {
             }
         }
         let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
-        let (views, spending, failed) = (&self.views, &self.scheduler.spending, &mut self.failed);
-        let rounds = Rounds { host, exchange, state, views, spending, budget, overruns, failed };
+        let (views, failed) = (&self.views, &mut self.failed);
+        let rounds = Rounds { host, exchange, state, views, budget, overruns, failed };
         let (appends, stopped) = rounds.run(delta, carried).await?;
 
         let previous = Epoch(barrier.epoch.0 - 1);

@@ -22,10 +22,11 @@ use crate::host::budget::{Budget, Budgeted, Given};
 use crate::host::meter::Meter;
 use crate::host::panics::contain;
 use crate::host::run_on;
+use crate::host::spending::{FlowWork, Work};
 use crate::operator::{Region, Update};
 use crate::output::Output;
 use crate::runtime::view::View;
-use crate::{Host, Spending, Tuning, shard};
+use crate::{Host, Tuning, shard};
 
 /// The changes to each arrangement that has any.
 pub(crate) type Delta = BTreeMap<ArrangementId, Vec<Sorted>>;
@@ -41,7 +42,6 @@ pub(crate) struct Rounds<'a> {
     pub exchange: &'a Exchange,
     pub state: &'a State,
     pub views: &'a BTreeMap<RelationId, View>,
-    pub spending: &'a Spending,
     pub budget: &'a Arc<Budget>,
     /// The views that this worker has stopped, and has yet to tell the others of.
     pub overruns: Vec<(RelationId, Overrun)>,
@@ -183,7 +183,7 @@ impl Rounds<'_> {
     /// Starts a task that runs an update through its flow.
     fn start(&self, flow: &Arc<Flow>, update: Update) -> impl Future<Output = Budgeted<Vec<Piece>>> + use<> {
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
-        let (spending, budget) = (self.spending.clone(), self.budget.clone());
+        let budget = self.budget.clone();
         run_on(&self.host.foreground, async move {
             let sum = |size: fn(&Sorted) -> usize| update.changes.iter().flatten().map(size).sum::<usize>() as u64;
             let given = Given { rows: sum(Sorted::len), bytes: sum(Sorted::bytes), is_backlog: false };
@@ -195,7 +195,9 @@ impl Rounds<'_> {
                 Ok(output.finish())
             });
             let outcome = budget.run(&host, flow.view(), &meter, given, work).await;
-            spending.add(flow.view(), meter.read().time);
+            let bytes = outcome.iter().flatten().flatten().map(Piece::bytes).sum();
+            let maintenance = Work { rows: given.rows, time: meter.read().time, bytes };
+            host.spending.add(flow.view(), flow.number, FlowWork { maintenance, ..FlowWork::default() });
             outcome
         })
     }
@@ -206,9 +208,9 @@ impl Rounds<'_> {
         let layout = &self.views[&id.relation].graph.layouts[id.index as usize];
         let count = shard::count(self.host, pieces.rows(), all_rows);
         let tasks = pieces.split(layout, count).into_iter().map(|shard| {
-            let (host, spending, layout) = (self.host.clone(), self.spending.clone(), layout.clone());
+            let (host, layout) = (self.host.clone(), layout.clone());
             run_on(&self.host.foreground, async move {
-                spending.charge(&host, id.relation, contain(async { Ok(shard.merge(&layout)) })).await
+                host.spending.charge(&host, id.relation, contain(async { Ok(shard.merge(&layout)) })).await
             })
         });
         let (parts, blocks): (Vec<_>, _) = try_join_all(Vec::from_iter(tasks)).await?.into_iter().unzip();

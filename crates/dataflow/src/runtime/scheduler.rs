@@ -20,9 +20,10 @@ use seamline_store::{State, Trace};
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, Lags, RateLimiter, Ticket};
 use crate::host::run_on;
+use crate::host::spending::FlowWork;
 use crate::request::step_at;
 use crate::runtime::view::View;
-use crate::{Caller, Host, Spending, Tuning};
+use crate::{Caller, Host, Tuning};
 
 type Views = BTreeMap<RelationId, View>;
 
@@ -43,7 +44,6 @@ pub(crate) struct Scheduler {
     ownership: Arc<Ownership>,
     allowance: Allowance,
     pub lags: Lags,
-    pub spending: Spending,
     /// The microseconds of processor time that scans may take, here or on other workers.
     processor: RateLimiter,
     running: Vec<Running>,
@@ -90,7 +90,6 @@ impl Scheduler {
             allowance: Allowance { share: 0.0, ..Allowance::default() },
             lags: Lags::new(start),
             processor: RateLimiter::default(),
-            spending: Spending::default(),
             running: Vec::new(),
             next_ticket: 0,
             turn: RelationId::UNIT,
@@ -138,7 +137,15 @@ impl Scheduler {
                 self.running.push(running);
                 continue;
             };
-            stepped.iter().for_each(|stepped| self.spending.add(running.view, stepped.time));
+            if let (Ok(stepped), Some(view)) = (&stepped, views.get(&running.view))
+                && let Some(flow) = view.graph.flows.get(running.flow)
+            {
+                self.host.spending.add(
+                    running.view,
+                    flow.number,
+                    FlowWork { backfill: stepped.work(), ..FlowWork::default() },
+                );
+            }
             let scan = stepped.as_ref().ok().filter(|_| running.is_scan);
             self.processor.spend(scan.map_or(0, |stepped| stepped.time.as_micros() as i64));
             if !matches!(outcome, Poll::Ready(Err(_))) {

@@ -306,6 +306,7 @@ impl Cluster {
             threads: 2,
             memory_bytes: 1 << 30,
             broadcasts: Default::default(),
+            spending: Default::default(),
             pages: Default::default(),
             processor_time: || seamline_model::PROCESSOR_TIME.get(),
             tuning: self.tuning,

@@ -208,10 +208,10 @@ impl Session {
         let query = match statement {
             Statement::Query(query) => query,
             Statement::Explain(mut explain) => {
-                if let Explain::View(view) = &mut explain {
+                if let Explain::View(view, _) = &mut explain {
                     self.apply_settings(view);
                 }
-                explain.into_query(&*snapshot)?
+                interrupt.guard(explain.into_query(&*snapshot)).await?
             }
             Statement::Subscribe(subscription) => return interrupt.guard(self.subscribe(subscription, snapshot)).await,
             Statement::Verify(verification) => {

@@ -12,7 +12,7 @@ use seamline_core::cluster::{Cost, Costs};
 use seamline_core::{Extent, Result};
 use tokio::time::{Instant, timeout};
 
-use super::{PATIENCE, Shared, recovering};
+use super::{PATIENCE, Shared};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const WAIT_FOR_ANSWERS: Duration = Duration::from_millis(200);
@@ -42,7 +42,7 @@ impl Shared {
 
     /// This worker's part. `manifest` is its own, and so at hand.
     pub(super) async fn own_costs(&self, manifest: Extent) -> Result<Costs> {
-        let spending = self.seat()?.spending.get().ok_or_else(recovering)?.read();
+        let spending = self.host.spending.read();
         let mut costs: Costs = spending.into_iter().map(|(view, spent)| (view, Cost { spent, bytes: 0 })).collect();
         for (relation, stored) in seamline_dataflow::storage(&self.host, &[manifest]).await? {
             costs.entry(relation).or_default().bytes = stored.rows_bytes + stored.state_bytes;

@@ -4,13 +4,13 @@
 
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress, Start};
 use seamline_core::{Barrier, Epoch, Result, SqlState, WorkerIndex};
-use seamline_dataflow::{Assignment, Dataflow, Host, Scans, Spending};
+use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -35,7 +35,6 @@ pub(super) struct Seat {
     /// As of the last epoch, once there has been one.
     pub(super) scans: Mutex<Option<Scans>>,
     /// Once the dataflow is open.
-    pub(super) spending: OnceLock<Spending>,
     /// Bounded by the leader, which has one epoch in flight at most.
     barriers: mpsc::UnboundedSender<Barrier>,
     committed: watch::Sender<Epoch>,
@@ -60,7 +59,6 @@ impl Seat {
             producers: Producers::default(),
             arrivals,
             scans: Mutex::default(),
-            spending: OnceLock::new(),
             barriers,
             ended: CancellationToken::new(),
         });
@@ -70,7 +68,6 @@ impl Seat {
             let began = Instant::now();
             let dataflow = this.open(&host, &environment, calls, arriving).await?;
             tracing::info!("generation {} is open after {:.0?}", this.terms.generation, began.elapsed());
-            this.spending.get_or_init(|| dataflow.spending());
             match this.run(&host, &environment.hooks, dataflow, to_run).await? {}
         });
         seat

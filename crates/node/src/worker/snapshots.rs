@@ -255,17 +255,17 @@ impl Snapshot for Pinned {
         (self.commit.members.len(), self.pin.snapshots.host.threads)
     }
 
-    fn explain(&self, subject: Subject) -> Vec<String> {
-        let catalog = &self.catalog;
+    async fn explain(&self, subject: Subject) -> Result<Vec<String>> {
+        let (Snapshots { host, caller, .. }, catalog) = (&*self.pin.snapshots, &self.catalog);
         match subject {
-            Subject::Read(read) => vec![explain::read(catalog, &read, self.commit.ownership.partition_count())],
-            Subject::View(mut relation) => {
+            Subject::Read(read) => Ok(vec![explain::read(catalog, &read, self.commit.ownership.partition_count())]),
+            Subject::View(mut relation, figures) => {
                 if let Kind::View(view) = &mut relation.kind {
                     list_wants(catalog, view);
                     let met = |want: &Want| Want { supply: indexes::choose(catalog, view, want), ..want.clone() };
                     view.wants = view.wants.iter().map(met).collect();
                 }
-                explain::view(catalog, &relation)
+                explain::view(host, caller, &self.commit, catalog, &relation, figures).await
             }
         }
     }

@@ -122,6 +122,7 @@ impl Rig {
             threads: 1,
             memory_bytes: 64 << 20,
             broadcasts: Default::default(),
+            spending: Default::default(),
             pages: Default::default(),
             processor_time: || Duration::ZERO,
             tuning: Tuning::default(),

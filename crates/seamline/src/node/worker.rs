@@ -62,6 +62,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
         memory_bytes: resources.memory,
         processor_time: process::processor_time,
         broadcasts: Default::default(),
+        spending: Default::default(),
         pages: Pages::default(),
         tuning,
     };

@@ -64,6 +64,7 @@ impl Audit {
             threads: 1,
             memory_bytes: u64::MAX,
             broadcasts: Default::default(),
+            spending: Default::default(),
             pages: Default::default(),
             processor_time: || std::time::Duration::ZERO,
             tuning: Tuning::default(),

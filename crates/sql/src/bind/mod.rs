@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
-use seamline_core::cluster::Command;
+use seamline_core::cluster::{Command, Figures};
 use seamline_core::source::{EnumLabel, UpstreamTypes};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
@@ -239,14 +239,19 @@ impl<'a> Binder<'a> {
             }
             Syntax::CreateView(view) => self.create_view(view)?,
             Syntax::CreateIndex(index) => self.create_index(index)?,
-            Syntax::Explain(subject) => Statement::Explain(match self.statement(subject)? {
+            Syntax::Explain(subject, options) => Statement::Explain(match self.statement(subject)? {
                 Statement::Query(query) => Explain::Query(query),
                 Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation)) => {
-                    Explain::View(relation)
+                    Explain::View(relation, options.figures())
                 }
                 _ => unreachable!("nothing else is parsed after EXPLAIN"),
             }),
-            Syntax::ExplainExisting(name) => Statement::Explain(Explain::View(self.materialized(name)?.clone())),
+            Syntax::ExplainExisting(name, options) => {
+                let (view, found) =
+                    (self.materialized(name)?.clone(), self.context.catalog.find(&self.own_name(name)?));
+                let measured = found.filter(|_| options.analyze).map(|(id, _)| Figures::Measured(id));
+                Statement::Explain(Explain::View(view, measured.unwrap_or(options.figures())))
+            }
             Syntax::ShowCreate(name) => Statement::Query(self.show_create(name)?),
             Syntax::RefreshTable(name) => self.refresh_table(name)?,
             Syntax::Refresh(name) => Statement::Command(self.refresh(name)?),

@@ -93,20 +93,6 @@ impl Reader<'_> {
         columns.into_iter().map(name).collect()
     }
 
-    pub(super) fn explain(&mut self) -> Result<Syntax> {
-        if self.eat("materialized view") || self.eat("index") {
-            return Ok(Syntax::ExplainExisting(self.name()?));
-        }
-        let is_option = |word: &str| ["analyze", "analyse", "verbose", "explain"].contains(&word);
-        if self.word(0).is_none_or(|word| is_option(&word)) {
-            return Err(unsupported("EXPLAIN with options"));
-        }
-        match self.statement()? {
-            ("SELECT" | "CREATE MATERIALIZED VIEW" | "CREATE INDEX", subject) => Ok(Syntax::Explain(Box::new(subject))),
-            (tag, _) => Err(unsupported(format!("EXPLAIN of {tag}"))),
-        }
-    }
-
     pub(super) fn drop(&mut self, noun: Noun) -> Result<Syntax> {
         let if_exists = self.eat("if exists");
         let names = self.with(|parser| parser.parse_comma_separated(|parser| parser.parse_object_name(false)))?;

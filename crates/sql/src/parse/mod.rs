@@ -4,6 +4,7 @@
 mod control;
 mod cursor;
 mod define;
+mod explain;
 mod quote;
 mod tokens;
 mod user;
@@ -20,6 +21,7 @@ use seamline_core::source::Secret;
 use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
+use self::explain::ExplainOptions;
 pub use self::quote::quote;
 use crate::error::{locate, too_complex, unsupported};
 use crate::value::{MAX_NAME_BYTES, parse_boolean};
@@ -67,8 +69,8 @@ pub enum Syntax {
     CreateView(NewView),
     CreateIndex(NewIndex),
     /// Of a query, or of the creation of a view or an index.
-    Explain(Box<Syntax>),
-    ExplainExisting(ObjectName),
+    Explain(Box<Syntax>, ExplainOptions),
+    ExplainExisting(ObjectName, ExplainOptions),
     Rename {
         name: ObjectName,
         noun: Noun,

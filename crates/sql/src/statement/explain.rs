@@ -2,7 +2,7 @@
 
 use seamline_core::Result;
 use seamline_core::catalog::Relation;
-use seamline_core::cluster::{Read, Snapshot, Subject};
+use seamline_core::cluster::{Figures, Read, Snapshot, Subject};
 
 use crate::read::Field;
 use crate::read::{Query, selection};
@@ -15,7 +15,7 @@ pub enum Explain {
     /// A read.
     Query(Query),
     /// A materialized view or an index, which needn't exist.
-    View(Relation),
+    View(Relation, Figures),
 }
 
 impl Explain {
@@ -24,31 +24,47 @@ impl Explain {
     }
 
     /// The query whose rows are the explanation's lines.
-    pub fn into_query(self, snapshot: &dyn Snapshot) -> Result<Query> {
-        let lines = match self {
-            Self::Query(query) => outline(&query.rel, &[], snapshot)?,
-            Self::View(view) => snapshot.explain(Subject::View(view)),
-        };
+    pub async fn into_query(self, snapshot: &dyn Snapshot) -> Result<Query> {
+        let mut parts = Vec::new();
+        match self {
+            Self::Query(query) => outline(&query.rel, &[], 0, &mut parts)?,
+            Self::View(view, figures) => parts.push((0, Part::Engine(Subject::View(view, figures)))),
+        }
+        let mut lines = Vec::new();
+        for (depth, part) in parts {
+            let own = match part {
+                Part::Line(line) => vec![line],
+                Part::Engine(subject) => snapshot.explain(subject).await?,
+            };
+            lines.extend(own.into_iter().map(|line| "  ".repeat(depth) + &line));
+        }
         let rows = lines.into_iter().map(|line| vec![Scalar::literal(Type::Text, line)]).collect();
         Ok(Query { rel: Rel::Values(vec![Var { id: 1, ty: Type::Text }], rows), fields: Self::fields() })
     }
 }
 
-/// A read's operators, each above its inputs. The `tests` are those right above `rel`.
+/// A line of an explanation, or what the engine is to give lines for.
+enum Part {
+    Line(String),
+    Engine(Subject),
+}
+
+/// Adds a read's operators to `parts`, each above its inputs and with its depth. The `tests` are those right above `rel`.
 #[recursive::recursive]
-fn outline(rel: &Rel, tests: &[Scalar], snapshot: &dyn Snapshot) -> Result<Vec<String>> {
+fn outline(rel: &Rel, tests: &[Scalar], depth: usize, parts: &mut Vec<(usize, Part)>) -> Result<()> {
     let title = match rel {
-        Rel::Project(input, _) => return outline(input, &[], snapshot),
+        Rel::Project(input, _) => return outline(input, &[], depth, parts),
         Rel::Filter(input, tests) => match **input {
             Rel::Scan(Source::Relation(..), _) if !tests.iter().any(Scalar::is_volatile) => {
-                return outline(input, tests, snapshot);
+                return outline(input, tests, depth, parts);
             }
             _ => "filter".into(),
         },
         Rel::Scan(Source::Relation(id, relation), scanned) => {
             let columns = scanned.iter().map(|&(_, column)| column).collect();
             let read = Read { relation: *id, selection: selection(relation, scanned, tests)?, columns };
-            return Ok(snapshot.explain(Subject::Read(read)));
+            parts.push((depth, Part::Engine(Subject::Read(read))));
+            return Ok(());
         }
         Rel::Scan(Source::System(view), _) => format!("scan seamline.{}", view.name()),
         Rel::Join { kind, .. } => format!("{kind:?} join").to_lowercase(),
@@ -58,9 +74,6 @@ fn outline(rel: &Rel, tests: &[Scalar], snapshot: &dyn Snapshot) -> Result<Vec<S
         Rel::Sort { order, .. } => if order.is_empty() { "limit" } else { "sort" }.into(),
         _ => "generate rows".into(),
     };
-    let mut lines = vec![title];
-    for input in rel.inputs() {
-        lines.extend(outline(input, &[], snapshot)?.into_iter().map(|line| format!("  {line}")));
-    }
-    Ok(lines)
+    parts.push((depth, Part::Line(title)));
+    rel.inputs().into_iter().try_for_each(|input| outline(input, &[], depth + 1, parts))
 }

@@ -30,7 +30,7 @@ impl Reads {
         let mut reads = Self::default();
         match statement {
             Statement::CreateView(Command::Create { relation, .. } | Command::Replace(relation))
-            | Statement::Explain(Explain::View(relation)) => {
+            | Statement::Explain(Explain::View(relation, _)) => {
                 relation.view().iter().for_each(|it| reads.add_plan(&it.plan))
             }
             Statement::Query(query) | Statement::Explain(Explain::Query(query)) => reads.add_rel(&query.rel),

@@ -323,8 +323,8 @@ impl Snapshot for Memory {
         Err(SqlState::NOT_SUPPORTED.error("it keeps no history"))
     }
 
-    fn explain(&self, _: Subject) -> Vec<String> {
-        Vec::new()
+    async fn explain(&self, _: Subject) -> Result<Vec<String>> {
+        Ok(Vec::new())
     }
 
     async fn storage(&self) -> Result<BTreeMap<RelationId, Stored>> {

@@ -16,8 +16,9 @@ use std::rc::Rc;
 
 use arrow::datatypes::DataType;
 use seamline_core::catalog::Kind;
+use seamline_core::statistics::UNKNOWN_SELECTIVITY;
 
-use super::estimate::{Estimate, Scan, UNKNOWN_SELECTIVITY};
+use super::estimate::{Estimate, Scan};
 use super::graph::{Graph, Set, Test, members};
 use super::{Broadcasts, JoinPlanner};
 use crate::rel::keys::split;

@@ -8,19 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::compute::filter;
-use arrow::row::{Row, RowConverter, Rows, SortField};
-use foldhash::HashMap;
+use seamline_core::statistics::{SampledKeys, UNKNOWN_ROWS_PER_VALUE, UNKNOWN_SELECTIVITY};
 
 use crate::rel::{JoinKind, Rel, Source};
 use crate::scalar::{Id, Scalar, Var};
 use crate::statistics::Statistics;
-
-/// The share of rows that is assumed to pass a test which can't be run on a sample.
-pub(super) const UNKNOWN_SELECTIVITY: f64 = 0.25;
-/// How many rows are assumed to share each value of a column that has no sample.
-const UNKNOWN_ROWS_PER_VALUE: f64 = 10.0;
-/// Fewer matches than this between two samples say only that there are few.
-const FEWEST_MATCHES: f64 = 4.0;
 
 /// What is expected of an operator's rows.
 #[derive(Clone)]
@@ -63,44 +55,14 @@ impl Sample {
     }
 
     /// The values of all `scalars`, in a form that can be hashed.
-    fn keys<'a>(&self, scalars: impl Iterator<Item = &'a Scalar>) -> Option<Keys> {
-        Keys::of(&scalars.map(|scalar| self.evaluate(scalar)).collect::<Option<Vec<_>>>()?)
+    fn keys<'a>(&self, scalars: impl Iterator<Item = &'a Scalar>) -> Option<SampledKeys> {
+        SampledKeys::of(&scalars.map(|scalar| self.evaluate(scalar)).collect::<Option<Vec<_>>>()?)
     }
 
     /// How many distinct values the population has of those `ids` that the sample has; `None` if it has none.
     fn distinct(&self, ids: &BTreeSet<Id>) -> Option<f64> {
         let columns = Vec::from_iter(ids.iter().filter_map(|id| self.columns.get(id).cloned()));
-        Some(Keys::of(&columns)?.distinct_in(self.population))
-    }
-}
-
-/// The values of some columns, row by row.
-struct Keys {
-    rows: Rows,
-    has_null: Vec<bool>,
-}
-
-impl Keys {
-    fn of(columns: &[ArrayRef]) -> Option<Self> {
-        let has_null = (0..columns.first()?.len()).map(|row| columns.iter().any(|it| it.is_null(row))).collect();
-        let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
-        Some(Self { rows: RowConverter::new(fields).ok()?.convert_columns(columns).ok()?, has_null })
-    }
-
-    /// How often each value without a NULL occurs.
-    fn counts(&self) -> HashMap<Row<'_>, u32> {
-        let mut counts = HashMap::default();
-        for (row, _) in self.rows.iter().zip(&self.has_null).filter(|(_, has_null)| !**has_null) {
-            *counts.entry(row).or_default() += 1;
-        }
-        counts
-    }
-
-    /// The estimator of Haas and Stokes: the more values occur just once in a sample, the more it has missed.
-    fn distinct_in(&self, population: f64) -> f64 {
-        let (counts, len) = (self.counts(), self.has_null.len() as f64);
-        let singles = counts.values().filter(|&&count| count == 1).count() as f64;
-        (len * counts.len() as f64 / (len - singles + singles * len / population.max(len))).max(1.0)
+        Some(SampledKeys::of(&columns)?.distinct_in(self.population))
     }
 }
 
@@ -216,17 +178,7 @@ impl Estimate {
         };
         let guess = || 1.0 / domain(0).max(domain(1));
         let [left, right] = [0, 1].map(|side| sides[side].samples.iter().find_map(|sample| sample.keys(values(side))));
-        let share = match left.zip(right) {
-            Some((left, right)) => {
-                let (ours, theirs) = (left.counts(), right.counts());
-                let pairs = (left.has_null.len() * right.has_null.len()) as f64;
-                let matches =
-                    ours.iter().filter_map(|(key, &count)| Some(u64::from(count) * u64::from(*theirs.get(key)?)));
-                let matches = matches.sum::<u64>() as f64;
-                if matches >= FEWEST_MATCHES { matches / pairs } else { guess().min(FEWEST_MATCHES / pairs) }
-            }
-            None => guess(),
-        };
+        let share = left.zip(right).map_or_else(guess, |(left, right)| left.selectivity(&right, guess));
         // A row matches one row at most of a side that is unique.
         (0..2).filter(|&side| are_unique[side]).map(|side| 1.0 / sides[side].rows).fold(share, f64::min)
     }

@@ -11,20 +11,35 @@
 //!
 //! The engine doesn't know what an expression computes, and shows it as `f` of the columns that it reads.
 
-use std::collections::BTreeMap;
+mod estimate;
+mod report;
+mod rows;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
 use seamline_core::catalog::Relation;
-use seamline_core::cluster::Read;
+use seamline_core::cluster::{Figures, Read, Sample};
 use seamline_core::expr::Expr;
 use seamline_core::index::Supply;
 use seamline_core::plan::JoinKind;
-use seamline_core::{Catalog, RelationId};
+use seamline_core::statistics::SAMPLE_ROWS;
+use seamline_core::{Catalog, Changes, Commit, RelationId, Result, SqlState};
 use seamline_store::ArrangementId;
 
+use self::estimate::Arranged;
+use self::report::Report;
+use self::rows::Rows;
 use crate::graph::{Flow, Graph, Graphs};
+use crate::host::panics::contain;
+use crate::host::run_on;
 use crate::operator::{Lens, Operator, Reading};
 use crate::output::{Measure, Sink, Transform};
+use crate::profile::Profile;
 use crate::read::access::Access;
+use crate::request::{Ask, Reply};
+use crate::{Caller, Host, Request, sample};
 
 /// The name of each column.
 type Names = Vec<String>;
@@ -43,20 +58,77 @@ pub fn read(catalog: &Catalog, read: &Read, partition_count: usize) -> String {
     }
 }
 
-/// The stages of a view, each with its flows, and each of those with where its output goes.
-pub fn view(catalog: &Catalog, relation: &Relation) -> Vec<String> {
-    let graph = Graphs::default().lower(catalog, catalog.next_id(), relation.view().expect("a view"));
+/// The stages of a view, each with its flows, and each of those with where its output goes; with the `figures` beside them.
+pub async fn view(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    commit: &Commit,
+    catalog: &Catalog,
+    relation: &Relation,
+    figures: Figures,
+) -> Result<Vec<String>> {
+    let graph = Arc::new(Graphs::default().lower(catalog, catalog.next_id(), relation.view().expect("a view")));
+    let report = match figures {
+        Figures::None => None,
+        Figures::Estimated => {
+            let inputs = samples(host, caller, commit, catalog, &graph).await?;
+            // With no rows, the figures would say nothing of the data to come.
+            let has_rows = inputs.iter().any(|(id, it)| catalog.get(id.relation).is_some() && it.rows.count > 0.0);
+            let (lent, graph, workers) = (host.clone(), graph.clone(), commit.members.len());
+            let estimating = async move {
+                let profile = estimate::profile(&lent, &graph, inputs, workers);
+                let ready = estimate::time_to_ready(&graph, &profile, workers * lent.threads);
+                Ok(has_rows.then_some(Report { profile, ready: Some(ready) }))
+            };
+            run_on(&host.foreground, contain(estimating)).await?
+        }
+        Figures::Measured(id) => Some(Report { profile: measure(caller, commit, id).await?, ready: None }),
+    };
     let mut teller = Teller { catalog, relation, graph: &graph, state: BTreeMap::new() };
     let mut lines = Vec::new();
     for flows in graph.flows.chunk_by(|a, b| a.stage == b.stage) {
         lines.push(format!("stage {}", flows[0].stage));
         for flow in flows {
             let (line, names) = teller.operator(flow);
-            lines.push(format!("  {line}"));
-            lines.extend(flow.sinks.iter().map(|sink| format!("    -> {}", teller.sink(sink, names.clone()))));
+            lines.push(format!("  {line}{}", report.as_ref().map_or_else(String::new, |it| it.of_flow(flow.number))));
+            for sink in &flow.sinks {
+                let size = report.as_ref().map_or_else(String::new, |it| it.of_arrangement(sink.target.id.index));
+                lines.push(format!("    -> {}{size}", teller.sink(sink, names.clone())));
+            }
         }
     }
-    lines
+    lines.extend(report.map(|report| report.summary()));
+    Ok(lines)
+}
+
+/// A sample of each arrangement that a view's flows read and don't feed.
+async fn samples(
+    host: &Host,
+    caller: &Arc<dyn Caller>,
+    commit: &Commit,
+    catalog: &Catalog,
+    graph: &Graph,
+) -> Result<BTreeMap<ArrangementId, Arranged>> {
+    let inputs = graph.flows.iter().flat_map(|flow| flow.inputs.iter().filter(|input| input.relation != flow.view()));
+    let samples = BTreeSet::from_iter(inputs.copied()).into_iter().map(async |id| {
+        let layout = Graphs::default().get(catalog, id.relation).layout().clone();
+        let columns = Vec::from_iter(0..layout.types().len());
+        let Sample { rows, relation_rows } = sample(host, caller, commit, id.relation, columns, SAMPLE_ROWS).await?;
+        let sample = if rows.is_empty() { layout.nothing() } else { Changes::of(&rows.to_batch(), 1) };
+        Ok((id, Arranged { rows: Rows { count: relation_rows as f64, sample }, key: layout.key_columns() }))
+    });
+    try_join_all(Vec::from_iter(samples)).await.map(BTreeMap::from_iter)
+}
+
+/// The sum of all workers' figures for a view.
+async fn measure(caller: &Arc<dyn Caller>, commit: &Commit, view: RelationId) -> Result<Profile> {
+    let parts = commit.members.iter().map(|it| caller.call(&it.address, Request(Ask::Profile(view, it.manifest))));
+    let mut profile = Profile::default();
+    for part in try_join_all(parts).await? {
+        let Reply::Profile(part) = part.0 else { return Err(SqlState::INTERNAL.error("the wrong reply to a profile")) };
+        profile.add(part);
+    }
+    Ok(profile)
 }
 
 struct Teller<'a> {

@@ -1,0 +1,42 @@
+//! The figures beside a view's operators: how much work each does, and how much each arrangement holds.
+
+use std::collections::BTreeMap;
+
+use seamline_core::{Extent, RelationId, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::Host;
+use crate::host::spending::{FlowNumber, FlowWork};
+
+/// One view's figures, measured or estimated.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Profile {
+    pub flows: BTreeMap<FlowNumber, FlowWork>,
+    /// By their index within the view.
+    pub arrangements: BTreeMap<u32, Size>,
+}
+
+/// What an arrangement holds in the store.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Size {
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+impl Profile {
+    /// This worker's part of a view's figures. The sizes are those in its `manifest`.
+    pub async fn of_worker(host: &Host, view: RelationId, manifest: Extent) -> Result<Self> {
+        let manifest = host.store.manifest(manifest).await?;
+        let own = manifest.traces.iter().filter(|(id, _)| id.relation == view);
+        let sizes = own.map(|(id, it)| (id.index, Size { rows: it.stored_rows(), bytes: it.bytes_in_bucket() }));
+        Ok(Self { flows: host.spending.of_flows(view), arrangements: sizes.collect() })
+    }
+
+    pub fn add(&mut self, other: Self) {
+        other.flows.into_iter().for_each(|(flow, work)| *self.flows.entry(flow).or_default() += work);
+        for (index, Size { rows, bytes }) in other.arrangements {
+            let sum = self.arrangements.entry(index).or_default();
+            *sum = Size { rows: sum.rows + rows, bytes: sum.bytes + bytes };
+        }
+    }
+}
