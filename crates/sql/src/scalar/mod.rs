@@ -397,12 +397,16 @@ impl Scalar {
             Node::Call(Sums(sums), _) => {
                 matches!(sums, self::Sums::ToTerms | self::Sums::SquareToTerms | self::Sums::Limb { .. })
             }
-            // A quotient by more than 1 is no larger than its dividend. Only a float's can underflow.
-            Node::Call(Arithmetic(self::Arithmetic::Divide), operands) if !self.ty.is_float() => operands[1]
-                .as_literal()
-                .flatten()
-                .and_then(|text| text.parse().ok())
-                .is_some_and(|divisor: f64| divisor > 1.0),
+            // A quotient or remainder by more than 1 is no larger than its dividend. Only a float's can underflow.
+            Node::Call(Arithmetic(self::Arithmetic::Divide | self::Arithmetic::Remainder), operands)
+                if !self.ty.is_float() =>
+            {
+                operands[1]
+                    .as_literal()
+                    .flatten()
+                    .and_then(|text| text.parse().ok())
+                    .is_some_and(|divisor: f64| divisor > 1.0)
+            }
             // The type of its result was chosen to have room.
             Node::Call(Arithmetic(_), _) => matches!(self.ty, Type::Decimal { .. }),
             Node::Call(function, _) => {
