@@ -20,6 +20,24 @@ takes a smaller page.
 Wrong guesses: *the hot key's excess is the allocator's.* Returning freed memory at once took 356 to only 335. The rest went
 with bounding a lookup's 32 fetches by bytes and making a scan's page follow `--memory`, which were changed together.
 
+## Wide values in one-off reads
+
+DataFusion bounds a batch at 8,192 rows, whatever their width, and reserves nothing for the batches that its operators fill. A join
+of 2,000 rows to one of 300 KB took a worker of 512 MiB to 1,798 MiB (`pytest tests/test_wide_rows.py -k a_read`).
+
+| option | why not |
+| --- | --- |
+| String views throughout | A join's copies become free, but repartitioning and filters compact views again, into buffers of 8,192 rows |
+| A join of our own | It would mend only joins: repartitioning, `unnest` and window functions fill such batches too |
+| Metering each poll of a read | One call of `take` can allocate gigabytes, and an allocator can't refuse |
+| **Gauges, and a restart with smaller batches** (`sql/read/batch_size.rs`) | chosen |
+
+Widths can't be known beforehand, as expressions make them. So they are measured on their way into each operator that buffers or
+repeats rows. A read that has already returned rows can't start again: it reserves the worst case or gets `53200`. The probe side
+of a join on a unique key is never repeated, so a rare large value in it costs only its size.
+
+The first version still reached 1,390 MiB: a nested loop join follows the size of its *input* batch, and `unnest` expands a row whole.
+
 ## An `UPDATE` without its key
 
 A background scan could find the rows and patch them with later changes, as a backfill does. It finds only *keys* instead,

@@ -536,3 +536,9 @@
 - **Why the checks missed it.** The fuzzer had no such collation, and ignored every query that PostgreSQL refused.
 - **Fix.** The catalog has each followed table's labels and whether its collation is `C` ([upstream-schemas.md](upstream-schemas.md#letter-case-and-enum-labels)).
   Test: `test_case_in_c_utf8_…` in `test_cdc_schemas.py`.
+## A one-off join of wide values passed `--memory`
+
+- **Found by** review. Joining 2,000 rows to one of 300 KB took a worker of 512 MiB to 1,798 MiB.
+- **Cause.** DataFusion bounds its batches in rows, and doesn't reserve memory for them.
+- **Why the checks missed it.** The tests of wide rows joined only in views, and the hostile reads were large in one expression.
+- **Fix.** [Gauges, and smaller batches](bounds.md#wide-values-in-one-off-reads). Tests: `test_a_read_…` in `test_wide_rows.py`.

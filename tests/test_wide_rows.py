@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Upstream, patiently, refused
+from harness import Upstream, outcome, patiently, refused
 from harness.memory import within_memory
 from test_cdc import catch_up, mirror
 
@@ -35,6 +35,39 @@ def test_a_join_repeats_a_wide_row(cluster):
     widen(cluster)
     cluster.sql(f"CREATE MATERIALIZED VIEW after AS {query}")
     assert cluster.value("SELECT * FROM before") == cluster.value("SELECT * FROM after") == ROWS * WIDE + ROWS // 2
+
+
+@pytest.mark.parametrize("width", [WIDE, 10 * WIDE])
+def test_a_read_repeats_or_gathers_wide_values(cluster, width):
+    rows = 600_000_000 // width
+    load(cluster, rows)
+    widen(cluster, width)
+    cluster.sql("CREATE MATERIALIZED VIEW copies AS SELECT note FROM t JOIN notes USING (key)")
+    sources = [
+        "t JOIN notes USING (key)",
+        "notes JOIN t USING (key)",
+        "notes LEFT JOIN t USING (key)",
+        "t FULL JOIN notes ON t.key = notes.key AND left(note, id % 2) <> 'y'",
+        "t JOIN notes ON t.key <= notes.key",
+        "notes, t",
+        f"t JOIN (SELECT key, repeat('x', {width - 7} + key) AS note FROM notes) it USING (key)",
+        f"notes, unnest(string_to_array(repeat('a', {rows - 7} + key), NULL)) AS it",
+        "(SELECT first_value(note) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING) AS note FROM t LEFT JOIN notes ON id = 1) it",
+        "copies JOIN (SELECT DISTINCT key FROM t) it ON left(note, 1) = chr(113 + key)",
+    ]
+    for source in sources:
+        assert cluster.value(f"SELECT sum(octet_length(note)) FROM {source}") == rows * width, source
+
+
+def test_a_read_that_meets_a_wide_value_after_it_has_returned_rows_goes_on_or_is_refused(cluster):
+    load(cluster, 9000)
+    notes = f"SELECT g, g / 200000 * 7 AS key, repeat('x', g / 200000 * {10 * WIDE}) AS note FROM generate_series(1, 200000) g"
+    keys = "SELECT DISTINCT key FROM t UNION SELECT 0"
+    with cluster.connect() as connection:
+        once = connection.execute(f"SELECT left(note, key) FROM ({notes}) a LEFT JOIN ({keys}) b USING (key)").fetchall()
+        assert len(once) == 200_000 and ("x" * 7,) in once
+        repeated = outcome(connection, f"SELECT left(note, id % 2) FROM ({notes}) a LEFT JOIN t USING (key)")
+        assert repeated.sqlstate in {None, "53200"}
 
 
 def test_an_expression_widens_rows(cluster):

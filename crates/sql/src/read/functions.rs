@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::memory::metered;
 use seamline_core::terms::{self, Term};
@@ -46,9 +46,9 @@ impl PartitionStream for Opened {
         &self.schema
     }
 
-    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+    fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
         let schema = self.schema.clone();
-        let batches = self.batches.lock().take().expect("a leaf runs once").map(move |batch| {
+        let batches = self.batches.lock().take().expect("a leaf runs once").map(move |batch| -> Result<_> {
             let (_, columns, rows) = batch.map_err(external)?.into_parts();
             Ok(RecordBatch::try_new_with_options(
                 schema.clone(),
@@ -56,7 +56,13 @@ impl PartitionStream for Opened {
                 &RecordBatchOptions::new().with_row_count(Some(rows)),
             )?)
         });
-        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
+        // A nested loop join repeats a row for a whole batch of its input, however large that is.
+        let max_rows = context.session_config().batch_size();
+        let slices = batches.map_ok(move |batch: RecordBatch| {
+            let (rows, starts) = (batch.num_rows(), (0..batch.num_rows()).step_by(max_rows));
+            stream::iter(starts.map(move |start| Ok(batch.slice(start, max_rows.min(rows - start)))))
+        });
+        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), slices.try_flatten()))
     }
 }
 

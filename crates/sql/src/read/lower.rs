@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::{Column, NullEquality, Result, ScalarValue, UnnestOptions};
 use datafusion::datasource::provider_as_source;
@@ -21,9 +21,10 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::plan::Ranking;
 
+use super::batch_size::{BatchSize, Use};
 use super::functions::{Opened, as_list, opaque, opaque_window, sum_of_terms};
 use super::{Batches, Sources, external};
-use crate::rel::{Aggregate, JoinKind, Rel, Sort, Window};
+use crate::rel::{Aggregate, JoinKind, Rel, Sort, Window, covers};
 use crate::scalar::{Fold, Frame, Function, Id, Scalar, Unit, Var, WindowFunction};
 use crate::value::Type;
 
@@ -68,16 +69,31 @@ fn disguise<'a>(plan: LogicalPlan, rel: &Rel, keys: impl Iterator<Item = &'a Sca
     if keys.is_empty() { Ok(plan) } else { project(plan, rel.columns().into_iter().map(copy)) }
 }
 
-pub fn lower<'a>(rel: &'a Rel, sources: &'a Sources) -> BoxFuture<'a, Result<LogicalPlan>> {
+/// `value` in a form whose copies share their bytes. One row is unnested whole, and only then cut into batches.
+fn by_reference(value: Expr, ty: Type) -> Expr {
+    match ty.data_type() {
+        DataType::Utf8 => cast(value, DataType::Utf8View),
+        DataType::Binary | DataType::LargeBinary => cast(value, DataType::BinaryView),
+        _ => value,
+    }
+}
+
+/// The rows of `rel`, with a gauge on each column whose values can be wide.
+fn gauged(plan: LogicalPlan, rel: &Rel, size: &Arc<BatchSize>, usage: Use) -> Result<LogicalPlan> {
+    let columns = Vec::from_iter(rel.columns().into_iter().map(|var| (var, size.gauge(column(var.id), var.ty, usage))));
+    if columns.iter().all(|(_, it)| matches!(it, Expr::Column(_))) { Ok(plan) } else { project(plan, columns) }
+}
+
+pub fn lower<'a>(rel: &'a Rel, sources: &'a Sources, size: &'a Arc<BatchSize>) -> BoxFuture<'a, Result<LogicalPlan>> {
     async move {
         if let Some(streams) = sources.open(rel).await.map_err(external)? {
-            return leaf(&rel.columns(), streams);
+            return gauged(leaf(&rel.columns(), streams)?, rel, size, Use::Buffered);
         }
         let mut inputs = Vec::new();
         for input in rel.inputs() {
-            inputs.push(lower(input, sources).await?);
+            inputs.push(lower(input, sources, size).await?);
         }
-        operator(rel, inputs)
+        operator(rel, inputs, size)
     }
     .boxed()
 }
@@ -95,15 +111,19 @@ fn leaf(columns: &[Var], mut streams: Vec<Batches>) -> Result<LogicalPlan> {
     LogicalPlanBuilder::scan("leaf", provider_as_source(Arc::new(table)), None)?.build()
 }
 
-fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>, size: &Arc<BatchSize>) -> Result<LogicalPlan> {
     let input = inputs.remove(0);
+    let computed = |scalar: &Scalar| match scalar.as_var() {
+        Some(var) => column(var.id),
+        None => size.gauge(value(scalar), scalar.ty, Use::Buffered),
+    };
     match rel {
         Rel::Values(..) | Rel::Scan(..) => unreachable!("a leaf has no input"),
         Rel::Filter(_, tests) => {
             let test = Scalar::all(tests.clone()).expect("a filter has tests");
             logical::Filter::try_new(value(&test), Arc::new(input)).map(LogicalPlan::Filter)
         }
-        Rel::Project(_, columns) => project(input, columns.iter().map(|(var, scalar)| (*var, value(scalar)))),
+        Rel::Project(_, columns) => project(input, columns.iter().map(|(var, scalar)| (*var, computed(scalar)))),
         Rel::Union(columns, rels) => {
             let renamed = [input].into_iter().chain(inputs).zip(rels).map(|(input, rel)| {
                 project(input, columns.iter().copied().zip(rel.columns().iter().map(|var| column(var.id))))
@@ -113,11 +133,11 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
         }
         Rel::Aggregate { input: below, keys, aggregates } => {
             let input = disguise(input, below, aggregates.iter().flat_map(|it| &it.1.order).map(|sort| &sort.key))?;
-            let keys = keys.iter().map(|(var, key)| value(key).alias(name(var.id))).collect();
+            let keys = keys.iter().map(|(var, key)| computed(key).alias(name(var.id))).collect();
             let aggregates = aggregates.iter().map(|(var, call)| aggregate(call).alias(name(var.id))).collect();
             conform(LogicalPlan::Aggregate(logical::Aggregate::try_new(Arc::new(input), keys, aggregates)?), rel)
         }
-        Rel::Join { kind, keys, tests, .. } => {
+        Rel::Join { left, right, kind, keys, tests, .. } => {
             // DataFusion holds its left input in memory, which is the part that our right one plays.
             let kind = match kind {
                 JoinKind::Inner => JoinType::Inner,
@@ -125,16 +145,24 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
                 JoinKind::Full => JoinType::Full,
                 JoinKind::Mark(_) | JoinKind::Compare(_) => unreachable!("only views have it"),
             };
-            let on = keys.iter().map(|(left, right)| (value(right), value(left))).collect();
+            let matches_once = covers(&right.unique_keys(), keys.iter().map(|(_, right)| right));
+            let input = if matches_once { input } else { gauged(input, left, size, Use::Repeated)? };
+            // The keys of each pair of rows are copied, to be compared.
+            let held_key = |key: &Scalar| match key.as_var() {
+                Some(var) => column(var.id),
+                None => size.gauge(value(key), key.ty, Use::Repeated),
+            };
+            let on = keys.iter().map(|(left, right)| (held_key(right), value(left))).collect();
             // A join that finds no match never yields, so only a call in its test can notice a cancellation.
             let test = Scalar::all(tests.clone()).map(|test| value(&Scalar::test(Function::IsTrue, vec![test])));
-            let held = Arc::new(inputs.remove(0));
+            let held = Arc::new(gauged(inputs.remove(0), right, size, Use::Repeated)?);
             let nulls = NullEquality::NullEqualsNothing;
             let join = logical::Join::try_new(held, Arc::new(input), on, test, kind, JoinConstraint::On, nulls, false)?;
             conform(LogicalPlan::Join(join), rel)
         }
         Rel::Unnest(_, kept, arrays) => {
-            let kept = kept.iter().map(|&var| (var, column(var.id)));
+            let kept =
+                kept.iter().map(|&var| (var, by_reference(size.gauge(column(var.id), var.ty, Use::Repeated), var.ty)));
             let lists = arrays.iter().map(|(var, array)| (*var, as_list(array.ty).call(vec![value(array)])));
             let unnested = arrays.iter().map(|(var, _)| Column::new_unqualified(name(var.id))).collect();
             let options = UnnestOptions::new().with_preserve_nulls(false);
@@ -143,7 +171,7 @@ fn operator(rel: &Rel, mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
         Rel::Window(below, calls) => {
             let Window { partition, order, ties, .. } = &calls[0].1;
             let input = disguise(input, below, partition.iter().chain(order.iter().map(|sort| &sort.key)).chain(ties))?;
-            let calls = calls.iter().map(|(var, call)| window(call, var.ty).alias(name(var.id))).collect();
+            let calls = calls.iter().map(|(var, call)| window(call, var.ty, size).alias(name(var.id))).collect();
             let windowed = logical::Window::try_new(calls, Arc::new(input))?;
             conform(LogicalPlan::Window(windowed), rel)
         }
@@ -195,7 +223,7 @@ fn aggregate(call: &Aggregate) -> Expr {
 }
 
 /// DataFusion's own functions come first, as they needn't hold all rows at once.
-fn window(call: &Window, ty: Type) -> Expr {
+fn window(call: &Window, ty: Type, size: &Arc<BatchSize>) -> Expr {
     let is_always_empty = call.frame.start.zip(call.frame.end).is_some_and(|(start, end)| start > end);
     let joins_strings =
         matches!(call.function, WindowFunction::Fold(Fold::Concatenate) | WindowFunction::Gather { .. });
@@ -206,7 +234,7 @@ fn window(call: &Window, ty: Type) -> Expr {
     };
     let is_ours = needs_peers && !call.ties.is_empty() || is_always_empty || joins_strings || !call.ends.is_empty();
     let with = |constant: i64| call.arguments.iter().map(value).chain([lit(constant)]).collect();
-    let (function, arguments): (WindowFunctionDefinition, _) = match call.function {
+    let (function, mut arguments): (WindowFunctionDefinition, Vec<_>) = match call.function {
         _ if is_ours => {
             let operands = call.arguments.iter().chain(&call.ends).chain(call.order.iter().map(|sort| &sort.key));
             (Arc::new(opaque_window(call, ty)).into(), [lit(0i64)].into_iter().chain(operands.map(value)).collect())
@@ -227,6 +255,15 @@ fn window(call: &Window, ty: Type) -> Expr {
             (function.into(), arguments)
         }
     };
+    // These return their argument's value from another row, maybe for many rows.
+    if !is_ours
+        && matches!(
+            call.function,
+            WindowFunction::Nth(_) | WindowFunction::Last | WindowFunction::Fold(Fold::Min | Fold::Max)
+        )
+    {
+        arguments[0] = size.gauge(arguments[0].clone(), ty, Use::Repeated);
+    }
     let mut window = expr::WindowFunction::new(function, arguments);
     window.params.partition_by =
         BTreeSet::from_iter(call.partition.iter().flat_map(Scalar::columns)).into_iter().map(column).collect();

@@ -4,6 +4,7 @@
 //! it as opaque functions. So nothing that it believes about types or overflow can change an answer, and no query can
 //! make it open a file, but for those that it spills to.
 
+mod batch_size;
 mod effort;
 mod evaluator;
 mod functions;
@@ -11,7 +12,6 @@ mod lower;
 mod scan;
 mod spill;
 
-use std::borrow::Cow;
 use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -40,6 +40,7 @@ use seamline_core::{Error, Result, SqlState};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::batch_size::{BatchSize, PARALLELISM};
 pub use self::effort::{Effort, move_long_reads};
 use self::scan::Sources;
 pub(crate) use self::scan::selection;
@@ -47,8 +48,6 @@ use crate::error::OUT_OF_MEMORY;
 use crate::rel::Rel;
 use crate::value::Type;
 
-/// How many ways one read's joins and groups are split.
-const PARALLELISM: usize = 4;
 /// A read with more operators is not split. Each part of each has an equal claim on memory, and all would get too little.
 const MAX_PARALLEL_OPERATORS: usize = 500;
 /// The most bytes that one read's sorts together set aside for merging spilled runs. Each takes its share even for ten
@@ -126,36 +125,52 @@ impl Query {
 
     /// Starts it. Dropping the stream cancels it.
     pub async fn run(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<Batches> {
-        let effort = Effort::default();
-        let (opening, guard) = evaluator::planning(self.open(Sources { cluster, snapshot }, effort.clone()));
-        let batches = effort.clone().run(opening).await?;
-        Ok(effort.draw(batches).inspect(move |_| _ = &guard).boxed())
+        let (query, sources, effort) = (Arc::new(self), Sources { cluster, snapshot }, Effort::default());
+        let mut size = BatchSize::first();
+        let mut batches = query.clone().attempt(sources.clone(), size.clone(), effort.clone()).await?;
+        let settled = async move {
+            loop {
+                let first = batches.next().await;
+                let Some(smaller) = size.restart() else { return Ok::<_, Error>(stream::iter(first).chain(batches)) };
+                drop(batches);
+                size = smaller;
+                batches = query.clone().attempt(sources.clone(), size.clone(), effort.clone()).await?;
+            }
+        };
+        Ok(stream::once(settled).try_flatten().boxed())
     }
 
-    async fn open(self, sources: Sources, effort: Effort) -> Result<Batches> {
+    /// Starts it with one batch size.
+    async fn attempt(self: Arc<Self>, sources: Sources, size: Arc<BatchSize>, effort: Effort) -> Result<Batches> {
+        let (opening, guard) = evaluator::planning(self.open(sources, size, effort.clone()));
+        let batches = effort.clone().run(opening).await?;
+        Ok(effort.draw(batches).inspect(move |_| _ = &guard).fuse().boxed())
+    }
+
+    async fn open(self: Arc<Self>, sources: Sources, size: Arc<BatchSize>, effort: Effort) -> Result<Batches> {
         if let Some(streams) = sources.open(&self.rel).await? {
             let batches = stream::select_all(streams).boxed();
             let computes = matches!(&self.rel, Rel::Project(_, columns) if columns.iter().any(|it| it.1.size() > 0));
             return Ok(if computes { spawn(effort.draw(batches)) } else { batches });
         }
-        let plan = lower::lower(&self.rel, &sources).await.map_err(translate)?;
-        let mut session = Cow::Borrowed(session());
-        if self.rel.extent().0 > MAX_PARALLEL_OPERATORS {
-            session.to_mut().config_mut().options_mut().execution.target_partitions = 1;
-        }
-        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &*session).await.map_err(translate)?;
-        Ok(start(plan).map_err(translate)?.map_err(translate).boxed())
+        let plan = lower::lower(&self.rel, &sources, &size).await.map_err(translate)?;
+        let partitions = if self.rel.extent().0 > MAX_PARALLEL_OPERATORS { 1 } else { size.partitions() };
+        let mut session = session().clone();
+        *session.config_mut() =
+            session.config().clone().with_batch_size(size.rows()).with_target_partitions(partitions);
+        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &session).await.map_err(translate)?;
+        Ok(start(plan, &session).map_err(translate)?.map_err(translate).boxed())
     }
 }
 
 /// The context to run `plan` in, with a share of [`SORT_RESERVE_BYTES`] for each of its sorts.
-fn task_context(plan: &dyn ExecutionPlan) -> Arc<TaskContext> {
+fn task_context(plan: &dyn ExecutionPlan, session: &SessionState) -> Arc<TaskContext> {
     fn sorts(plan: &dyn ExecutionPlan) -> usize {
         usize::from(plan.name() == "SortExec") + plan.children().into_iter().map(|it| sorts(&**it)).sum::<usize>()
     }
     let share = (SORT_RESERVE_BYTES / PARALLELISM / sorts(plan).max(1)).min(1 << 20);
-    let config = session().config().clone().with_sort_spill_reservation_bytes(share);
-    Arc::new(TaskContext::from(session()).with_session_config(config))
+    let config = session.config().clone().with_sort_spill_reservation_bytes(share);
+    Arc::new(TaskContext::from(session).with_session_config(config))
 }
 
 /// Computes batches in a task of the current runtime, so that whoever takes them is always free to drop them.
@@ -176,7 +191,7 @@ fn spawn(mut batches: Batches) -> Batches {
 }
 
 /// Runs a plan in tasks of the current runtime, so that whoever takes its rows is always free to drop them.
-fn start(plan: Arc<dyn ExecutionPlan>) -> datafusion::error::Result<SendableRecordBatchStream> {
+fn start(plan: Arc<dyn ExecutionPlan>, session: &SessionState) -> datafusion::error::Result<SendableRecordBatchStream> {
     // DataFusion gives way only as it reads a leaf, but a join can make rows for hours out of one batch.
     let mut joins = 0;
     let plan = plan.transform_up(|node| {
@@ -186,7 +201,7 @@ fn start(plan: Arc<dyn ExecutionPlan>) -> datafusion::error::Result<SendableReco
         joins += 1;
         Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _))
     })?;
-    let mut batches = execute_stream(plan.data.clone(), task_context(&*plan.data))?;
+    let mut batches = execute_stream(plan.data.clone(), task_context(&*plan.data, session))?;
     let mut received = RecordBatchReceiverStream::builder(batches.schema(), 1);
     let sender = received.tx();
     received.spawn(async move {

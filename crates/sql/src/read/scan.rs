@@ -19,6 +19,7 @@ use crate::value::Type;
 
 const SERIES_BATCH_ROWS: i128 = 8192;
 
+#[derive(Clone)]
 pub struct Sources {
     pub cluster: Arc<dyn Cluster>,
     pub snapshot: Arc<dyn Snapshot>,

@@ -33,6 +33,7 @@ use seamline_core::plan::Ranking;
 pub use self::guard::Reach;
 pub use self::joins::{Broadcasts, JoinPlanner};
 pub use self::ties::Ties;
+pub use self::unique::covers;
 use crate::introspect::pg_catalog::CatalogTable;
 use crate::introspect::system::SystemView;
 use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Sums, Unit, Var, WindowFunction};

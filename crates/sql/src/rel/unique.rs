@@ -28,7 +28,7 @@ pub(super) fn origin(value: &Scalar) -> Option<Id> {
 }
 
 /// Whether rows that agree in `values` agree in one of `keys`.
-pub(super) fn covers<'a>(keys: &[UniqueKey], values: impl IntoIterator<Item = &'a Scalar>) -> bool {
+pub fn covers<'a>(keys: &[UniqueKey], values: impl IntoIterator<Item = &'a Scalar>) -> bool {
     let columns = UniqueKey::from_iter(values.into_iter().filter_map(origin));
     keys.iter().any(|key| key.is_subset(&columns))
 }
