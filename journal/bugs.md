@@ -542,3 +542,20 @@
 - **Cause.** DataFusion bounds its batches in rows, and doesn't reserve memory for them.
 - **Why the checks missed it.** The tests of wide rows joined only in views, and the hostile reads were large in one expression.
 - **Fix.** [Gauges, and smaller batches](bounds.md#wide-values-in-one-off-reads). Tests: `test_a_read_…` in `test_wide_rows.py`.
+
+## Nested `NOT IN` and `= ALL` copied their subqueries exponentially
+
+- **Found by** the SQL fuzzer: seed 400272779 (`53200` in a read) and seed 540994522 (`54001` for a view).
+- **Cause.** `x IN (subquery)` is two joins to the subquery (is there a match? is there a NULL?), and `= ALL` is three, combined by `OR`. If the subquery
+  could fail, each join was guarded by the results of those before it, and a guard copies the plan beneath it. The read computed one window over 70,000 rows
+  about 30 times, and the view had 6,493 operators.
+- **A wrong guess.** We had blamed the read's 100M pairs. It has as many now, and takes 0.3 s.
+- **Why the checks missed it.** Each level of nesting is right by itself, and no test bounded the size of a plan.
+- **Fix.** Those joins are combined by an `OR` with no short circuit, so they share one guard: 6 windows. Test: `the_copies_of_a_subquery_that_can_fail_do_not_guard_each_other`.
+
+## A guard was ignored for a subquery that reads only a query two levels out
+
+- **Found by** the SQL fuzzer, in seed 349766291: `22012` for `o.d <> 0 AND (12 / o.d, ...) IN (subquery)` inside another subquery, in views and reads.
+- **Cause.** A guard is applied through the domain of a correlated subquery, or as a gate on an uncorrelated one. This one was taken for correlated, but had no domain at that level.
+- **Why the checks missed it.** It needs two levels of subqueries, and a guarded division of the outermost query's column.
+- **Fix.** The gate applies to every part that reads no column of the guarding query. Test: the end of `cases/guards.txt`.

@@ -33,5 +33,4 @@ What remains is in [docs/sql.md](../docs/sql.md#errors): cases where PostgreSQL 
 break ties that way: the two agree just when the choice was valid and every copy saw it. Divisions stand anywhere. A guarded one must not fail, and
 PostgreSQL divides by 1 in place of 0, so that an error that was swallowed shows as a difference.
 
-About 10,000 views on fresh seeds found three bugs, which are in [bugs.md](bugs.md), and no wrong row. One failure remains (seed 400272779): a read
-gets `53200` for a subquery with about 100M pairs that PostgreSQL never runs, as the outer query has no rows.
+About 10,000 views on fresh seeds found four bugs, which are in [bugs.md](bugs.md), and no wrong row.

@@ -100,12 +100,13 @@ impl Rel {
         }
     }
 
-    /// This subquery, in which the parts that are uncorrelated and can fail are computed only while `outer` has rows.
+    /// This subquery, in which the parts that can fail and read no column of `outer` are computed only while `outer` has
+    /// rows. They may read a query further out, for each of whose rows that then holds.
     #[recursive]
     pub fn only_while(mut self, outer: &Self, ids: &mut Ids) -> Result<Self> {
         if !self.can_fail() || self.is_volatile() || outer.is_volatile() {
             return Ok(self);
-        } else if self.free().is_empty() {
+        } else if self.free().is_disjoint(&outer.ids()) {
             let (is_open, columns) = (ids.define(Scalar::boolean(true)), keep(self.columns()));
             self.depend_on(is_open.0);
             return Ok(self.decorrelate(&outer.clone().project(vec![is_open]), ids)?.0.project(columns));

@@ -237,6 +237,11 @@ fn apply(function: Function, first: Type, rows: Rows) -> Result<ArrayRef> {
                 select(&trues(&better) | &!&valid(&best), next, &best)
             })
         }
+        Function::EagerOr => {
+            let column = |value: &ArrayRef| broadcast(value.clone(), rows::length(values));
+            let or = |a: ArrayRef, b| Ok(Arc::new(or_kleene(a.as_boolean(), column(b)?.as_boolean())?) as _);
+            values[1..].iter().try_fold(column(&values[0])?, or)
+        }
         Function::Key => key(first, &values[0]),
         Function::Position => position::position(first, rows),
         Function::Cast => cast::cast(first, rows),

@@ -111,6 +111,9 @@ pub enum Function {
     Templates(Templates),
     /// See [`Scalar::position`].
     Position,
+    /// `OR` with no short circuit, for tests that read copies of one subquery. The copies fail for the same rows, so
+    /// guarding one by another would gain nothing, and each guard copies the plan beneath it.
+    EagerOr,
 }
 
 impl Function {
@@ -412,7 +415,7 @@ impl Scalar {
             Node::Call(function, _) => {
                 matches!(
                     function,
-                    And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key | Position
+                    And | Or | Case | Coalesce | Not | IsNull | IsTrue | Compare(_) | In | Key | Position | EagerOr
                 )
             }
         };

@@ -210,3 +210,14 @@ async fn huge_statements_are_answered_or_refused() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_copies_of_a_subquery_that_can_fail_do_not_guard_each_other() {
+    let nest = |test: &str, depth| {
+        let wrap = |inner, level| format!("SELECT id + 1 FROM orders o{level} WHERE customer {test} ({inner})");
+        (0..depth).fold("SELECT 12 / id FROM customers".to_owned(), wrap)
+    };
+    let mut memory = tables().await;
+    execute(&mut memory, &nest("NOT IN", 6)).await.unwrap();
+    execute(&mut memory, &format!("CREATE MATERIALIZED VIEW v AS {}", nest("= ALL", 4))).await.unwrap();
+}

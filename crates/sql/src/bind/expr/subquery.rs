@@ -94,7 +94,7 @@ fn unprojected(rel: &Rel, mut value: Scalar) -> (&Rel, Scalar) {
 fn whether_true(test: Scalar) -> Scalar {
     let unknown_or_false = [Scalar::null(Type::Boolean), Scalar::boolean(false)];
     match (&test.node, test.arguments()) {
-        (Node::Call(Function::Or, _), [found, Scalar { node: Node::Call(Function::Case, branches), .. }])
+        (Node::Call(Function::EagerOr, _), [found, Scalar { node: Node::Call(Function::Case, branches), .. }])
             if branches[1..] == unknown_or_false =>
         {
             found.clone()
@@ -298,7 +298,7 @@ impl Binder<'_> {
             let beats = extremes.into_iter().map(|extreme| self.compare_keys(outer.clone(), comparison, extreme));
             let beats = Vec::from_iter(beats);
             let found =
-                matched.unwrap_or_else(|| Scalar::test(Function::IsTrue, vec![Scalar::test(Function::Or, beats)]));
+                matched.unwrap_or_else(|| Scalar::test(Function::IsTrue, vec![Scalar::test(Function::EagerOr, beats)]));
             // 2 with a NULL, 1 with any other row, or else 0: unlike the counts, that seldom changes.
             let exceeds = |other| rows.clone().compare(Comparison::Greater, other);
             let doubt = exceeds(values).choose(number(2), exceeds(number(0)).choose(number(1), number(0)));
@@ -309,7 +309,10 @@ impl Binder<'_> {
                 self.has_match(table.rel.filter(vec![Scalar::test(Function::And, tests).is_null()]), Vec::new());
             (matched.expect("rows are compared only by ="), unknown)
         };
-        Ok(Scalar::test(Function::Or, vec![found, unknown.choose(Scalar::null(Type::Boolean), Scalar::boolean(false))]))
+        Ok(Scalar::test(
+            Function::EagerOr,
+            vec![found, unknown.choose(Scalar::null(Type::Boolean), Scalar::boolean(false))],
+        ))
     }
 
     /// The subqueries that are needed to compute these expressions from the columns `present`, in order.
