@@ -559,3 +559,12 @@
 - **Cause.** A guard is applied through the domain of a correlated subquery, or as a gate on an uncorrelated one. This one was taken for correlated, but had no domain at that level.
 - **Why the checks missed it.** It needs two levels of subqueries, and a guarded division of the outermost query's column.
 - **Fix.** The gate applies to every part that reads no column of the guarding query. Test: the end of `cases/guards.txt`.
+## Lookups that missed the disk cache could pass `--memory`
+
+- **Found by** a run with a disk cache of half the state, which was killed for its memory. Forty joins that miss together took a worker of 256 MiB to 385.
+- **Cause.** Each lookup bounded its own reads, and nothing bounded their sum. Also, a folder store reads each request on a thread of its own, and
+  the allocator keeps what that thread allocated, once freed, for that thread: a hundred idle threads held 120 MiB.
+- **Fix.** Reads and fetches reserve their bytes from one budget for each priority (`store/storage/budget.rs`), a fetch hands over only the blocks
+  that were asked for, and the threads that wait for files are few. The budget alone gave 363 MiB; both give 256.
+  Test: `test_many_lookups_may_miss_the_disk_cache_at_once`.
+- **Missed because** the memory tests had one large reader at a time.

@@ -108,7 +108,6 @@ as the caches had refilled before the fourth view was created. We don't know wha
 ## What is still wrong
 
 - **On tables a little larger than memory, capacity has fallen by about half,** and this design is the first suspect ([figures](commit-clock.md#old-against-new-on-tables-larger-than-memory)).
-- **Fetches can pass `--memory`.** Each lookup bounds its own, but a worker doesn't bound their sum. It shows only while most reads go to the bucket.
 - **Indexes have no claim on the memory cache.** They compete with blocks, and on a 512 MiB worker other work often leaves the cache its least, 16 MiB.
   A lookup then reads an index for each run as well. The filters of narrow rows are 4 to 8% of their size.
 - **Scans from the disk read all columns.** Very wide tables would want their large columns in blocks of their own.

@@ -92,6 +92,21 @@ def test_one_key_of_a_join_and_one_group_may_be_larger_than_memory_and_the_cache
     assert cached[0] <= 64 * 1.25
 
 
+def test_many_lookups_may_miss_the_disk_cache_at_once(launch):
+    cluster, views = launch(workers=1, memory=f"{MEMORY_MIB}MiB", cache="8MiB"), range(40)
+    load(cluster, 1_000_000)
+    cluster.sql("CREATE TABLE wanted (id bigint PRIMARY KEY)")
+    join = "SELECT count(*), sum(length(text)) FROM wanted JOIN t ON t.id = wanted.id + {}"
+    creates = [f"CREATE MATERIALIZED VIEW found{view} AS {join.format(view)}" for view in views]
+    for creating in [in_background(cluster.sql, create) for create in creates]:
+        creating.result(PATIENCE_S)
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        for first in range(1, 4):
+            cluster.sql(f"INSERT INTO wanted SELECT generate_series({first * 100}, 999999, 4000)")
+            for view in views:
+                assert cluster.sql(f"SELECT * FROM found{view}") == [(250 * first, 250 * first * 64)]
+
+
 @pytest.mark.parametrize(
     "query",
     [

@@ -21,6 +21,9 @@ const PURGE_DELAY_MS: libc::c_long = 1000;
 /// Memory that the cache leaves alone. A few batches under way take this much on a worker of any size, and sooner than
 /// what the cache gives up can go back to the system.
 const BURST_BYTES: u64 = 192 << 20;
+/// The threads that wait for files on behalf of a pool that reads the store, beyond one for each thread of the pool. Each has
+/// a heap of its own, whose freed buffers only it can reuse, so a thread for each read would cost 2 MiB a read.
+const SPARE_READ_THREADS: usize = 3;
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 
 /// A set of threads with one job.
@@ -49,6 +52,9 @@ impl Pool {
     pub fn start(self, threads: usize) -> Result<&'static Runtime> {
         let mut builder = Builder::new_multi_thread();
         builder.enable_all().worker_threads(threads).thread_name(self.name()).thread_stack_size(STACK_BYTES);
+        if matches!(self, Self::Foreground | Self::Background) {
+            builder.max_blocking_threads(threads + SPARE_READ_THREADS);
+        }
         match self {
             Self::Background | Self::LongReads => builder.on_thread_start(priority::give_way),
             Self::Foreground | Self::Storing => builder.on_thread_start(priority::take_precedence),

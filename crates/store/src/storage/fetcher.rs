@@ -1,12 +1,14 @@
-//! Brings segments from the bucket into the disk cache, in few requests.
+//! Brings segments from the bucket into the caches, in few requests and bounded memory.
 //!
 //! A worker that has taken partitions over wants thousands of small segments at once, for all its views. So many requests
-//! would swamp the bucket, until it seemed not to answer. Only a few are therefore under way at a time. While one waits
+//! would swamp the bucket, until it seemed not to answer. Only a few are therefore in flight at a time. While one waits
 //! for its turn, it grows to take in all else that is wanted from its *span* of an object; and no segment is in two.
+//!
+//! A request reserves its bytes before it is sent, and has put them into the caches before it releases them. Its callers
+//! get only the parts that they asked for, so no segment outlives its reservation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::task::Poll;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -14,18 +16,19 @@ use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use seamline_core::{Extent, ObjectName, Result};
 use tokio::sync::Semaphore;
-use tokio_util::task::AbortOnDropHandle;
 
+use crate::Bucket;
 use crate::segment::{Part, Stored};
+use crate::storage::budget::{Budget, detached};
 use crate::storage::disk::DiskCache;
+use crate::storage::memory::MemoryCache;
 use crate::trace::run::FETCHES_AT_ONCE;
-use crate::{Bucket, joined};
 
-/// The most that the starts of one request's segments lie apart.
+/// The most that the starts of one request's segments lie apart, in bytes.
 const SPAN_BYTES: u64 = 2 << 20;
 
-/// A segment's parts, in the order in which they are stored.
-pub(crate) type Parts = Arc<Vec<(Extent, Part)>>;
+/// Some parts of a segment.
+pub(crate) type Parts = Arc<BTreeMap<Extent, Part>>;
 type Segments = Arc<BTreeMap<Stored, Result<Parts>>>;
 type Answer = BoxFuture<'static, Result<Segments>>;
 
@@ -35,14 +38,17 @@ type Label = (ObjectName, u64, u64);
 pub(crate) struct Fetcher {
     bucket: Bucket,
     disk: Arc<DiskCache>,
+    memory: Arc<MemoryCache>,
     turns: Semaphore,
+    budget: Budget,
     requests: Mutex<BTreeMap<Label, Request>>,
 }
 
 struct Request {
-    segments: BTreeSet<Stored>,
+    /// Each segment, with the parts of it that callers wait for.
+    segments: BTreeMap<Stored, BTreeSet<Extent>>,
     is_sent: bool,
-    /// It is given up once nobody waits for it.
+    /// The request is given up once nobody waits for its answer.
     answer: WeakShared<Answer>,
 }
 
@@ -56,64 +62,70 @@ impl Drop for Pending {
 }
 
 impl Fetcher {
-    pub fn new(bucket: Bucket, disk: Arc<DiskCache>) -> Self {
-        Self { bucket, disk, turns: Semaphore::new(FETCHES_AT_ONCE), requests: Mutex::default() }
+    /// Its requests in flight come to `max_bytes` at most, or else there is only one.
+    pub fn new(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, max_bytes: u64) -> Self {
+        let (turns, budget) = (Semaphore::new(FETCHES_AT_ONCE), Budget::new(max_bytes));
+        Self { bucket, disk, memory, turns, budget, requests: Mutex::default() }
     }
 
-    /// The requests that are under way come to about `most_bytes` at most, or else to one segment each.
-    pub async fn fetch(self: &Arc<Self>, segment: Stored, most_bytes: u64) -> Result<Parts> {
-        let span_bytes = (most_bytes / FETCHES_AT_ONCE as u64).clamp(1, SPAN_BYTES);
-        self.join(segment, segment.extent.offset / span_bytes).await?[&segment].clone()
+    /// Fetches a segment into the disk cache, and returns the `wanted` parts of it, perhaps among others. The memory
+    /// cache gets the segment too if any part is wanted, or if the disk has no room.
+    pub async fn fetch(self: &Arc<Self>, segment: Stored, wanted: &[Extent]) -> Result<Parts> {
+        self.join(segment, wanted).await?[&segment].clone()
     }
 
-    fn join(self: &Arc<Self>, segment: Stored, span: u64) -> Shared<Answer> {
+    fn join(self: &Arc<Self>, segment: Stored, wanted: &[Extent]) -> Shared<Answer> {
+        let span_bytes = (self.budget.capacity_bytes() / FETCHES_AT_ONCE as u64).clamp(1, SPAN_BYTES);
+        let (object, span) = (segment.extent.object, segment.extent.offset / span_bytes);
         let (mut requests, mut number) = (self.requests.lock(), 0);
-        let object = segment.extent.object;
         for (label, request) in requests.range_mut((object, span, 0)..=(object, span, u64::MAX)) {
-            if (!request.is_sent || request.segments.contains(&segment))
+            if (!request.is_sent || request.segments.contains_key(&segment))
                 && let Some(answer) = request.answer.upgrade()
             {
-                request.segments.insert(segment);
+                request.segments.entry(segment).or_default().extend(wanted);
                 return answer;
             }
             number = label.2 + 1;
         }
         let label = (object, span, number);
-        let answer = by_itself(Pending(self.clone(), label).run().boxed()).boxed().shared();
-        let weak = answer.downgrade().expect("not yet polled");
-        requests.insert(label, Request { segments: [segment].into(), is_sent: false, answer: weak });
+        let answer = detached(Pending(self.clone(), label).run()).boxed().shared();
+        let (weak, wanted) = (answer.downgrade().expect("not yet polled"), wanted.iter().copied().collect());
+        requests.insert(label, Request { segments: [(segment, wanted)].into(), is_sent: false, answer: weak });
         answer
     }
-}
 
-/// What has to wait goes on in a task, so that a reader that stops polling holds no turn.
-async fn by_itself(mut answer: Answer) -> Result<Segments> {
-    match futures::poll!(&mut answer) {
-        Poll::Ready(segments) => segments,
-        Poll::Pending => joined(AbortOnDropHandle::new(tokio::spawn(answer)).await),
+    /// Puts a fetched segment into the caches, and returns its `wanted` parts.
+    fn keep(&self, segment: Stored, bytes: &Bytes, wanted: &BTreeSet<Extent>) -> Result<Parts> {
+        let parts = segment.open(bytes)?;
+        self.disk.write(segment.extent.object, segment.extent.offset, bytes);
+        if !wanted.is_empty() || !self.disk.is_noted(segment.extent) {
+            parts.iter().for_each(|(extent, part)| self.memory.insert(*extent, part.clone()));
+        }
+        Ok(Arc::new(parts.into_iter().filter(|(extent, _)| wanted.contains(extent)).collect()))
     }
 }
 
 impl Pending {
     async fn run(self) -> Result<Segments> {
-        let Fetcher { bucket, disk, turns, requests } = &*self.0;
-        let _turn = turns.acquire().await;
-        let segments = {
-            let mut requests = requests.lock();
-            let request = requests.get_mut(&self.1).expect("it is listed");
+        let fetcher = &*self.0;
+        let _turn = fetcher.turns.acquire().await;
+        let extents = self.with_request(|request| {
             request.is_sent = true;
-            Vec::from_iter(request.segments.iter().copied())
+            Vec::from_iter(request.segments.keys().map(|segment| segment.extent))
+        });
+        let end = extents.iter().map(|extent| extent.offset.saturating_add(extent.len)).max();
+        let _reserved = fetcher.budget.reserve(end.expect("a segment") - extents[0].offset).await;
+        let fetched = fetcher.bucket.get_together(&extents).await?;
+        // No caller can join it from here on, as it would ask for parts too late.
+        let segments = self.with_request(|request| std::mem::take(&mut request.segments));
+        let keep = |((segment, wanted), bytes): (_, Result<Bytes>)| {
+            (segment, bytes.and_then(|bytes| fetcher.keep(segment, &bytes, &wanted)))
         };
-        let keep = |(segment, bytes): (Stored, Result<Bytes>)| {
-            let parts = bytes.and_then(|bytes| {
-                let parts = segment.open(&bytes)?;
-                disk.write(segment.extent.object, segment.extent.offset, &bytes);
-                Ok(Arc::new(parts))
-            });
-            (segment, parts)
-        };
-        let fetched = bucket.get_together(&Vec::from_iter(segments.iter().map(|it| it.extent))).await?;
         Ok(Arc::new(segments.into_iter().zip(fetched).map(keep).collect()))
+    }
+
+    fn with_request<T>(&self, change: impl FnOnce(&mut Request) -> T) -> T {
+        change(self.0.requests.lock().get_mut(&self.1).expect("it is listed"))
     }
 }
 
@@ -139,15 +151,24 @@ mod tests {
             segments.extend((0..50).flat_map(|_| [segment.append_to(object, &mut bytes).0; 2]));
             bucket.put(object, bytes.into()).await.unwrap();
         }
-        let fetcher = Arc::new(Fetcher::new(bucket, Arc::new(DiskCache::open(None, u64::MAX).unwrap())));
+        let fetcher = |max_bytes| {
+            let (disk, memory) = (DiskCache::open(None, u64::MAX).unwrap(), MemoryCache::new(0));
+            Arc::new(Fetcher::new(bucket.clone(), Arc::new(disk), Arc::new(memory), max_bytes))
+        };
+        let (fetcher, tight) = (fetcher(u64::MAX), fetcher(2 * segments[0].extent.len));
 
         let began = tokio::time::Instant::now();
-        let blocks = join_all(segments.iter().map(|&segment| fetcher.fetch(segment, u64::MAX))).await;
+        let blocks = join_all(segments.iter().map(|&segment| fetcher.fetch(segment, &[]))).await;
         assert!(blocks.iter().all(Result::is_ok) && fetcher.requests.lock().is_empty());
         assert_eq!(began.elapsed().as_millis(), 200, "after the first 32, one request for each object");
 
+        let began = tokio::time::Instant::now();
+        let blocks = join_all(segments[..20].iter().map(|&segment| tight.fetch(segment, &[]))).await;
+        assert!(blocks.iter().all(Result::is_ok));
+        assert_eq!(began.elapsed().as_millis(), 500, "ten segments, two at a time");
+
         segments[1500].extent.checksum = 0;
-        let blocks = join_all(segments.iter().map(|&segment| fetcher.fetch(segment, u64::MAX))).await;
+        let blocks = join_all(segments.iter().map(|&segment| fetcher.fetch(segment, &[]))).await;
         assert_eq!(Vec::from_iter(blocks.into_iter().filter_map(|it| Some(it.err()?.state))), [SqlState::CORRUPT]);
     }
 }

@@ -6,5 +6,6 @@ pub mod disk;
 pub mod store;
 pub mod warmth;
 
+mod budget;
 mod fetcher;
 mod memory;

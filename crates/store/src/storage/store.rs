@@ -11,6 +11,7 @@ use seamline_core::{Catalog, Epoch, Extent, ObjectName, Result, SqlState};
 use tokio::sync::OnceCell;
 
 use crate::segment::{Address, Part, Stored};
+use crate::storage::budget::{Budget, detached};
 use crate::storage::disk::DiskCache;
 use crate::storage::fetcher::{Fetcher, Parts};
 use crate::storage::memory::MemoryCache;
@@ -25,6 +26,8 @@ const FETCHED_MANIFESTS_KEPT: usize = 8;
 const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
 /// The most reads that one reader has the disk work on at a time. That fills the queue of any device.
 const READS_AT_ONCE: usize = 128;
+/// How many readers of one priority may each have their whole allowance of bytes in flight.
+const READERS_AT_ONCE: u64 = 2;
 
 /// A worker's way to stored data. It outlives generations, and clones share their caches.
 #[derive(Clone)]
@@ -35,10 +38,17 @@ pub struct Store {
     reads: Arc<Mutex<CacheStats>>,
     manifests: Arc<Mutex<RecentManifests>>,
     catalogs: Arc<tokio::sync::Mutex<Catalogs>>,
-    fetcher: Arc<Fetcher>,
-    background_fetcher: Arc<Fetcher>,
+    lane: Arc<Lane>,
+    background_lane: Arc<Lane>,
     /// About the most bytes that one lookup or scan reads at a time.
-    pub(crate) fetch_bytes: u64,
+    fetch_bytes: u64,
+}
+
+/// The readers of one priority, who wait only for each other.
+struct Lane {
+    /// Bounds the parts that have been asked for and not yet handed to their readers.
+    reads: Budget,
+    fetcher: Arc<Fetcher>,
 }
 
 /// The newest first.
@@ -55,24 +65,32 @@ impl Store {
         let (folder, capacity_bytes) = disk.unzip();
         let disk = DiskCache::open(folder, capacity_bytes.unwrap_or(u64::MAX))
             .map_err(|error| SqlState::UNAVAILABLE.error(format!("the cache folder can't be used: {error}")))?;
-        let (memory, disk) = (Arc::new(MemoryCache::new(DEFAULT_CACHE_BYTES)), Arc::new(disk));
-        let [fetcher, background_fetcher] = [(); 2].map(|()| Arc::new(Fetcher::new(bucket.clone(), disk.clone())));
-        Ok(Self {
+        Ok(Self::assemble(bucket, Arc::new(disk), Arc::new(MemoryCache::new(DEFAULT_CACHE_BYTES)), u64::MAX))
+    }
+
+    fn assemble(bucket: Bucket, disk: Arc<DiskCache>, memory: Arc<MemoryCache>, fetch_bytes: u64) -> Self {
+        let lane_bytes = fetch_bytes.saturating_mul(READERS_AT_ONCE);
+        let [lane, background_lane] = [(); 2].map(|()| {
+            let fetcher = Arc::new(Fetcher::new(bucket.clone(), disk.clone(), memory.clone(), lane_bytes));
+            Arc::new(Lane { reads: Budget::new(lane_bytes), fetcher })
+        });
+        Self {
             bucket,
             memory,
             disk,
             reads: Arc::default(),
             manifests: Arc::default(),
             catalogs: Arc::default(),
-            fetcher,
-            background_fetcher,
-            fetch_bytes: u64::MAX,
-        })
+            lane,
+            background_lane,
+            fetch_bytes,
+        }
     }
 
     /// Gives it an empty memory cache of `bytes`.
     pub fn caching_at_most(self, bytes: u64) -> Self {
-        Self { memory: Arc::new(MemoryCache::new(bytes)), ..self }
+        let memory = Arc::new(MemoryCache::new(bytes));
+        Self { reads: self.reads, ..Self::assemble(self.bucket, self.disk, memory, self.fetch_bytes) }
     }
 
     /// Sets the capacity of the memory cache, and evicts what no longer fits.
@@ -83,12 +101,13 @@ impl Store {
     /// The same, for work that no epoch may wait for. Its fetches take turns only with each other: they come by the
     /// hundred, and go on only when their threads get time.
     pub fn in_background(&self) -> Self {
-        Self { fetcher: self.background_fetcher.clone(), ..self.clone() }
+        Self { lane: self.background_lane.clone(), ..self.clone() }
     }
 
-    /// Keeps the data that one lookup or scan has on their way from the disk or the bucket to about `bytes`.
+    /// Keeps the data that one lookup or scan has on their way from the disk or the bucket to about `bytes`, and that
+    /// of all together to a few times as much.
     pub fn fetching_at_most(self, bytes: u64) -> Self {
-        Self { fetch_bytes: bytes, ..self }
+        Self { reads: self.reads, ..Self::assemble(self.bucket, self.disk, self.memory, bytes) }
     }
 
     /// How many of these segments to fetch at a time.
@@ -199,6 +218,15 @@ impl Store {
 
     /// Reads some parts together into the memory cache: from the disk cache, or else with their segments from the bucket.
     pub(crate) async fn read(&self, addresses: &[Address]) -> Result<Vec<Part>> {
+        let (store, addresses) = (self.clone(), addresses.to_vec());
+        detached(async move {
+            let _reserved = store.lane.reads.reserve(addresses.iter().map(|it| it.extent.len).sum()).await;
+            store.read_reserved(&addresses).await
+        })
+        .await
+    }
+
+    async fn read_reserved(&self, addresses: &[Address]) -> Result<Vec<Part>> {
         let (mut parts, mut absent) = (vec![None; addresses.len()], BTreeMap::<_, Vec<_>>::new());
         let on_disk = self.disk.read(&Vec::from_iter(addresses.iter().map(|address| address.extent))).await;
         {
@@ -218,13 +246,13 @@ impl Store {
             absent = absent.into_iter().map(|(segment, wanted)| (lone(&wanted).unwrap_or(segment), wanted)).collect();
         }
         let at_once = self.fetches_at_once(absent.keys().map(|segment| segment.extent));
-        let fetch = |(segment, wanted)| async move { self.fetch(segment).await.map(|all| (all, wanted)) };
+        let fetch = |(segment, wanted): (_, Vec<usize>)| async move {
+            let extents = Vec::from_iter(wanted.iter().map(|&at| addresses[at].extent));
+            self.fetch(segment, &extents).await.map(|fetched| (fetched, wanted))
+        };
         let mut fetches = stream::iter(Vec::from_iter(absent.into_iter().map(fetch))).buffer_unordered(at_once);
-        while let Some((all, wanted)) = fetches.try_next().await? {
-            self.keep_all(&all);
-            for at in wanted {
-                parts[at] = all.iter().find(|(extent, _)| *extent == addresses[at].extent).map(|(_, it)| it.clone());
-            }
+        while let Some((fetched, wanted)) = fetches.try_next().await? {
+            wanted.into_iter().for_each(|at| parts[at] = fetched.get(&addresses[at].extent).cloned());
         }
         parts.into_iter().map(|part| part.ok_or_else(|| SqlState::CORRUPT.error("a segment lacks a block"))).collect()
     }
@@ -241,10 +269,7 @@ impl Store {
         if self.disk.read(&[segment.root().extent]).await[0].is_some() {
             self.disk.note(segment.extent.object, segment.extent.offset, segment.extent.len);
         } else {
-            let parts = self.fetch(segment).await?;
-            if !self.disk.is_noted(segment.extent) {
-                self.keep_all(&parts);
-            }
+            self.fetch(segment, &[]).await?;
         }
         Ok(())
     }
@@ -254,13 +279,9 @@ impl Store {
         self.memory.insert(extent, part);
     }
 
-    fn keep_all(&self, parts: &Parts) {
-        parts.iter().for_each(|(extent, part)| self.keep(*extent, part.clone()));
-    }
-
-    /// Brings a segment from the bucket into the disk cache.
-    async fn fetch(&self, segment: Stored) -> Result<Parts> {
-        let parts = self.fetcher.fetch(segment, self.fetch_bytes).await?;
+    /// See [`Fetcher::fetch`].
+    async fn fetch(&self, segment: Stored, wanted: &[Extent]) -> Result<Parts> {
+        let parts = self.lane.fetcher.fetch(segment, wanted).await?;
         let mut reads = self.reads.lock();
         reads.bucket_reads += 1;
         reads.bucket_bytes += segment.extent.len;
