@@ -17,6 +17,14 @@ def rates(seconds, totals):
     return [(totals[at] - totals[was]) / (seconds[at] - seconds[was] or 1) / 1e6 for at, was in enumerate(earlier)]
 
 
+def membership_change(before, line):
+    """A label for a change of the leader or of the number of workers between two lines, if there is one."""
+    if line.get("leader") != before.get("leader"):
+        return "new leader"
+    if line.get("workers") != before.get("workers"):
+        return f"{line['workers']} workers"
+
+
 def draw(top, bottom, title, path):
     with open(path) as file:
         lines = list(csv.DictReader(file))
@@ -24,6 +32,10 @@ def draw(top, bottom, title, path):
     seconds = column("seconds")
     top.plot(seconds, column("staleness_s"), color=BLUE, linewidth=1)
     top.axhline(PROMISE_S, color=RED, linewidth=1, linestyle="--")
+    for before, line in zip(lines, lines[1:]):
+        if event := membership_change(before, line):
+            top.axvline(float(line["seconds"]), color=GREY, linewidth=1, zorder=0)
+            top.text(float(line["seconds"]), 0, f" {event}", rotation=90, size=7, ha="right", va="bottom")
     top.set_title(title, loc="left", size=10, weight="bold")
     bottom.fill_between(seconds, rates(seconds, column("changes_due")), color=GREY, label="live changes")
     bottom.plot(seconds, rates(seconds, column("rows_scanned")), color=BLUE, linewidth=1, label="rows scanned")

@@ -12,7 +12,7 @@ use clap::builder::RangedU64ValueParser;
 use crate::cluster::{Cluster, Cores, Local, Size, text};
 use crate::export::export;
 use crate::kept;
-use crate::oracle::Verdict;
+use crate::oracle::{Slice, Verdict};
 use crate::report::{Line, Report, thousands};
 use crate::run::{Built, Run, interrupted};
 use crate::scenario::{Details, Scenario};
@@ -46,6 +46,9 @@ pub struct Options {
     /// Check only one copy of each, and one standing view of each family, picked by the seed
     #[arg(long)]
     check_one_copy: bool,
+    /// Check a view with very many groups in slices, one for this many rows of its table. Shards share the slices
+    #[arg(long, default_value_t = 150_000_000, value_name = "N", value_parser = RangedU64ValueParser::<u64>::new().range(1..))]
+    slice_rows: u64,
     /// How many workers
     #[arg(long, default_value_t = 4, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     workers: usize,
@@ -115,6 +118,8 @@ fn limit(text: &str) -> Result<Duration, &'static str> {
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
 pub fn bench(options: Options) -> Result<ExitCode> {
     let views = chosen(&options.views, options.variant)?;
+    let picks_views = !options.views.is_empty() || options.copies > 1 || options.keep.is_some();
+    ensure!(options.scenario != Scenario::WholeDay || !picks_views, "whole-day takes no --views, --copies or --keep");
     if let (Some(dir), Some(seed)) = (&options.export, options.seed) {
         let workload = Workload::new(seed, options.rows).varied(options.variant);
         export(&workload, &views, dir).with_context(|| format!("exporting to {}", dir.display()))?;
@@ -122,6 +127,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     }
     let views: Vec<_> = (1..=options.copies).flat_map(|copy| views.iter().map(move |view| view.copy(copy))).collect();
     let cores = if options.connect.is_none() { Cores::set_aside(options.workers * options.threads)? } else { None };
+    crate::oracle::run_at_low_priority()?;
     let runtime = tokio::runtime::Runtime::new()?;
     if let Some(source) = &options.source {
         return runtime.block_on(measure_source(source, &options, cores));
@@ -232,12 +238,15 @@ async fn measure(
     let workload = Arc::new(workload.after(earlier.unwrap_or_default()));
     let families = workload.standing_views(options.standing);
     let standing = families.concat();
+    let day_views = (options.scenario == Scenario::WholeDay).then(|| workload.day_views());
+    let views = day_views.as_deref().unwrap_or(views);
 
     if earlier.is_none() {
         fill(&cluster, &workload, &standing, options).await?;
     }
 
-    let has_health_checks = options.health_checks || options.scenario == Scenario::SilentWorker;
+    let has_health_checks =
+        options.health_checks || matches!(options.scenario, Scenario::SilentWorker | Scenario::WholeDay);
     let cluster = if has_health_checks { cluster.with_health_checks() } else { cluster };
     let sample: Vec<_> = match options.scenario {
         Scenario::Standard if !options.check_one_copy => standing.iter().collect(),
@@ -252,7 +261,7 @@ async fn measure(
     let checked: Vec<_> = checked.iter().chain(sample.iter().copied()).collect();
     let work = async |run: &Run| {
         if !shard.is_first() {
-            return check(run, shard, &checked).await.map(|_| None);
+            return check(run, options, &checked).await.map(|_| None);
         }
         let capacity = options.scenario.prepare(run, &options.details).await?;
         let began = Instant::now();
@@ -262,10 +271,7 @@ async fn measure(
             // A change that a backfill held up goes on ageing after it.
             run.catch_up().await.map(|()| built)
         };
-        let built = tokio::select! {
-            Err(error) = trace(run, options.trace.as_deref()) => Err(error),
-            built = play => built,
-        }?;
+        let built = play.await?;
         // The checks needn't bear a scenario's load.
         run.load.set_rate(options.rate);
         let ended = Instant::now();
@@ -274,7 +280,7 @@ async fn measure(
         }
         let storage = Storage::of(&run.cluster).await?;
 
-        let mut verdicts = check(run, shard, &checked).await?;
+        let mut verdicts = check(run, options, &checked).await?;
         let new =
             built.iter().map(|built| (&built.view, Some((built.took(), run.staleness_during(built.span.clone())))));
         let line =
@@ -287,6 +293,7 @@ async fn measure(
     let report = Run::under_load(cluster.clone(), workload, standing.clone(), options.rate, shard, async |run| {
         tokio::select! {
             Err(error) = kept::note(run, options.keep.as_deref()) => Err(error),
+            Err(error) = trace(run, options.trace.as_deref().filter(|_| shard.is_first())) => Err(error),
             report = work(run) => report,
         }
     })
@@ -314,13 +321,19 @@ async fn fill(cluster: &Cluster, workload: &Arc<Workload>, standing: &[View], op
 }
 
 /// Once the views are built, checks this shard's part of them. Returns all shards' verdicts, by view.
-async fn check(run: &Run, shard: Shard, views: &[&View]) -> Result<HashMap<String, Verdict>> {
+async fn check(run: &Run, options: &Options, views: &[&View]) -> Result<HashMap<String, Verdict>> {
+    let (shard, slices) = (options.shard, |view: &View| Slice::all(&run.workload, &view.query, options.slice_rows));
     shard.meet(&run.cluster, "built", ()).await?;
     let mut verdicts = Vec::new();
-    for view in shard.part(views) {
-        verdicts.push((view.name.clone(), run.check(view).await?));
+    let parts = views.iter().flat_map(|view| slices(view).into_iter().map(move |slice| (view, slice)));
+    for (view, slice) in shard.part(parts) {
+        verdicts.push((view.name.clone(), run.check_slice(view, slice).await?));
     }
-    Ok(shard.meet(&run.cluster, "checked", verdicts).await?.into_iter().flatten().collect())
+    let mut all = HashMap::<_, Verdict>::new();
+    for (view, verdict) in shard.meet(&run.cluster, "checked", verdicts).await?.into_iter().flatten() {
+        all.entry(view).or_default().add(verdict);
+    }
+    Ok(all)
 }
 
 async fn print_scan_rate(run: &Run, built: &[Built]) -> Result<()> {

@@ -14,7 +14,7 @@ use tokio_postgres::error::SqlState;
 
 use crate::cluster::{Cluster, rows, state, text, until};
 use crate::load::{Load, READ_OFFSETS, send_history};
-use crate::oracle::{Reading, Verdict, recompute};
+use crate::oracle::{Reading, Slice, Verdict, recompute};
 use crate::shard::{self, Shard};
 use crate::staleness::{Ages, Staleness};
 use crate::workload::{Table, Variant, View, Workload};
@@ -171,11 +171,17 @@ impl Run {
 
     /// Compares a view with a recomputation, at whichever epoch is the latest. The load goes on meanwhile.
     pub async fn check(&self, view: &View) -> Result<Verdict> {
+        self.check_slice(view, None).await
+    }
+
+    /// The same, for all its rows or for one slice.
+    pub(crate) async fn check_slice(&self, view: &View, slice: Option<Slice>) -> Result<Verdict> {
+        let select = format!("SELECT * FROM {} {}", view.name, slice.map(Slice::sql).unwrap_or_default());
         // Shards that check at the same time shouldn't all read through one worker.
         let read = self.cluster.retrying(rand::random_range(0..self.cluster.workers()), async |client| {
             let offsets = self.load.offsets(&rows(client, &format!("BEGIN READ ONLY; {READ_OFFSETS}")).await?)?;
             let mut reading = Reading::new(view.query.shape.kinds(self.workload.variant));
-            let mut messages = pin!(client.simple_query_raw(&format!("SELECT * FROM {}", view.name)).await?);
+            let mut messages = pin!(client.simple_query_raw(&select).await?);
             while let Some(message) = messages.try_next().await? {
                 if let SimpleQueryMessage::Row(row) = message {
                     reading.push((0..row.len()).map(|column| row.get(column)));
@@ -187,7 +193,7 @@ impl Run {
         let (offsets, reading) = read.await.with_context(|| format!("reading {}", view.name))?;
         let applied = self.load.applied(&offsets).with_context(|| format!("offsets {offsets:?} were never sent"))?;
         let (workload, query) = (self.workload.clone(), view.query.clone());
-        Ok(tokio::task::spawn_blocking(move || reading.compare(recompute(&workload, &query, &applied))).await?)
+        Ok(tokio::task::spawn_blocking(move || reading.compare(recompute(&workload, &query, slice, &applied))).await?)
     }
 
     /// Fails unless all these views are exact, and drops them.

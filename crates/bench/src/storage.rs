@@ -31,6 +31,10 @@ impl Storage {
         }
         Ok(storage)
     }
+
+    pub(crate) fn total_bytes(&self) -> u64 {
+        self.tables + self.indexes + self.state + self.results
+    }
 }
 
 impl Display for Storage {

@@ -13,12 +13,15 @@ use crate::cluster::text;
 use crate::run::Run;
 
 const EVERY: Duration = Duration::from_millis(200);
+/// The workers that own partitions, and the leader. A change in either marks a fault or a join.
+const NODES: &str =
+    "SELECT count(*) FILTER (WHERE partitions > 0), max(name) FILTER (WHERE is_leader) FROM seamline.nodes";
 
 /// Writes to `path`, if there is one, for ever.
 pub(crate) async fn trace(run: &Run, path: Option<&Path>) -> Result<Infallible> {
     let Some(path) = path else { return std::future::pending().await };
     let mut file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
-    writeln!(file, "seconds,staleness_s,changes_due,rows_scanned,throttled_by")?;
+    writeln!(file, "seconds,staleness_s,changes_due,rows_scanned,throttled_by,workers,leader")?;
     let (began, mut scanned, mut before) = (Instant::now(), HashMap::new(), None);
     loop {
         let (since, mut throttled_by) = (Instant::now(), String::new());
@@ -28,9 +31,11 @@ pub(crate) async fn trace(run: &Run, path: Option<&Path>) -> Result<Infallible> 
             *most = text(&view, 1)?.parse::<u64>()?.max(*most);
             view.get(2).filter(|cause| *cause != "upstream").inspect(|cause| throttled_by = cause.to_string());
         }
+        let nodes = run.cluster.query(NODES).await?.remove(0);
+        let [workers, leader] = [0, 1].map(|column| nodes.get(column).unwrap_or_default());
         let all: u64 = scanned.values().sum();
         let (seconds, staleness) = (began.elapsed().as_secs_f64(), run.staleness_during(since..Instant::now()).max);
         let (due, rows) = (run.load.due(), all - *before.get_or_insert(all));
-        writeln!(file, "{seconds:.2},{:.2},{due},{rows},{throttled_by}", staleness.as_secs_f64())?;
+        writeln!(file, "{seconds:.2},{:.2},{due},{rows},{throttled_by},{workers},{leader}", staleness.as_secs_f64())?;
     }
 }

@@ -12,13 +12,49 @@ use rayon::slice::ParallelSliceMut;
 pub(crate) use recompute::recompute;
 use serde::{Deserialize, Serialize};
 
-use crate::workload::{Kind, NULL};
+use crate::workload::{Field, Kind, NULL, Query, Workload};
 
 /// A view's row. Columns that it lacks are 0.
 pub(crate) type Row = [i64; 4];
 
 /// How many of the differing rows are shown.
 const EXAMPLES: usize = 10;
+
+/// Starts the oracle's threads at the lowest priority, so that a check doesn't delay the load from the same process.
+pub(crate) fn run_at_low_priority() -> Result<(), rayon::ThreadPoolBuildError> {
+    // SAFETY: a plain system call. On Linux it applies to the calling thread alone.
+    let lower = |_| _ = unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 19) };
+    rayon::ThreadPoolBuilder::new().start_handler(lower).build_global()
+}
+
+/// The rows of a view whose first column leaves a given remainder. A view with too many groups for one machine's memory
+/// is checked a slice at a time.
+#[derive(Clone, Copy)]
+pub(crate) struct Slice {
+    by: Field,
+    modulus: i64,
+    remainder: i64,
+}
+
+impl Slice {
+    /// The parts in which a query is checked, each from about `rows` rows of its table's history. `None` is the whole.
+    pub(crate) fn all(workload: &Workload, query: &Query, rows: u64) -> Vec<Option<Self>> {
+        let modulus = workload.history(query.from).div_ceil(rows) as i64;
+        match query.shape.wide_key().filter(|&by| matches!(workload.variant.kind(by), Kind::Int | Kind::BigInt)) {
+            Some(by) if modulus > 1 => (0..modulus).map(|remainder| Some(Self { by, modulus, remainder })).collect(),
+            _ => vec![None],
+        }
+    }
+
+    /// The clause that selects its rows from the view.
+    pub(crate) fn sql(self) -> String {
+        format!("WHERE coalesce({}, {NULL}) % {} = {}", self.by.name(), self.modulus, self.remainder)
+    }
+
+    fn contains(self, value: i64) -> bool {
+        value % self.modulus == self.remainder
+    }
+}
 
 /// How a view compared with its recomputation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,6 +71,14 @@ impl Verdict {
     /// Whether the view is exactly right.
     pub fn is_exact(&self) -> bool {
         self.wrong_rows == 0
+    }
+
+    /// Adds the verdict on another slice of the same view.
+    pub(crate) fn add(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.wrong_rows += other.wrong_rows;
+        self.examples.extend(other.examples);
+        self.examples.truncate(EXAMPLES);
     }
 
     fn note(&mut self, example: impl FnOnce() -> String) {

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::Row;
+use super::{Row, Slice};
 use crate::workload::{Aggregate, Applied, DAY_SECONDS, Field, NULL, Query, Shape, Stamp, Table, Term, Workload};
 
 const DELETED: u32 = u32::MAX;
@@ -19,18 +19,19 @@ const SHARDS: usize = 251;
 
 type Pair = [i64; 2];
 
-/// The rows of `query` once these changes have been applied.
-pub(crate) fn recompute(workload: &Workload, query: &Query, applied: &Applied) -> Vec<Row> {
+/// The rows of `query` once these changes have been applied: all, or those of one slice.
+pub(crate) fn recompute(workload: &Workload, query: &Query, slice: Option<Slice>, applied: &Applied) -> Vec<Row> {
     let contents = |table: Table| Contents::after(workload, table, &applied[table as usize]);
-    let join = query.join.map(|table| (query.from.field(table.id().name()), contents(table)));
-    Source { workload, query, from: contents(query.from), join }.rows(&query.shape)
+    let joins = query.joins.iter().map(|&key| (key, key.referenced(), contents(key.referenced()))).collect();
+    Source { workload, query, slice, from: contents(query.from), joins }.rows(&query.shape)
 }
 
 /// Which version of each key a table holds.
 struct Contents {
     keys: u64,
-    /// Of the keys from `first` on. Those before have never changed since they were inserted.
+    /// Of the keys from `first` on, less `skipped`. Those before have never changed since they were inserted.
     versions: Vec<u32>,
+    skipped: u64,
     first: u64,
     history: u64,
 }
@@ -38,25 +39,25 @@ struct Contents {
 impl Contents {
     fn after(workload: &Workload, table: Table, applied: &[u64]) -> Self {
         let [least, most] = [applied.iter().min(), applied.iter().max()].map(|count| *count.expect("a producer"));
-        assert!(most < u64::from(DELETED), "more changes than a version can count");
         let only_grows = workload.variant.only_grows(table);
         let (history, keys) = (workload.history(table), workload.keys(table, most));
         let (first, skipped) = if only_grows { (workload.keys(table, least), least) } else { (0, 0) };
+        assert!(most - skipped < u64::from(DELETED), "more changes than a version can count");
         let mut versions = vec![0; history.saturating_sub(first) as usize];
         versions.resize((keys - first) as usize, DELETED);
         for before in skipped..most {
             let change = workload.change(table, before);
             let Stamp { key, version } = change.stamp;
             if before < applied[workload.producer(key)] {
-                versions[(key - first) as usize] = if change.delete { DELETED } else { version as u32 };
+                versions[(key - first) as usize] = if change.delete { DELETED } else { (version - skipped) as u32 };
             }
         }
-        Self { keys, versions, first, history }
+        Self { keys, versions, skipped, first, history }
     }
 
     fn get(&self, key: u64) -> Option<Stamp> {
         let version = match key.checked_sub(self.first) {
-            Some(at) => self.versions.get(at as usize).copied().filter(|&version| version != DELETED)?.into(),
+            Some(at) => self.skipped + u64::from(*self.versions.get(at as usize).filter(|&&it| it != DELETED)?),
             None => (key + 1).saturating_sub(self.history),
         };
         Some(Stamp { key, version })
@@ -67,13 +68,14 @@ impl Contents {
 struct Source<'a> {
     workload: &'a Workload,
     query: &'a Query,
+    slice: Option<Slice>,
     from: Contents,
-    join: Option<(Field, Contents)>,
+    /// Each foreign key, with the table that it refers to.
+    joins: Vec<(Field, Table, Contents)>,
 }
 
-/// A row of the first table, and its match in the joined one.
-#[derive(Clone, Copy)]
-struct Match(Stamp, Stamp);
+/// A joined row: a row of each of the query's tables, by `table as usize`.
+type Match = [Stamp; Table::ALL.len()];
 
 impl Source<'_> {
     fn rows(&self, shape: &Shape) -> Vec<Row> {
@@ -134,12 +136,12 @@ impl Source<'_> {
     }
 
     fn find(&self, key: u64) -> Option<Match> {
-        let stamp = self.from.get(key)?;
-        let row = match &self.join {
-            Some((on, other)) => Match(stamp, other.get(self.workload.drawn(*on, stamp) as u64)?),
-            None => Match(stamp, stamp),
-        };
-        self.query.filter.as_ref().is_none_or(|(field, range)| range.contains(&self.value(*field, row))).then_some(row)
+        let mut row = [self.from.get(key)?; Table::ALL.len()];
+        for (on, table, contents) in &self.joins {
+            row[*table as usize] = contents.get(self.workload.drawn(*on, row[on.table as usize]) as u64)?;
+        }
+        let passes = self.query.filter.as_ref().is_none_or(|(field, range)| range.contains(&self.value(*field, row)));
+        (passes && self.slice.is_none_or(|slice| slice.contains(self.value(slice.by, row)))).then_some(row)
     }
 
     fn terms<const N: usize>(&self, terms: &[Term], row: Match) -> [i64; N] {
@@ -160,8 +162,8 @@ impl Source<'_> {
         }
     }
 
-    fn value(&self, field: Field, Match(from, joined): Match) -> i64 {
-        self.workload.value(field, if field.table == self.query.from { from } else { joined })
+    fn value(&self, field: Field, row: Match) -> i64 {
+        self.workload.value(field, row[field.table as usize])
     }
 }
 

@@ -15,7 +15,7 @@ fn view(name: &str) -> View {
 fn judge(workload: &Workload, view: &View, rows: &[Vec<String>]) -> Verdict {
     let mut reading = Reading::new(view.query.shape.kinds(workload.variant));
     rows.iter().for_each(|row| reading.push(row.iter().map(|text| (text != "NULL").then_some(text.as_str()))));
-    reading.compare(recompute(workload, &view.query, &CHANGES.map(|count| vec![count])))
+    reading.compare(recompute(workload, &view.query, None, &CHANGES.map(|count| vec![count])))
 }
 
 /// A table as its receiver would hold it, by its first column: the very batches that are sent, applied in order.
@@ -84,4 +84,18 @@ fn it_notices_a_view_that_lacks_the_last_changes_of_its_offsets() {
     let workload = Workload::new(7, 5000);
     let behind = lane_market(&workload, CHANGES[Table::Bids as usize] - 2);
     assert!(!judge(&workload, &view("lane_market"), &behind).is_exact());
+}
+
+#[test]
+fn the_slices_of_a_view_add_up_to_it() {
+    let (workload, applied) = (Workload::new(7, 5000), CHANGES.map(|count| vec![count]));
+    for View { query, .. } in ["best_bid", "lane_shippers"].map(view) {
+        let slices = Slice::all(&workload, &query, 200);
+        assert!(slices.len() > 2);
+        let mut parts = Vec::from_iter(slices.into_iter().flat_map(|it| recompute(&workload, &query, it, &applied)));
+        let mut whole = recompute(&workload, &query, None, &applied);
+        parts.sort();
+        whole.sort();
+        assert_eq!(parts, whole);
+    }
 }

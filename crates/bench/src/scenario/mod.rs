@@ -4,6 +4,7 @@
 //! measuring, checking and reporting are the same for all.
 
 mod cold;
+mod day;
 mod faults;
 mod hostile;
 mod jam;
@@ -32,6 +33,9 @@ pub enum Scenario {
     Standard,
     /// First the load runs alone for --seconds, while barriers, commits, objects, memory and files are watched
     Steady,
+    /// Forty different views arrive over --seconds, eight of them at once halfway. Nodes may fail or join meanwhile.
+    /// Implies --health-checks
+    WholeDay,
     /// One key of a standing view is read 1,000 times a second: for --seconds, and then during the backfills
     PointReads,
     /// Commits are held until --uncommitted changes wait; the views are then created, and scanned away from the owners
@@ -187,6 +191,7 @@ impl Scenario {
             Self::HeavyLoadControl | Self::Overload => {
                 return steady::watch(run, Duration::from_secs(details.seconds)).await.map(|()| Vec::new());
             }
+            Self::WholeDay => return day::play(run, views, Duration::from_secs(details.seconds)).await,
             Self::PointReads => return point_reads::during(run, Duration::from_secs(details.seconds), create()).await,
             Self::UncommittedBefore => return uncommitted::before(run, views, details.uncommitted).await,
             Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, details.uncommitted).await,

@@ -6,6 +6,7 @@
 //! several producers share its keys, from one for each.
 
 mod batch;
+mod day;
 pub(crate) mod draw;
 mod standing;
 mod table;
@@ -176,7 +177,11 @@ impl Workload {
             Draw::ShipmentOfPing => key / PINGS_PER_SHIPMENT,
             Draw::SeqOfPing => key % PINGS_PER_SHIPMENT,
             // Any that existed when the bid was placed: a shipment is inserted for every three bids.
-            Draw::ShipmentOfBid => uniform(fixed(), self.shipments + key.saturating_sub(history) / 3),
+            Draw::ShipmentOfBid => {
+                let inserted = key.saturating_sub(history) / 3;
+                let expired = if self.variant == Variant::Retention { inserted } else { 0 };
+                expired + uniform(fixed(), self.shipments + inserted - expired)
+            }
             Draw::Clock => key * 365 * DAY_SECONDS as u64 / history,
             Draw::Fixed => fixed(),
             Draw::Uniform(low, high) => return low + uniform(fresh(), (high - low + 1) as u64) as i64,

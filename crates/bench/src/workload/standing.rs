@@ -3,13 +3,15 @@
 //! Their shapes and the shares of rows that they pass depend only on how many there are, so that runs compare. The
 //! seed decides which rows those are.
 
+use std::ops::RangeInclusive;
+
 use super::draw::{hash, uniform};
 use super::table::Draw;
 use super::{Aggregate, Field, Kind, Query, Shape, Table, Term, Variant, View, Workload};
 use Table::{Bids, Carriers, Shipments, Tracking};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Family {
+pub(super) enum Family {
     FewGroups,
     Filter,
     SmallJoin,
@@ -25,7 +27,7 @@ enum Family {
 const EXTREMES: usize = 12;
 
 /// Each family's name, its percentage of the views, and the tables that it takes in turn.
-const MIX: [(Family, &str, usize, &[Table]); 8] = [
+pub(super) const MIX: [(Family, &str, usize, &[Table]); 8] = [
     (Family::FewGroups, "few_groups", 60, &[Bids, Tracking, Shipments]),
     (Family::Filter, "filter", 15, &[Tracking, Shipments, Bids]),
     (Family::SmallJoin, "small_join", 10, &[Tracking, Bids, Shipments]),
@@ -102,7 +104,18 @@ impl Workload {
 
     /// The `turn`-th view of a family, which is the `number`-th of all.
     fn standing_view(&self, family: usize, turn: usize, number: usize) -> View {
-        let (family, family_name, _, tables) = MIX[family];
+        self.view_of(format!("standing_{}_{turn}", MIX[family].1), self.family_query(family, turn, number))
+    }
+
+    /// A view with this name and query.
+    pub(super) fn view_of(&self, name: String, query: Query) -> View {
+        let sql = self.variant.rewrite(&format!("CREATE MATERIALIZED VIEW {name} AS {}", select(&query)));
+        View { sql, name, upstream: None, query }
+    }
+
+    /// The `turn`-th query of a family, with a filter that is picked by `number`.
+    pub(super) fn family_query(&self, family: usize, turn: usize, number: usize) -> Query {
+        let (family, _, _, tables) = MIX[family];
         let (from, variant) = (tables[turn % tables.len()], turn / tables.len());
         let roles = roles(from);
         let measure = from.field(roles.measures[variant % roles.measures.len()]);
@@ -137,30 +150,33 @@ impl Workload {
             }
         };
 
+        let joins = Vec::from_iter(join.map(|to| from.foreign_key(to)));
+        Query { from, joins, filter: Some(self.filter(from, number, family == Family::Filter)), shape }
+    }
+
+    /// The `number`-th range filter on a table. It passes 5% to 50% of the rows, or 0.1% to 1% if it `is_narrow`.
+    pub(super) fn filter(&self, table: Table, number: usize, is_narrow: bool) -> (Field, RangeInclusive<i64>) {
         // Steps of the golden ratio spread the shares evenly over their range, and never repeat.
         let step = ((number + 1) as f64 * 0.618_033_988_749_895).fract();
-        let share = if family == Family::Filter { 0.001 + 0.009 * step } else { 0.05 + 0.45 * step };
-        let field = from.field(roles.filter);
+        let share = if is_narrow { 0.001 + 0.009 * step } else { 0.05 + 0.45 * step };
+        let field = table.field(roles(table).filter);
         let Draw::Uniform(low, high) = field.column().draw else { unreachable!("filters are on uniform columns") };
         let width = ((high - low) as f64 * share) as i64;
         let start = low + uniform(hash(self.seed, number as u64), (high - low - width) as u64) as i64;
-        let query = Query { from, join, filter: Some((field, start..=start + width)), shape };
-
-        let name = format!("standing_{family_name}_{turn}");
-        let sql = self.variant.rewrite(&format!("CREATE MATERIALIZED VIEW {name} AS {}", select(&query)));
-        View { sql, name, upstream: None, query }
+        (field, start..=start + width)
     }
 }
 
 /// Timestamps are grouped by their day.
-fn key(field: Field) -> Term {
+pub(super) fn key(field: Field) -> Term {
     if matches!(field.kind(), Kind::Timestamp) { Term::Day(field) } else { Term::Field(field) }
 }
 
-fn select(Query { from, join, filter, shape }: &Query) -> String {
+fn select(Query { from, joins, filter, shape }: &Query) -> String {
     let mut source = from.name().to_owned();
-    if let Some(join) = join {
-        source += &format!(" JOIN {} ON {} = {}", join.name(), column(join.id()), column(from.field(join.id().name())));
+    for &foreign_key in joins {
+        let table = foreign_key.referenced();
+        source += &format!(" JOIN {} ON {} = {}", table.name(), column(table.id()), column(foreign_key));
     }
     if let Some((field, range)) = filter {
         let [low, high] = [range.start(), range.end()].map(|&bound| field.kind().print(bound));

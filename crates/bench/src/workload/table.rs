@@ -137,6 +137,11 @@ impl Table {
         Field { table: self, index: 0 }
     }
 
+    /// Its column that refers to the rows of another table.
+    pub(crate) fn foreign_key(self, to: Self) -> Field {
+        self.field(to.id().name())
+    }
+
     pub(super) fn fields(self) -> impl Iterator<Item = Field> {
         (0..self.columns().len()).map(move |index| Field { table: self, index })
     }
@@ -153,6 +158,11 @@ impl Field {
 
     pub(crate) fn kind(self) -> Kind {
         self.column().kind
+    }
+
+    /// The table that this foreign key refers to.
+    pub(crate) fn referenced(self) -> Table {
+        Table::ALL.into_iter().find(|table| table.id().name() == self.name()).expect("a foreign key")
     }
 
     /// Whether it is part of the primary key.

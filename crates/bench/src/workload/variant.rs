@@ -118,7 +118,8 @@ impl Variant {
         // A shipment has one depot, so these change no rows.
         let edits = [
             ("ON s.shipment_id", "ON s.depot = b.depot AND s.shipment_id"),
-            ("ON shipments.shipment_id", "ON shipments.depot = bids.depot AND shipments.shipment_id"),
+            ("= bids.shipment_id", "= bids.shipment_id AND shipments.depot = bids.depot"),
+            ("= tracking.shipment_id", "= tracking.shipment_id AND shipments.depot = tracking.depot"),
             ("GROUP BY shipment_id", "GROUP BY depot, shipment_id"),
         ];
         edits.into_iter().fold(sql.to_owned(), |sql, (old, new)| sql.replace(old, new))

@@ -20,8 +20,8 @@ pub struct View {
 #[derive(Clone, Debug)]
 pub(crate) struct Query {
     pub(crate) from: Table,
-    /// An inner join, from the column that is named after this table's id.
-    pub(crate) join: Option<Table>,
+    /// Inner joins, in order. Each is a foreign key of `from` or of a table joined before it.
+    pub(crate) joins: Vec<Field>,
     pub(crate) filter: Option<(Field, RangeInclusive<i64>)>,
     pub(crate) shape: Shape,
 }
@@ -64,6 +64,20 @@ impl Shape {
         }
     }
 
+    /// The field in its first column, if it has a group for about every row of a table and can be computed for some
+    /// values of that field alone.
+    pub(crate) fn wide_key(&self) -> Option<Field> {
+        match self {
+            Self::Groups(keys, _) => match keys[..] {
+                [Term::Field(first)] if first.name() == "shipment_id" => Some(first),
+                [Term::Field(first), Term::Field(second)] if second.name().ends_with("_id") => Some(first),
+                _ => None,
+            },
+            Self::Tally { of, column: 0, .. } => of.wide_key(),
+            _ => None,
+        }
+    }
+
     /// What the values in each column stand for.
     pub(crate) fn kinds(&self, variant: Variant) -> Vec<Kind> {
         let kind = |term: &Term| match *term {
@@ -86,9 +100,9 @@ impl View {
         use Aggregate::{Count, Min, Sum};
         use Table::{Bids, Carriers, Shipments, Tracking};
         let [carrier, shipment, bid, ping] = Table::ALL.map(|table| move |name| Term::Field(table.field(name)));
-        let view = |name: &str, from, join, shape| {
+        let view = |name: &str, from: Table, join: Option<Table>, shape| {
             let sql = statements().find(|sql| sql.starts_with(&format!("CREATE MATERIALIZED VIEW {name} AS")));
-            let query = Query { from, join, filter: None, shape };
+            let query = Query { from, joins: Vec::from_iter(join.map(|to| from.foreign_key(to))), filter: None, shape };
             Self { name: name.to_owned(), sql: sql.expect("a view of quarrymint.sql"), upstream: None, query }
         };
 
@@ -125,7 +139,7 @@ impl View {
             name: "oldest_bids".into(),
             sql: format!("CREATE MATERIALIZED VIEW oldest_bids AS {select}"),
             upstream: None,
-            query: Query { from: Table::Bids, join: None, filter: None, shape },
+            query: Query { from: Table::Bids, joins: Vec::new(), filter: None, shape },
         }
     }
 
@@ -138,7 +152,7 @@ impl View {
             name: "region_carriers".into(),
             sql: format!("CREATE MATERIALIZED VIEW region_carriers AS {select}"),
             upstream: None,
-            query: Query { from: Table::Carriers, join: None, filter: None, shape },
+            query: Query { from: Table::Carriers, joins: Vec::new(), filter: None, shape },
         }
     }
 
@@ -150,7 +164,7 @@ impl View {
 
     /// The tables that its rows come from.
     pub(crate) fn tables(&self) -> impl Iterator<Item = Table> + use<> {
-        [self.query.from].into_iter().chain(self.query.join)
+        [self.query.from].into_iter().chain(self.query.joins.clone().into_iter().map(Field::referenced))
     }
 }
 
