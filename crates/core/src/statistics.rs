@@ -12,6 +12,8 @@ pub const UNKNOWN_SELECTIVITY: f64 = 0.25;
 pub const UNKNOWN_ROWS_PER_VALUE: f64 = 10.0;
 /// Fewer matches than this between two samples say only that there are few.
 const FEWEST_MATCHES: f64 = 4.0;
+/// Keys count as skewed if two rows share one this many times as often as they would by even chance.
+const SKEWED_COLLISIONS: f64 = 4.0;
 
 /// The values that a sample has in some columns, row by row, in a form that can be hashed.
 pub struct SampledKeys {
@@ -32,12 +34,19 @@ impl SampledKeys {
         self.rows.iter().zip(&self.has_null).map(|(row, has_null)| (!has_null).then_some(row))
     }
 
-    /// How many distinct keys the `population` has, by the estimator of Haas and Stokes: the more keys occur just once
-    /// in a sample, the more it has missed.
+    /// How many distinct keys the `population` has. The more keys occur just once in a sample, the more it has missed.
+    ///
+    /// If all keys are about as frequent, that is told by the estimator of Haas and Stokes. It misses the long tail of
+    /// skewed keys, often by a factor of 20; their number is taken to go on growing as a power of the rows (Heaps' law).
     pub fn distinct_in(&self, population: f64) -> f64 {
         let (counts, len) = (self.counts(), self.has_null.len() as f64);
+        let (seen, growth) = (counts.len() as f64, population.max(len) / len);
         let singles = counts.values().filter(|&&count| count == 1).count() as f64;
-        (len * counts.len() as f64 / (len - singles + singles * len / population.max(len))).max(1.0)
+        let if_even = len * seen / (len - singles + singles / growth);
+        // The chance that two rows have the same key is 1 / `if_even` if the keys are even, and more if they are skewed.
+        let collisions = counts.values().map(|&count| f64::from(count) * f64::from(count - 1)).sum::<f64>();
+        let is_skewed = collisions / (len * len) > SKEWED_COLLISIONS / if_even;
+        if is_skewed { if_even.max(seen * growth.powf(singles / seen)) } else { if_even }.max(1.0)
     }
 
     /// The share of all pairs of the two populations' rows that have equal keys. If the samples have too few matches
@@ -55,5 +64,32 @@ impl SampledKeys {
         let mut counts = HashMap::default();
         self.iter().flatten().for_each(|key| *counts.entry(key).or_default() += 1);
         counts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::UInt64Array;
+    use foldhash::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn distinct_keys_are_estimated_within_a_factor_of_three_whether_even_or_skewed() {
+        const POPULATION: u64 = 1 << 20;
+        let random = |row: u64| {
+            let mixed = (row ^ row >> 7).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+            ((mixed ^ mixed >> 29).wrapping_mul(0xBF58_476D_1CE4_E5B9) >> 11) as f64 / (1u64 << 53) as f64
+        };
+        let distributions: [fn(f64) -> f64; 3] = [|at| at * 100.0, |at| at * 2e5, |at| 1e6f64.powf(at)];
+        for distribution in distributions {
+            let key = |row| distribution(random(row)) as u64;
+            let truth = HashSet::from_iter((0..POPULATION).map(key)).len() as f64;
+            let sample = Arc::new(UInt64Array::from_iter_values((0..SAMPLE_ROWS as u64).map(key)));
+            let estimate = SampledKeys::of(&[sample]).unwrap().distinct_in(POPULATION as f64);
+            assert!((truth / 3.0..truth * 3.0).contains(&estimate), "{estimate} for {truth}");
+        }
     }
 }

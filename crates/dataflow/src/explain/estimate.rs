@@ -23,7 +23,7 @@ use crate::scalar::Scalar;
 /// Nanoseconds of processor time to scan a row.
 const SCAN_NANOS: f64 = 6.0;
 /// The same to look a row up in a hash table, for a broadcast join or for its group.
-const HASH_NANOS: f64 = 12.0;
+const HASH_NANOS: f64 = 30.0;
 /// The same to take a row through an operator that reads it in the order of its key.
 const MERGE_NANOS: f64 = 40.0;
 /// The same to sort, exchange and store a row, for each of its columns.
@@ -85,16 +85,19 @@ impl DryRun<'_> {
         self.nanos += rows.count * if is_scan { SCAN_NANOS } else { MERGE_NANOS };
         match (&flow.operator, second) {
             (Operator::Join(Join { kind, lenses, condition, .. }), Some(right)) => {
+                // Relations that are stored by the join key are sampled from the same partitions, and match too often.
+                let are_stored = flow.inputs.iter().all(|input| input.relation != flow.view());
+                let selectivity = are_stored.then(|| rows.even_selectivity(&right.rows, [&key, &right.key]));
                 let (left, right_rows) = (self.filtered(rows, &lenses[0]), self.filtered(right.rows, &lenses[1]));
                 let added = if *kind == JoinKind::Mark { &[0][..] } else { &lenses[1].columns };
                 let shown = lenses[0].columns.iter().copied().chain(added.iter().map(|it| it + left.width()));
                 let (shown, left_count) = (Vec::from_iter(shown), left.count);
-                let pairs = left.join(&right_rows, [&key, &right.key], *kind).select(&shown);
+                let pairs = left.join(&right_rows, [&key, &right.key], *kind, selectivity).select(&shown);
                 self.matching(pairs, *kind, condition.as_ref(), left_count)
             }
             (Operator::RangeJoin(join), Some(right)) => {
                 let (left_count, right_rows) = (rows.count, right.rows.without_last());
-                let pairs = rows.without_last().join(&right_rows, [&key, &right.key], join.kind);
+                let pairs = rows.without_last().join(&right_rows, [&key, &right.key], join.kind, None);
                 self.matching(pairs, join.kind, join.condition.as_ref(), left_count)
             }
             (Operator::Reduce(reduce), _) => rows.distinct(&key).select(&key).with_unknown(reduce.readings.len()),
@@ -122,7 +125,7 @@ impl DryRun<'_> {
             Transform::Probe(probe) => {
                 self.nanos += rows.count * HASH_NANOS;
                 let (right, count) = (&self.arrangements[&probe.right], rows.count);
-                let pairs = rows.join(&right.rows, [&probe.key, &right.key], probe.kind);
+                let pairs = rows.join(&right.rows, [&probe.key, &right.key], probe.kind, None);
                 self.matching(pairs, probe.kind, probe.condition.as_ref(), count)
             }
             Transform::Spread => {

@@ -91,13 +91,18 @@ impl Rows {
         sampled.max(if is_told { 1.0 } else { self.count / UNKNOWN_ROWS_PER_VALUE }).min(self.count)
     }
 
-    /// The join on equal `keys`. Two samples have few matches, so the result's sample is the left one, with a match
-    /// beside each row that has one, and any right row beside the others.
-    pub fn join(self, right: &Self, keys: [&[usize]; 2], kind: JoinKind) -> Self {
-        let guess = || 1.0 / self.count_distinct(keys[0]).max(right.count_distinct(keys[1])).max(1.0);
-        let sampled = self.keys(keys[0]).zip(right.keys(keys[1]));
-        let matches =
-            right.count * sampled.as_ref().map_or_else(guess, |(ours, theirs)| ours.selectivity(theirs, guess));
+    /// The share of all pairs that have equal `keys`, if the side with fewer distinct keys has only keys of the other.
+    pub fn even_selectivity(&self, right: &Self, keys: [&[usize]; 2]) -> f64 {
+        1.0 / self.count_distinct(keys[0]).max(right.count_distinct(keys[1])).max(1.0)
+    }
+
+    /// The join on equal `keys`, whose `selectivity` is found from the samples unless it is given. Two samples have few
+    /// matches, so the result's sample is the left one, with a match beside each row that has one, and any right row
+    /// beside the others.
+    pub fn join(self, right: &Self, keys: [&[usize]; 2], kind: JoinKind, selectivity: Option<f64>) -> Self {
+        let (guess, sampled) = (|| self.even_selectivity(right, keys), self.keys(keys[0]).zip(right.keys(keys[1])));
+        let found = || sampled.as_ref().map_or_else(guess, |(ours, theirs)| ours.selectivity(theirs, guess));
+        let matches = right.count * selectivity.unwrap_or_else(found);
         let (len, mut sample) = (self.sample.len(), self.sample);
         if kind == JoinKind::Mark {
             let is_matched = |row: usize| Some(((row + 1) as f64 * matches).floor() > (row as f64 * matches).floor());
