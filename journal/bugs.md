@@ -568,3 +568,8 @@
   that were asked for, and the threads that wait for files are few. The budget alone gave 363 MiB; both give 256.
   Test: `test_many_lookups_may_miss_the_disk_cache_at_once`.
 - **Missed because** the memory tests had one large reader at a time.
+
+## `-(-2147483648)` overflowed
+
+- **Found by** the function fuzzer, in seed 3023278892: one call in a million. PostgreSQL folds any number of signs into a literal, and so gets a `bigint`; we folded one.
+- **Why the checks missed it.** It takes that one value, written bare, under a minus sign. Test: the end of `cases/numbers.txt`.

@@ -54,6 +54,19 @@ fn number(text: &str) -> Result<Scalar> {
     Ok(Scalar::literal(ty, printed))
 }
 
+/// The text of `-expr`, if `expr` is a number with any count of minus signs. They are part of the literal, and so decide
+/// its type: `-2147483648` is an `integer`, and its negation a `bigint`.
+fn negated_literal(mut expr: &Expr) -> Option<String> {
+    let mut is_negative = true;
+    while let Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } = unnest(expr) {
+        (expr, is_negative) = (inner, !is_negative);
+    }
+    let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(text, false), .. }) = unnest(expr) else {
+        return None;
+    };
+    Some(if is_negative { format!("-{text}") } else { text.clone() })
+}
+
 impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: &Expr) -> Result<Value> {
         match unnest(expr) {
@@ -305,9 +318,7 @@ impl Binder<'_> {
     fn unary(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Scalar> {
         match (operator, unnest(operand)) {
             (UnaryOperator::Not, _) => Ok(self.condition(operand, "NOT")?.not()),
-            (UnaryOperator::Minus, Expr::Value(literal)) if let ast::Value::Number(text, false) = &literal.value => {
-                number(&format!("-{text}"))
-            }
+            (UnaryOperator::Minus, _) if let Some(text) = negated_literal(operand) => number(&text),
             // The parser binds `^` tighter than a sign, and PostgreSQL does not.
             (UnaryOperator::Minus, _) if let Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } = operand => {
                 let (base, exponent) = (self.deeper(|binder| binder.unary(operator, left))?, self.expr(right)?);
