@@ -12,7 +12,15 @@ use seamline_sql::{Context, Statement, Target, parse};
 /// A table with these columns.
 pub fn table(columns: &str) -> Target {
     let (catalog, now) = (Catalog::default(), std::time::UNIX_EPOCH);
-    let context = Context { catalog: &catalog, epoch: Epoch(0), epoch_time: now, now, setting: &|_| None };
+    let context = Context {
+        catalog: &catalog,
+        epoch: Epoch(0),
+        epoch_time: now,
+        now,
+        setting: &|_| None,
+        user: "seamline",
+        pid: 1,
+    };
     let statement = parse(&format!("CREATE TABLE t ({columns})")).unwrap()[0].plan(&context, &[]).unwrap();
     let Statement::Command(Command::Create { relation, .. }) = statement else { panic!("not a table") };
     Target::new(RelationId(2), Arc::new(relation))

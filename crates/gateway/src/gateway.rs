@@ -8,6 +8,7 @@ use tokio::runtime::Handle;
 
 use crate::login::Gate;
 use crate::progress::Progress;
+use crate::registry::Registry;
 
 /// What lies behind a worker's doors.
 pub struct Gateway {
@@ -15,6 +16,7 @@ pub struct Gateway {
     pub(crate) queries: Handle,
     pub(crate) gate: Gate,
     pub(crate) progress: Arc<Progress>,
+    pub(crate) sessions: Arc<Registry>,
     pub(crate) vault: Vault,
     pub(crate) memory_bytes: u64,
 }
@@ -32,6 +34,8 @@ impl Gateway {
         memory_bytes: u64,
     ) -> Arc<Self> {
         let (gate, progress) = (Gate::new(cluster.clone(), admin_password), Arc::default());
-        Arc::new(Self { gate, progress, cluster, queries, vault, memory_bytes })
+        let sessions = Arc::new(Registry::default());
+        cluster.publish_sessions(sessions.clone());
+        Arc::new(Self { gate, progress, sessions, cluster, queries, vault, memory_bytes })
     }
 }

@@ -20,6 +20,7 @@ mod login;
 mod port;
 mod postgres;
 mod progress;
+mod registry;
 mod session;
 mod value;
 

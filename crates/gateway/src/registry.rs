@@ -1,69 +1,119 @@
-//! Requests to cancel, which come on a connection of their own and name their target by a number and a secret.
+//! A worker's open SQL sessions: what each is doing, and the tokens that stop it.
+//!
+//! A session is stopped in two ways. The protocol's cancel request comes on a connection of its own, and proves its
+//! right with a secret. A [`Signal`] comes from another session, on any worker, whose privileges were checked there.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use pgwire::messages::cancel::CancelRequest;
-use pgwire::messages::startup::{BackendKeyData, SecretKey};
-use seamline_core::{Result, SqlState};
+use seamline_core::cluster::{SessionStatus, Sessions, Signal};
+use seamline_core::{Error, Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new("53300");
-const MAX_CONNECTIONS: usize = 4096;
+const ADMIN_SHUTDOWN: SqlState = SqlState::new("57P01");
+const MAX_SESSIONS: usize = 4096;
 
-/// The number and the secret.
-type Key = (i32, i32);
-
-/// For each open connection, what cancels the request that it is serving.
+/// The open sessions, by their pids.
 #[derive(Default)]
-pub struct Registry(Mutex<HashMap<Key, CancellationToken>>);
+pub struct Registry(Mutex<HashMap<i32, Arc<Entry>>>);
+
+struct Entry {
+    secret: i32,
+    status: Mutex<SessionStatus>,
+    /// Cancels the request that is being served.
+    request: Mutex<CancellationToken>,
+    terminated: CancellationToken,
+}
 
 impl Registry {
-    pub fn register(self: Arc<Self>) -> Result<Registration> {
-        let mut connections = self.0.lock();
-        if connections.len() >= MAX_CONNECTIONS {
-            return Err(TOO_MANY_CONNECTIONS.error(format!("this node already has {MAX_CONNECTIONS} connections")));
+    pub fn register(self: &Arc<Self>, user: &str) -> Result<Registration> {
+        let mut sessions = self.0.lock();
+        if sessions.len() >= MAX_SESSIONS {
+            return Err(TOO_MANY_CONNECTIONS.error(format!("this node already has {MAX_SESSIONS} connections")));
         }
-        loop {
-            let key = (rand::random_range(1..=i32::MAX), rand::random());
-            if let Entry::Vacant(entry) = connections.entry(key) {
-                entry.insert(CancellationToken::new());
-                return Ok(Registration { registry: self.clone(), key });
-            }
-        }
+        let mut pids = std::iter::repeat_with(|| rand::random_range(1..=i32::MAX));
+        let (pid, now) = (pids.find(|pid| !sessions.contains_key(pid)).expect("endless numbers"), SystemTime::now());
+        let status = Mutex::new(SessionStatus {
+            pid,
+            worker: String::new(),
+            user: user.into(),
+            application: String::new(),
+            state: "idle".into(),
+            query: String::new(),
+            started_at: now,
+            transaction_started_at: None,
+            query_started_at: None,
+            state_changed_at: now,
+        });
+        let (request, terminated) = Default::default();
+        let entry = Arc::new(Entry { secret: rand::random(), status, request, terminated });
+        sessions.insert(pid, entry.clone());
+        Ok(Registration { registry: self.clone(), pid, entry })
     }
 
-    pub fn cancel(&self, request: &CancelRequest) {
-        let connections = self.0.lock();
-        if let Some(token) = request.secret_key.as_i32().and_then(|secret| connections.get(&(request.pid, secret))) {
-            token.cancel();
+    /// Serves the protocol's cancel request.
+    pub fn cancel(&self, pid: i32, secret: i32) {
+        if let Some(entry) = self.0.lock().get(&pid).filter(|entry| entry.secret == secret) {
+            entry.request.lock().cancel();
         }
     }
 }
 
-/// One connection's place in the registry.
+impl Sessions for Registry {
+    fn list(&self) -> Vec<SessionStatus> {
+        self.0.lock().values().map(|entry| entry.status.lock().clone()).collect()
+    }
+
+    fn signal(&self, pid: i32, signal: Signal) -> bool {
+        let Some(entry) = self.0.lock().get(&pid).cloned() else { return false };
+        match signal {
+            Signal::Cancel => entry.request.lock().cancel(),
+            Signal::Terminate => entry.terminated.cancel(),
+        }
+        true
+    }
+}
+
+/// One session's entry in the registry, which is removed when this is dropped.
 pub struct Registration {
     registry: Arc<Registry>,
-    key: Key,
+    pub pid: i32,
+    entry: Arc<Entry>,
 }
 
 impl Registration {
-    pub fn key_data(&self) -> BackendKeyData {
-        BackendKeyData::new(self.key.0, SecretKey::I32(self.key.1))
+    /// What the protocol's cancel request must show.
+    pub fn secret(&self) -> i32 {
+        self.entry.secret
     }
 
-    /// What cancels a request that starts now. A cancellation that came before is forgotten.
+    /// The token that cancels a request that starts now. An earlier cancellation is forgotten.
     pub fn start_request(&self) -> CancellationToken {
         let token = CancellationToken::new();
-        self.registry.0.lock().insert(self.key, token.clone());
+        *self.entry.request.lock() = token.clone();
         token
+    }
+
+    /// Changes what other sessions see of this one.
+    pub fn update(&self, change: impl FnOnce(&mut SessionStatus)) {
+        change(&mut self.entry.status.lock());
+    }
+
+    /// Resolves to the error for the client, once the session has been terminated.
+    pub fn terminated(&self) -> impl Future<Output = Error> + use<> {
+        let terminated = self.entry.terminated.clone();
+        async move {
+            terminated.cancelled().await;
+            ADMIN_SHUTDOWN.error("terminating connection due to administrator command")
+        }
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.registry.0.lock().remove(&self.key);
+        self.registry.0.lock().remove(&self.pid);
     }
 }

@@ -9,6 +9,7 @@
 //! them. Whatever is not written there is refused by name, so no other system's idea of SQL can leak into an answer.
 
 mod bind;
+mod effect;
 mod error;
 mod introspect;
 mod parse;
@@ -21,6 +22,7 @@ mod statistics;
 mod value;
 
 pub use bind::Context;
+pub use effect::Effect;
 pub use introspect::sources::{Rejected, rejected, unreadable};
 pub use parse::{Control, TransactionMode};
 pub use parsed::{Description, Parsed, parse};

@@ -15,11 +15,25 @@ use crate::statement::explain::Explain;
 use crate::statistics::Statistics;
 use crate::value::Type;
 
+/// The most bytes of a statement that `pg_stat_activity` shows, as in PostgreSQL.
+const MAX_PUBLIC_BYTES: usize = 1024;
+
 /// Splits a text into statements and parses them all.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let shared = Arc::<str>::from(text);
-    let parsed = |(tag, syntax)| Parsed { text: shared.clone(), tag, syntax: Arc::new(syntax) };
-    Ok(parse::statements(text)?.into_iter().map(parsed).collect())
+    let statements = parse::statements(text)?;
+    let head = &text[..text.floor_char_boundary(MAX_PUBLIC_BYTES)];
+    let has_secrets = statements.iter().any(|(_, syntax)| may_have_secrets(syntax));
+    let public_bytes = head.find(['\'', '$', '=']).filter(|_| has_secrets).unwrap_or(head.len());
+    let parsed = |(tag, syntax)| Parsed { text: shared.clone(), public_bytes, tag, syntax: Arc::new(syntax) };
+    Ok(statements.into_iter().map(parsed).collect())
+}
+
+/// Whether a statement may hold a password. Those that can't are listed, so that a new kind is hidden by default.
+fn may_have_secrets(syntax: &Syntax) -> bool {
+    use Syntax::*;
+    let is_of_rows = matches!(syntax, Query(_) | Insert(_) | Update(_) | Delete(_) | CopyOut(..) | Declare { .. });
+    !(is_of_rows || matches!(syntax, Control(_) | CreateView(_) | Explain(..)))
 }
 
 /// One statement, as syntax.
@@ -27,6 +41,8 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
 pub struct Parsed {
     /// The whole text that it came from, which positions in errors refer to.
     text: Arc<str>,
+    /// The length of [`Self::public_text`].
+    public_bytes: usize,
     tag: &'static str,
     syntax: Arc<Syntax>,
 }
@@ -47,6 +63,11 @@ impl Parsed {
             Syntax::Control(control) => Some(control),
             _ => None,
         }
+    }
+
+    /// The start of its text, for other sessions to see. One that may hold a password ends before its first value.
+    pub fn public_text(&self) -> &str {
+        &self.text[..self.public_bytes]
     }
 
     /// Its command tag, without any counts.

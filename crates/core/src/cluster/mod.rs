@@ -4,6 +4,7 @@
 //! `OUTCOME_UNKNOWN`.
 
 mod command;
+mod sessions;
 mod status;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::{Command, Outcome};
+pub use self::sessions::{SessionStatus, Sessions, Signal};
 pub use self::status::{
     CacheStats, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus,
 };
@@ -53,6 +55,19 @@ pub trait Cluster: Send + Sync {
     /// What each view costs, as of a moment ago. It is empty while that can't be learnt quickly.
     async fn costs(&self) -> Arc<Costs> {
         Arc::default()
+    }
+
+    /// Lets other workers list and signal this worker's SQL sessions. Only the first call counts.
+    fn publish_sessions(&self, _sessions: Arc<dyn Sessions>) {}
+
+    /// The SQL sessions of all workers that answer.
+    async fn sessions(&self) -> Result<Vec<SessionStatus>> {
+        Ok(Vec::new())
+    }
+
+    /// Signals one of [`Self::sessions`], and returns whether it was still open.
+    async fn signal(&self, _session: &SessionStatus, _signal: Signal) -> Result<bool> {
+        Ok(false)
     }
 
     /// How this worker's caches are doing.

@@ -66,9 +66,13 @@ pub(super) async fn run(
     // A request can't report progress, and the console shows it anyway.
     let settings = Settings::initial([("session_authorization", login.name()), ("background_ddl", "on")]);
     let (sender, mut notices) = mpsc::unbounded_channel();
-    let (mut session, mut answer) =
-        (Session::new(&site.gateway, login, settings.map_err(refusal)?, sender), Answer::default());
-    let outcome = answer.fill(&mut session, question).await;
+    let registration = site.gateway.sessions.register(login.name()).map_err(refusal)?;
+    let (terminated, mut answer) = (registration.terminated(), Answer::default());
+    let mut session = Session::new(&site.gateway, login, settings.map_err(refusal)?, registration, sender);
+    let outcome = tokio::select! {
+        error = terminated => Err(error),
+        outcome = answer.fill(&mut session, question) => outcome,
+    };
     answer.notices.extend(std::iter::from_fn(|| notices.try_recv().ok()).map(|notice| notice.content.message));
     if let Err(error) = outcome {
         answer.notices.extend(session.fail(&error));
@@ -81,7 +85,7 @@ pub(super) async fn run(
 impl Answer {
     async fn fill(&mut self, session: &mut Session, Question { sql, limit }: Question) -> Result<()> {
         for statement in compute(move || seamline_sql::parse(&sql)).await? {
-            let interrupt = Interrupt::new(Default::default(), session.settings().statement_timeout());
+            let interrupt = Interrupt::new(session.start_request(), session.settings().statement_timeout());
             let outcome = match session.execute(&statement, Vec::new(), &interrupt).await? {
                 Response::Done(tag) => Outcome { tag, ..Outcome::default() },
                 Response::Rows(rows) if rows.is_live => {

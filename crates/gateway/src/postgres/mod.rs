@@ -1,7 +1,6 @@
 //! SQL, over the PostgreSQL protocol. pgwire reads and writes the messages; what they mean is for a
 //! [`Session`](crate::session::Session) to say.
 
-mod cancel;
 mod connection;
 mod results;
 mod scram;
@@ -11,17 +10,17 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use pgwire::messages::response::{GssEncResponse, SslResponse};
-use pgwire::messages::startup::{NegotiateProtocolVersion, Startup};
+use pgwire::messages::startup::{BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage as Negotiation};
 use seamline_core::{Result, SqlState};
 use tokio::time::timeout;
 
-use self::cancel::Registry;
 use self::connection::Connection;
 use self::wire::{Failure, Wire, violation};
 use crate::gateway::Gateway;
 use crate::login::Login;
 use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
+use crate::registry::Registry;
 use crate::session::{Notice, Settings, WARNING};
 
 const INVALID_AUTHORIZATION: SqlState = SqlState::new("28000");
@@ -30,25 +29,29 @@ const OPEN: &str = "this cluster has no users, so anyone on its network is an ad
 
 /// Serves SQL clients until dropped, which closes their connections.
 pub async fn serve_sql(port: Port, gateway: Arc<Gateway>) -> Infallible {
-    let (registry, is_exposed) = (Arc::new(Registry::default()), port.is_exposed);
-    port.serve("postgresql", |socket, tls| serve(socket, tls, is_exposed, gateway.clone(), registry.clone())).await
+    let is_exposed = port.is_exposed;
+    port.serve("postgresql", |socket, tls| serve(socket, tls, is_exposed, gateway.clone())).await
 }
 
-async fn serve(socket: Box<dyn Socket>, tls: Tls, is_exposed: bool, gateway: Arc<Gateway>, registry: Arc<Registry>) {
+async fn serve(socket: Box<dyn Socket>, tls: Tls, is_exposed: bool, gateway: Arc<Gateway>) {
     let mut wire = Wire::new(socket);
     let served = async {
         let greeted = timeout(LOGIN_TIMEOUT, async {
-            let startup = greet(&mut wire, &tls, &registry).await?;
+            let startup = greet(&mut wire, &tls, &gateway.sessions).await?;
             Ok::<_, Failure>((log_in(&mut wire, &gateway, &startup).await?, settings_of(&startup)?))
         });
         let (login, settings) = greeted.await.map_err(|_| Failure::Disconnected)??;
-        let registration = registry.register()?;
+        let registration = gateway.sessions.register(login.name())?;
         wire.welcome();
-        wire.send(registration.key_data());
+        wire.send(BackendKeyData::new(registration.pid, SecretKey::I32(registration.secret())));
         if is_exposed && matches!(login, Login::Anonymous) {
             wire.send_notice(Notice { severity: "WARNING", content: WARNING.error(OPEN) });
         }
-        Connection::new(&mut wire, &gateway, login, settings, registration).serve().await
+        tokio::select! {
+            biased;
+            error = registration.terminated() => Err(Failure::Fatal(error)),
+            served = Connection::new(&mut wire, &gateway, login, settings, registration).serve() => served,
+        }
     };
     if let Err(Failure::Fatal(error) | Failure::Statement(error, _)) = served.await {
         wire.close(error).await;
@@ -69,7 +72,9 @@ async fn greet(wire: &mut Wire, tls: &Tls, registry: &Registry) -> Result<Startu
             Frontend::SslNegotiation(Negotiation::None) => {}
             // Most drivers send this in the clear, whatever their session does.
             Frontend::CancelRequest(request) => {
-                registry.cancel(&request);
+                if let Some(secret) = request.secret_key.as_i32() {
+                    registry.cancel(request.pid, secret);
+                }
                 return Err(Failure::Disconnected);
             }
             Frontend::Startup(_) if needs_tls => {

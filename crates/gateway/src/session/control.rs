@@ -58,6 +58,7 @@ impl Session {
             Control::Commit | Control::Rollback => return self.end_block(*control == Control::Commit, interrupt).await,
             // Prepared statements belong to the protocol.
             Control::Deallocate(_) => {}
+            Control::Unlisten => {}
         }
         Ok(Response::Done(tag.into()))
     }

@@ -7,6 +7,7 @@ mod control;
 mod create_source;
 mod create_view;
 mod cursors;
+mod effects;
 mod held;
 mod interrupt;
 mod rows;
@@ -16,6 +17,7 @@ mod trailing;
 mod transaction;
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::array::ArrayRef;
 use seamline_connectors::Vault;
@@ -27,6 +29,7 @@ use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 use seamline_sql::{Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Parsed, Statement, Type};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::cursors::Cursors;
@@ -41,6 +44,7 @@ use crate::gateway::Gateway;
 use crate::guard::{compute, joined};
 use crate::login::Login;
 use crate::progress::Progress;
+use crate::registry::Registration;
 
 const SUCCESS: SqlState = SqlState::new("00000");
 pub const WARNING: SqlState = SqlState::new("01000");
@@ -71,6 +75,7 @@ pub struct Session {
     progress: Arc<Progress>,
     vault: Vault,
     login: Login,
+    registration: Registration,
     notices: mpsc::UnboundedSender<Notice>,
     settings: Arc<Settings>,
     /// Begun by the first statement that needs one.
@@ -81,7 +86,13 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(gateway: &Gateway, login: Login, settings: Settings, notices: mpsc::UnboundedSender<Notice>) -> Self {
+    pub fn new(
+        gateway: &Gateway,
+        login: Login,
+        settings: Settings,
+        registration: Registration,
+        notices: mpsc::UnboundedSender<Notice>,
+    ) -> Self {
         let (cluster, queries) = (gateway.cluster.clone(), gateway.queries.clone());
         Self {
             cluster,
@@ -89,6 +100,7 @@ impl Session {
             progress: gateway.progress.clone(),
             vault: gateway.vault.clone(),
             login,
+            registration,
             notices,
             settings: Arc::new(settings),
             transaction: None,
@@ -107,6 +119,31 @@ impl Session {
 
     pub fn block(&self) -> Block {
         self.transaction.as_ref().map_or(Block::Outside, |transaction| transaction.block)
+    }
+
+    /// The token that cancels a request that starts now.
+    pub fn start_request(&self) -> CancellationToken {
+        self.registration.start_request()
+    }
+
+    /// Updates its row of `pg_stat_activity`, for a `statement` that starts now or else for the end of a request.
+    fn report_activity(&self, statement: Option<&Parsed>) {
+        let state = match (statement, self.block()) {
+            (Some(_), _) => "active",
+            (None, Block::Outside) => "idle",
+            (None, Block::Open) => "idle in transaction",
+            (None, Block::Failed) => "idle in transaction (aborted)",
+        };
+        self.registration.update(|status| {
+            state.clone_into(&mut status.state);
+            self.settings.application_name().clone_into(&mut status.application);
+            status.state_changed_at = SystemTime::now();
+            status.transaction_started_at = self.transaction.as_ref().map(|transaction| transaction.started_at);
+            if let Some(statement) = statement {
+                statement.public_text().clone_into(&mut status.query);
+                status.query_started_at = Some(status.state_changed_at);
+            }
+        });
     }
 
     /// Must be called before more is read from the client, who may by then know of newer commits.
@@ -223,8 +260,12 @@ impl Session {
             }
             _ => unreachable!("nothing else returns rows"),
         };
-        let fields = query.fields().to_vec();
-        let batches = interrupt.guard(self.evaluate(query.run(self.cluster.clone(), snapshot))).await?;
+        let (fields, effects, catalog) =
+            (query.fields().to_vec(), query.effects().to_vec(), snapshot.catalog().clone());
+        let mut batches = interrupt.guard(self.evaluate(query.run(self.cluster.clone(), snapshot))).await?;
+        if !effects.is_empty() {
+            batches = interrupt.guard(self.run_effects(batches, &effects, &catalog)).await?;
+        }
         let expires = self.transaction().pin.as_ref().map(|pin| pin.expires);
         Ok(Rows::new(fields, batches, expires))
     }
@@ -257,6 +298,7 @@ impl Session {
         if self.block() == Block::Outside {
             self.commit();
         }
+        self.report_activity(None);
     }
 
     /// Takes note of an error. Returns a warning if the client may wrongly think that it undid earlier statements.
@@ -308,6 +350,7 @@ impl Session {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(IN_FAILED_TRANSACTION.error(message));
         }
+        self.report_activity(Some(parsed));
         self.transaction().held.admit(parsed)
     }
 
@@ -356,7 +399,11 @@ impl Session {
         let (epoch, epoch_time) = (snapshot.epoch(), snapshot.time());
         let (settings, now) = (self.settings.clone(), self.transaction().started_at);
         let setting = move |name: &str| settings.get(name).ok().map(String::from);
-        compute(move || work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting })).await
+        let (user, pid) = (self.login.name().to_owned(), self.registration.pid);
+        compute(move || {
+            work(&Context { catalog: &catalog, epoch, epoch_time, now, setting: &setting, user: &user, pid })
+        })
+        .await
     }
 
     /// Starts a query where it, and the tasks that it spawns, can't hold up any socket.

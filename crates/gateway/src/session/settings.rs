@@ -153,6 +153,10 @@ impl Settings {
         REPORTED.iter().map(|&name| (name, self.value(name)))
     }
 
+    pub fn application_name(&self) -> &str {
+        self.value("application_name")
+    }
+
     pub fn atomic_blocks(&self) -> bool {
         self.value("atomic_blocks") == "on"
     }

@@ -1,4 +1,4 @@
-//! Questions to another worker, which need no generation. None but a write changes anything.
+//! Questions to another worker, which need no generation. None but a write or a signal changes anything.
 //!
 //! A link carries one call at a time. So a point read never waits behind a page of a scan, and dropping a call
 //! cancels it at the other end too.
@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use seamline_control::message::Progress;
-use seamline_core::cluster::{Costs, PartitionScan};
+use seamline_core::cluster::{Costs, PartitionScan, SessionStatus, Signal};
 use seamline_core::write::Write;
 use seamline_core::{Extent, Member, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Caller, Host, Request, Response};
@@ -36,6 +36,10 @@ enum Call {
     Write(Write),
     /// Answered with a `Result<Costs>`, by this manifest of the worker's.
     Costs(Extent),
+    /// Answered with a `Result<Vec<SessionStatus>>`.
+    Sessions,
+    /// For the session with this pid. Answered with a `Result<bool>`: whether there is one.
+    Signal(i32, Signal),
 }
 
 /// What becomes of a write that was passed on.
@@ -77,6 +81,14 @@ impl Calls {
 
     pub(super) async fn costs(&self, member: &Member) -> Result<Costs> {
         self.ask(&member.address, Call::Costs(member.manifest)).await
+    }
+
+    pub(super) async fn sessions(&self, address: &str) -> Result<Vec<SessionStatus>> {
+        self.ask(address, Call::Sessions).await
+    }
+
+    pub(super) async fn signal(&self, address: &str, pid: i32, signal: Signal) -> Result<bool> {
+        self.ask(address, Call::Signal(pid, signal)).await
     }
 
     fn reuse(&self, address: &str) -> Option<Link> {
@@ -127,6 +139,8 @@ impl Shared {
             let sending = match link.receiver.recv().await? {
                 Call::Scans => sender.send(&self.own_scans()).await,
                 Call::Costs(manifest) => sender.send(&self.own_costs(manifest).await).await,
+                Call::Sessions => sender.send(&Result::<_>::Ok(self.own_sessions())).await,
+                Call::Signal(pid, signal) => sender.send(&Result::<_>::Ok(self.signal_own_session(pid, signal))).await,
                 Call::Write(write) => sender.send(&Passed::Done(self.write(write, Some(&mut link)).await)).await,
                 Call::Dataflow(request) => tokio::select! {
                     biased;

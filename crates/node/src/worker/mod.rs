@@ -17,17 +17,21 @@ mod prefetch;
 mod producers;
 mod reporter;
 mod seat;
+mod sessions;
 mod snapshots;
 mod status;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Introduction, Role, ToLeader};
 use seamline_core::catalog::Kind;
-use seamline_core::cluster::{CacheStats, Cluster, Command, Costs, Outcome, PartitionScan, Producer, Snapshot, Status};
+use seamline_core::cluster::{
+    CacheStats, Cluster, Command, Costs, Outcome, PartitionScan, Producer, SessionStatus, Sessions, Signal, Snapshot,
+    Status,
+};
 use seamline_core::write::Write;
 use seamline_core::{Addresses, Epoch, Error, Generation, Partition, RelationId, Result, SqlState};
 use seamline_dataflow::Host;
@@ -69,6 +73,8 @@ struct Shared {
     snapshots: Arc<Snapshots>,
     calls: Arc<Calls>,
     costs: LatestCosts,
+    /// Its own SQL sessions, once it has a gateway.
+    sessions: OnceLock<Arc<dyn Sessions>>,
     /// From the news of a join or a drain, until the next change of seat.
     warming: Mutex<Option<AbortOnDropHandle<()>>>,
     /// The partitions that it would get if their owners failed.
@@ -107,6 +113,7 @@ impl Worker {
             announced: Notify::new(),
             calls,
             costs: LatestCosts::default(),
+            sessions: OnceLock::new(),
             warming: Mutex::default(),
             second_home: watch::Sender::default(),
             store_proof: Mutex::new(StoreProof::Pending),
@@ -291,6 +298,18 @@ impl Cluster for Worker {
 
     async fn scans(&self) -> Result<Vec<PartitionScan>> {
         self.0.patiently(|| self.0.listed_scans()).await
+    }
+
+    fn publish_sessions(&self, sessions: Arc<dyn Sessions>) {
+        let _ = self.0.sessions.set(sessions);
+    }
+
+    async fn sessions(&self) -> Result<Vec<SessionStatus>> {
+        self.0.patiently(|| self.0.all_sessions()).await
+    }
+
+    async fn signal(&self, session: &SessionStatus, signal: Signal) -> Result<bool> {
+        self.0.signal_session(session, signal).await
     }
 
     fn cache_stats(&self) -> CacheStats {

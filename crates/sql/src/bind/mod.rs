@@ -23,6 +23,7 @@ use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 use self::expr::coerce::Value;
 use self::expr::subquery::Subquery;
 use self::statement::copy;
+use crate::effect::Effect;
 use crate::error::{INVALID_COLUMN_REFERENCE, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
 use crate::parse::{Syntax, fold, is_reserved};
 use crate::read::{Field, Query};
@@ -52,6 +53,10 @@ pub struct Context<'a> {
     pub now: SystemTime,
     /// The value of the setting with this name, which is in lower case.
     pub setting: &'a (dyn Fn(&str) -> Option<String> + Sync),
+    /// The user that the session logged in as.
+    pub user: &'a str,
+    /// `pg_backend_pid()`.
+    pub pid: i32,
 }
 
 pub struct Parameter {
@@ -114,6 +119,10 @@ pub struct Binder<'a> {
     ids: Ids,
     /// The volatile calls so far, by their place in the text. Some syntax is bound twice, as the operand of `BETWEEN` is.
     volatile_calls: BTreeMap<Location, Scalar>,
+    /// Where the statement's outermost `SELECT` starts, if it is a query.
+    outermost_select: Option<Location>,
+    /// The items of that select list that have side effects, by their indices.
+    effects: Vec<(usize, Effect)>,
     /// The innermost is last, in both.
     scopes: Vec<Scope>,
     ctes: Vec<Cte>,
@@ -184,6 +193,8 @@ impl<'a> Binder<'a> {
             now: context.now,
             ids,
             volatile_calls: BTreeMap::new(),
+            outermost_select: None,
+            effects: Vec::new(),
             scopes,
             ctes,
             depth: 0,
@@ -204,8 +215,11 @@ impl<'a> Binder<'a> {
             Syntax::Command(command) => Statement::Command(Command::clone(command)),
             Syntax::Query(query) => {
                 self.now = self.context.epoch_time;
+                self.outermost_select = query.body.as_select().map(|select| select.select_token.0.span.start);
                 let table = self.query(query).and_then(|table| self.with_names(table))?;
-                Statement::Query(self.finish(table))
+                let mut query = Query { effects: std::mem::take(&mut self.effects), ..self.finish(table) };
+                query.effects.iter().for_each(|&(index, effect)| query.fields[index].ty = effect.result_type());
+                Statement::Query(query)
             }
             Syntax::Insert(insert) => Statement::Mutation(self.insert(insert)?),
             Syntax::Update(update) => Statement::Mutation(self.update(update)?),
@@ -294,7 +308,7 @@ impl<'a> Binder<'a> {
         let (catalog, unknown) = (self.context.catalog, Statistics::default());
         let planner = JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts };
         let rel = table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars, &planner);
-        Query { rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel }, fields }
+        Query { rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel }, fields, effects: Vec::new() }
     }
 
     fn scope(&mut self) -> &mut Scope {

@@ -9,7 +9,7 @@ use arrow::datatypes::Int64Type;
 use futures::{TryStreamExt, stream};
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::{
-    Cluster, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Read, Snapshot, Status, ViewStatus,
+    Cluster, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Read, SessionStatus, Snapshot, Status, ViewStatus,
 };
 use seamline_core::expr::Selection;
 use seamline_core::source::SourceState;
@@ -35,6 +35,7 @@ pub enum SystemView {
     Users,
     Dependencies,
     Storage,
+    Sessions,
 }
 
 impl SystemView {
@@ -50,6 +51,7 @@ impl SystemView {
         Self::Users,
         Self::Dependencies,
         Self::Storage,
+        Self::Sessions,
     ];
 
     pub fn named(name: &str) -> Option<Self> {
@@ -68,6 +70,7 @@ impl SystemView {
             Self::Users => "users",
             Self::Dependencies => "dependencies",
             Self::Storage => "storage",
+            Self::Sessions => "sessions",
         }
     }
 
@@ -126,6 +129,18 @@ impl SystemView {
                 ("error", Text),
             ],
             Self::Storage => &[("name", Text), ("kind", Text), ("rows_bytes", BigInt), ("state_bytes", BigInt)],
+            Self::Sessions => &[
+                ("pid", Int),
+                ("worker", Text),
+                ("user_name", Text),
+                ("application_name", Text),
+                ("state", Text),
+                ("query", Text),
+                ("started_at", TimestampTz),
+                ("transaction_started_at", TimestampTz),
+                ("query_started_at", TimestampTz),
+                ("state_changed_at", TimestampTz),
+            ],
             Self::Commits => &[
                 ("epoch", BigInt),
                 ("barrier_at", TimestampTz),
@@ -159,6 +174,7 @@ impl SystemView {
                 snapshot.catalog().users().iter().map(|(name, user)| vec![text(name), text(user.role.name())]).collect()
             }
             Self::Storage => storage(snapshot).await?,
+            Self::Sessions => cluster.sessions().await?.into_iter().map(session).collect(),
         };
         parse_rows(self.columns(), &rows)
     }
@@ -243,9 +259,26 @@ fn node(node: NodeStatus) -> Row {
     ]
 }
 
+fn at(time: SystemTime) -> Option<String> {
+    Type::TimestampTz.to_text(&TimestampMicrosecondArray::from(vec![time::timestamp_of(time)]), 0)
+}
+
+fn session(session: SessionStatus) -> Row {
+    vec![
+        text(session.pid),
+        text(session.worker),
+        text(session.user),
+        text(session.application),
+        text(session.state),
+        text(session.query),
+        at(session.started_at),
+        session.transaction_started_at.and_then(at),
+        session.query_started_at.and_then(at),
+        at(session.state_changed_at),
+    ]
+}
+
 fn commit(commit: CommitStatus) -> Row {
-    let at =
-        |at: SystemTime| Type::TimestampTz.to_text(&TimestampMicrosecondArray::from(vec![time::timestamp_of(at)]), 0);
     vec![
         text(commit.epoch),
         at(commit.barrier_at),

@@ -42,6 +42,8 @@ pub enum Control {
     RollbackTo(String),
     /// `DEALLOCATE` of a prepared statement, or of all.
     Deallocate(Option<String>),
+    /// `UNLISTEN`, which pools send to reset a connection. There is no `LISTEN`, so it does nothing.
+    Unlisten,
     /// `DISCARD ALL`.
     DiscardAll,
     /// `FETCH`.
@@ -103,6 +105,11 @@ impl Reader<'_> {
             ("SAVEPOINT", Control::Save(self.identifier()?))
         } else if self.eat("release savepoint") || self.eat("release") {
             ("RELEASE", Control::Release(self.identifier()?))
+        } else if self.eat("unlisten") {
+            if !self.parser.consume_token(&Token::Mul) {
+                self.identifier()?;
+            }
+            ("UNLISTEN", Control::Unlisten)
         } else if self.eat("discard all") {
             ("DISCARD ALL", Control::DiscardAll)
         } else {

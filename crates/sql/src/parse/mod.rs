@@ -31,7 +31,7 @@ const MAX_RECURSION: usize = 200;
 /// The first words of PostgreSQL's statements. One of these that we can't read is unsupported, not misspelt.
 const VERBS: &str = "alter analyze call checkpoint cluster comment create discard do drop execute explain \
     grant import listen load lock merge move notify prepare reassign refresh reindex revoke \
-    security table truncate unlisten vacuum";
+    security table truncate vacuum";
 
 /// Words that `sqlparser` lets pass as names, where PostgreSQL's parser would have stopped.
 const RESERVED: &str = "all and as asc case create default desc distinct else end from group having in into limit not \

@@ -44,6 +44,7 @@ use self::batch_size::{BatchSize, PARALLELISM};
 pub use self::effort::{Effort, move_long_reads};
 use self::scan::Sources;
 pub(crate) use self::scan::selection;
+use crate::effect::Effect;
 use crate::error::OUT_OF_MEMORY;
 use crate::rel::Rel;
 use crate::value::Type;
@@ -115,12 +116,18 @@ pub struct Field {
 pub struct Query {
     pub(crate) rel: Rel,
     pub(crate) fields: Vec<Field>,
+    pub(crate) effects: Vec<(usize, Effect)>,
 }
 
 impl Query {
     /// The columns of its rows.
     pub fn fields(&self) -> &[Field] {
         &self.fields
+    }
+
+    /// The indices of the columns in which it yields the arguments of an [`Effect`], in place of a value of their type.
+    pub fn effects(&self) -> &[(usize, Effect)] {
+        &self.effects
     }
 
     /// Starts it. Dropping the stream cancels it.

@@ -39,7 +39,11 @@ impl Explain {
             lines.extend(own.into_iter().map(|line| "  ".repeat(depth) + &line));
         }
         let rows = lines.into_iter().map(|line| vec![Scalar::literal(Type::Text, line)]).collect();
-        Ok(Query { rel: Rel::Values(vec![Var { id: 1, ty: Type::Text }], rows), fields: Self::fields() })
+        Ok(Query {
+            rel: Rel::Values(vec![Var { id: 1, ty: Type::Text }], rows),
+            fields: Self::fields(),
+            effects: Vec::new(),
+        })
     }
 }
 

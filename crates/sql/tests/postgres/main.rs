@@ -29,6 +29,8 @@ fn context(memory: &Memory) -> Context<'_> {
         epoch_time: memory.time(),
         now: UNIX_EPOCH,
         setting: &|_| None,
+        user: "seamline",
+        pid: 1,
     }
 }
 

@@ -25,13 +25,13 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use self::extended::Prepared;
-use super::cancel::Registration;
 use super::results;
 use super::wire::{Failure, Wire, violation};
 use crate::copy::{Loader, format_of};
 use crate::gateway::Gateway;
 use crate::guard::{compute, panicked};
 use crate::login::Login;
+use crate::registry::Registration;
 use crate::session::{Block, Interrupt, Notice, Parameter, Response, Rows, Session, Settings, counted};
 use crate::value::Format;
 
@@ -44,7 +44,6 @@ pub struct Connection<'a> {
     session: Session,
     prepared: Prepared,
     notices: mpsc::UnboundedReceiver<Notice>,
-    registration: Registration,
     /// Cancels the request being served, if there is one.
     request: Option<CancellationToken>,
     /// After an error in the extended protocol, messages are skipped until `Sync`.
@@ -75,10 +74,9 @@ impl<'a> Connection<'a> {
         let (sender, notices) = mpsc::unbounded_channel();
         Self {
             wire,
-            session: Session::new(gateway, login, settings, sender),
+            session: Session::new(gateway, login, settings, registration, sender),
             prepared: Prepared::default(),
             notices,
-            registration,
             request: None,
             skipping: false,
             gathered: None,
@@ -104,7 +102,7 @@ impl<'a> Connection<'a> {
                 _ if self.skipping => continue,
                 _ => matches!(message, Frontend::Query(_)),
             };
-            self.request.get_or_insert_with(|| self.registration.start_request());
+            self.request.get_or_insert_with(|| self.session.start_request());
             let flushes = ends_request || matches!(message, Frontend::Flush(_));
             let handled = AssertUnwindSafe(self.handle(message)).catch_unwind().await;
             let handled = handled.unwrap_or_else(|panic| Err(panicked(panic).into()));

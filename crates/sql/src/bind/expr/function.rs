@@ -4,6 +4,7 @@ use arrow::array::TimestampMicrosecondArray;
 use datafusion::sql::sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
+use datafusion::sql::sqlparser::tokenizer::Location;
 use seamline_core::{Result, SqlState};
 
 use super::aggregate::is_aggregate;
@@ -15,6 +16,7 @@ use super::operator::compute;
 use super::signature::undefined;
 use super::window::is_window_function;
 use crate::bind::Binder;
+use crate::effect::Effect;
 use crate::error::{refuse, unmaintainable, unsupported};
 use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
 use crate::value::{Type, time};
@@ -22,22 +24,29 @@ use crate::value::{Type, time};
 /// Functions whose value depends on more than their arguments.
 const CHANGING: &str = "clock_timestamp current_catalog current_database current_date current_epoch current_role \
     current_schema current_setting current_time current_timestamp current_user gen_random_uuid localtime localtimestamp now \
-    random session_user statement_timestamp timeofday transaction_timestamp user version";
+    pg_backend_pid random session_user statement_timestamp timeofday transaction_timestamp user version";
 
 /// The better known of PostgreSQL's functions that we lack, and the beginnings of whole families of them.
 const MISSING: &str = "array* bit_* corr cosh covar_* cot current_* factorial has_* json* localtime make_* mode nextval \
-    percentile_* pg_* regexp_* regr_* row row_to_json set_config sha* sinh tanh timeofday to_* txid_*";
+    percentile_* pg_* regexp_* regr_* row row_to_json sha* sinh tanh timeofday to_* txid_*";
 
 impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
-        let (schema, name, at) = self.qualified(&function.name)?;
-        let name =
-            schema.filter(|schema| schema != "pg_catalog").map_or(name.clone(), |schema| format!("{schema}.{name}"));
+        let (name, at) = self.function_name(&function.name)?;
         let value = self.call(name, function).map_err(|error| self.at(at, error))?;
         Ok(match value.as_volatile_call() {
             Some(_) => self.volatile_calls.entry(at).or_insert(value).clone(),
             None => value,
         })
+    }
+
+    /// A function's name, with its schema unless that is `pg_catalog` or `public`; and where it is written.
+    pub(in crate::bind) fn function_name(&self, written: &ast::ObjectName) -> Result<(String, Location)> {
+        let (schema, name, at) = self.qualified(written)?;
+        Ok((
+            schema.filter(|schema| schema != "pg_catalog").map_or(name.clone(), |schema| format!("{schema}.{name}")),
+            at,
+        ))
     }
 
     fn call(&mut self, name: String, function: &ast::Function) -> Result<Scalar> {
@@ -179,6 +188,9 @@ impl Binder<'_> {
             ("date" | "text" | "bool" | "int2" | "int4" | "int8" | "float4" | "float8", [_]) => {
                 self.cast(arguments.remove(0), Type::named(name)?)
             }
+            _ if Effect::named(name).is_some() => {
+                Err(unsupported(format!("{name}(), other than as a whole item of a query's outermost select list,")))
+            }
             _ if is_of_catalog(name) && self.in_view => Err(unmaintainable("a function of the catalog")),
             _ if signatures(name).is_empty() && is_missing(name) => Err(unsupported(format!("function {name}()"))),
             _ => self.resolve(name, arguments),
@@ -202,6 +214,7 @@ impl Binder<'_> {
             ("statement_timestamp" | "clock_timestamp", []) => literal(self.context.now),
             ("random", []) => Scalar::random(&mut self.ids, Type::Double),
             ("gen_random_uuid", []) => Scalar::random(&mut self.ids, Type::Uuid),
+            ("pg_backend_pid", []) => Scalar::literal(Type::Int, self.context.pid),
             ("current_epoch", []) => Scalar::literal(Type::BigInt, self.context.epoch),
             ("version", []) => text(concat!("PostgreSQL 15.0 (Seamline ", env!("CARGO_PKG_VERSION"), ")")),
             ("current_database" | "current_catalog", []) => text("seamline"),

@@ -4,6 +4,7 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
 };
 use seamline_core::catalog::{Kind, Relation};
+use seamline_core::user::Role;
 use seamline_core::{Result, SqlState};
 
 use super::{Output, Table};
@@ -247,13 +248,27 @@ impl Binder<'_> {
                 self.apart("", |binder| binder.query(&view.query))?.renamed(&view.columns)
             }
             (Some("seamline"), _) if let Some(view) = SystemView::named(&name) => {
-                Ok(self.scan(Source::System(view), view.columns().iter().copied()))
+                let table = self.scan(Source::System(view), view.columns().iter().copied());
+                if let SystemView::Sessions = view { self.without_others_queries(table) } else { Ok(table) }
             }
             _ => {
                 let name = schema.map_or(name.clone(), |schema| format!("{schema}.{name}"));
                 Err(self.at(at, SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"))))
             }
         }
+    }
+
+    /// `seamline.sessions` as this user may see it: only an admin sees what other users run.
+    fn without_others_queries(&mut self, table: Table) -> Result<Table> {
+        let text = |text: &str| Scalar::literal(Type::Text, text);
+        let is_admin = self.context.catalog.users().get(self.context.user).is_none_or(|it| it.role == Role::Admin);
+        let user = table.columns.iter().find(|column| column.name == "user_name").expect("one of its columns").var;
+        let is_own = Scalar::from(user).compare(Comparison::Equal, text(self.context.user));
+        let shown = table.columns.into_iter().map(|Output { name, var, .. }| match &*name {
+            "query" if !is_admin => (name, is_own.clone().choose(var.into(), text("<insufficient privilege>")).into()),
+            _ => (name, Scalar::from(var).into()),
+        });
+        self.table(table.rel, shown.collect())
     }
 
     /// A scan of `relation`, with casts of the columns that have another type upstream than they are stored in.

@@ -11,11 +11,14 @@ use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
 use super::{Table, sorted_by};
+use crate::bind::expr::array::array_of;
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
+use crate::bind::expr::signature::undefined;
 use crate::bind::expr::time::type_name;
 use crate::bind::expr::{trim_function, unnest};
 use crate::bind::{Binder, Clause, bounded};
+use crate::effect::Effect;
 use crate::error::{AMBIGUOUS_COLUMN, INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::parse::fold;
 use crate::rel::{JoinKind, Rel, Sort, Window, keep};
@@ -40,7 +43,11 @@ impl Binder<'_> {
         self.scope().named_windows = select.named_window.clone();
         let (mut outputs, mut series) = (Vec::new(), None);
         for item in &select.projection {
-            self.select_item(item, &mut outputs, &mut series)?;
+            if self.outermost_select != Some(select.select_token.0.span.start)
+                || !self.effect_item(item, &mut outputs)?
+            {
+                self.select_item(item, &mut outputs, &mut series)?;
+            }
         }
         let having = select
             .having
@@ -145,6 +152,28 @@ impl Binder<'_> {
     fn first_of_each(&mut self, rel: Rel, keys: Vec<Scalar>, order: &[Sort]) -> Rel {
         let order = order.iter().skip_while(|sort| keys.contains(&sort.key)).cloned().collect();
         rel.ranked(self.ids.var(Type::BigInt), Window::rank(Ranking::RowNumber, keys, order), 0, Some(1))
+    }
+
+    /// Adds the arguments of `item` to the list, if it is a call with a side effect. Returns whether it is one.
+    fn effect_item(&mut self, item: &SelectItem, outputs: &mut Outputs) -> Result<bool> {
+        let (call, alias) = match item {
+            SelectItem::UnnamedExpr(Expr::Function(call)) => (call, None),
+            SelectItem::ExprWithAlias { expr: Expr::Function(call), alias } => (call, Some(fold(alias))),
+            _ => return Ok(false),
+        };
+        let name = self.function_name(&call.name)?.0;
+        let (Some(effect), ast::FunctionArguments::List(list)) = (Effect::named(&name), &call.args) else {
+            return Ok(false);
+        };
+        let (given, types) = (self.exprs(arguments(&list.args)?)?, effect.argument_types());
+        if given.len() != types.len() || call.over.is_some() || call.filter.is_some() {
+            return Err(undefined(&name, &given));
+        }
+        let texts = given.iter().zip(types).map(|(value, &ty)| Ok(self.argument(&name, value, ty)?.cast(Type::Text)));
+        let array = array_of(texts.collect::<Result<_>>()?, Type::Text)?;
+        self.effects.push((outputs.len(), effect));
+        outputs.push((alias.unwrap_or(name), array.into()));
+        Ok(true)
     }
 
     fn select_item(&mut self, item: &SelectItem, outputs: &mut Outputs, series: &mut Option<Rel>) -> Result<()> {

@@ -186,3 +186,11 @@ VALUES ('default_transaction_isolation', current_setting('default_transaction_is
     ('server_version', current_setting('server_version')),
     ('server_version_num', current_setting('server_version_num')),
     ('TimeZone', current_setting('TimeZone'));
+
+CREATE VIEW pg_catalog.pg_stat_activity AS
+SELECT 5::oid AS datid, 'seamline' AS datname, pid, NULL::int AS leader_pid, r.oid AS usesysid, user_name AS usename,
+    application_name, NULL AS client_addr, NULL AS client_hostname, NULL::int AS client_port,
+    started_at AS backend_start, transaction_started_at AS xact_start, query_started_at AS query_start,
+    state_changed_at AS state_change, NULL AS wait_event_type, NULL AS wait_event, state, NULL AS backend_xid,
+    NULL AS backend_xmin, NULL::bigint AS query_id, query, 'client backend' AS backend_type
+FROM seamline.sessions LEFT JOIN pg_catalog.pg_roles r ON rolname = user_name;

@@ -1,0 +1,42 @@
+//! The SQL sessions of all workers. Each worker knows only its own, so listing them asks every worker.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use seamline_core::Result;
+use seamline_core::cluster::{SessionStatus, Signal};
+use tokio::time::timeout;
+
+use super::Shared;
+use crate::network::unavailable;
+
+/// How long a worker has to list its sessions. The list is needed most when a worker is stuck, so that one is left out.
+const LIST_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Shared {
+    pub(super) fn own_sessions(&self) -> Vec<SessionStatus> {
+        let sessions = self.sessions.get().map(|sessions| sessions.list()).unwrap_or_default();
+        sessions.into_iter().map(|session| SessionStatus { worker: self.me.name.clone(), ..session }).collect()
+    }
+
+    pub(super) fn signal_own_session(&self, pid: i32, signal: Signal) -> bool {
+        self.sessions.get().is_some_and(|sessions| sessions.signal(pid, signal))
+    }
+
+    pub(super) async fn all_sessions(&self) -> Result<Vec<SessionStatus>> {
+        let nodes = self.status().await?.nodes;
+        let others = nodes.iter().filter(|node| node.addresses.sql.is_some() && node.name != self.me.name);
+        let answers = join_all(others.map(|node| timeout(LIST_TIMEOUT, self.calls.sessions(&node.addresses.peer))));
+        let theirs = answers.await.into_iter().filter_map(|answer| answer.ok()?.ok()).flatten();
+        Ok(self.own_sessions().into_iter().chain(theirs).collect())
+    }
+
+    pub(super) async fn signal_session(&self, session: &SessionStatus, signal: Signal) -> Result<bool> {
+        if session.worker == self.me.name {
+            return Ok(self.signal_own_session(session.pid, signal));
+        }
+        let worker = self.status().await?.nodes.into_iter().find(|node| node.name == session.worker);
+        let worker = worker.ok_or_else(|| unavailable(format!("{} has left the cluster", session.worker)))?;
+        self.calls.signal(&worker.addresses.peer, session.pid, signal).await
+    }
+}
