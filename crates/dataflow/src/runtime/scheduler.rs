@@ -198,7 +198,8 @@ impl Scheduler {
         };
         let behind = build.backfills.iter().filter_map(|(&index, backfill)| {
             let needed = view.graph.flows[index].needed_epoch(state, due);
-            let behind = backfill.free().filter(|(_, progress)| progress.epoch < needed);
+            // A sweep has to be finished even if it has come here from another worker with no changes left to apply.
+            let behind = backfill.free().filter(|(_, it)| it.epoch < if it.sweep.is_some() { due } else { needed });
             let mut behind: Vec<_> = behind.map(|(partition, progress)| (progress.epoch, partition)).collect();
             behind.sort();
             let (epoch, flow) = (behind.first()?.0, &view.graph.flows[index]);
