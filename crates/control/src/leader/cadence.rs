@@ -104,6 +104,11 @@ impl Cadence {
         self.last.epoch.next()
     }
 
+    /// Whether some worker has yet to finish the last barrier's epoch.
+    pub(crate) fn is_epoch_running(&self) -> bool {
+        self.finished_at.is_none()
+    }
+
     /// Asks that `epoch` or a later one meet a need. Nothing more is sent if one already has.
     pub(crate) fn ask(&mut self, need: Need, epoch: Epoch) {
         self.asked[need as usize] = self.asked[need as usize].max(epoch);

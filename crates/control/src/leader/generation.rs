@@ -82,6 +82,8 @@ pub(crate) struct LiveGeneration {
     /// The views that trail as of the last epoch that all have run, and those of them that are to try the next.
     trailing: BTreeSet<RelationId>,
     rejoining: Vec<RelationId>,
+    /// The views that are to replace others, and that the last commit has ready and not trailing.
+    whole_replacements: BTreeSet<RelationId>,
     /// Whether the running epoch may let views move between indexes.
     may_settle: bool,
     cadence: Cadence,
@@ -115,6 +117,7 @@ impl LiveGeneration {
             uncommitted: Uncommitted { catalog_changed: terms.commit.is_none(), ..Uncommitted::default() },
             trailing: terms.commit.iter().flat_map(|commit| commit.trailing.views()).collect(),
             rejoining: Vec::new(),
+            whole_replacements: BTreeSet::new(),
             may_settle: false,
             terms,
             links,
@@ -249,10 +252,21 @@ impl LiveGeneration {
         }
     }
 
-    /// Lets the replacements that a commit with this `catalog` has whole take their places, unless they trail by now.
-    pub(crate) fn swap_in(&mut self, catalog: &Catalog, trailing: &Trailing) {
-        let is_whole = |id| catalog.get(id).is_some_and(|view| view.is_ready()) && trailing.cause(id).is_none();
-        let swaps = commands::swaps(&self.catalog, |id| is_whole(id) && !self.trailing.contains(&id));
+    /// Notes which replacements the latest commit, with this `catalog`, has whole.
+    pub(crate) fn note_whole_replacements(&mut self, catalog: &Catalog, trailing: &Trailing) {
+        let whole =
+            catalog.iter().filter(|(id, it)| it.is_replacement() && it.is_ready() && trailing.cause(*id).is_none());
+        self.whole_replacements = whole.map(|(id, _)| id).collect();
+        if !self.cadence.is_epoch_running() {
+            self.swap_in();
+        }
+    }
+
+    /// Lets those replacements take their places, unless they trail by now. No epoch may be running, as a view can
+    /// begin to trail in any.
+    fn swap_in(&mut self) {
+        let is_whole = |id| self.whole_replacements.contains(&id) && !self.trailing.contains(&id);
+        let swaps = commands::swaps(&self.catalog, is_whole);
         if !swaps.is_empty() {
             self.define(swaps);
             self.ask(Need::Commit, self.cadence.next_epoch());
@@ -315,6 +329,7 @@ impl LiveGeneration {
         if self.may_settle {
             self.define(indexes::settle(&self.catalog, &in_background().map(|part| part.view).collect()));
         }
+        self.swap_in();
     }
 
     /// Takes one upload for the commit in flight, which is to follow the `last`. Proposes it if that was the final one.

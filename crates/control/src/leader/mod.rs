@@ -362,7 +362,7 @@ impl Leader {
             others.for_each(|(_, node)| node.missed_flush = commit.epoch);
         }
         let (catalog, status) = live.published(now, !self.commands.is_empty(), out);
-        live.swap_in(&catalog, &commit.trailing);
+        live.note_whole_replacements(&catalog, &commit.trailing);
         self.builds.retain(&live.catalog);
         self.builds.committed(&catalog, &commit.trailing);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
