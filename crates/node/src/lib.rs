@@ -10,7 +10,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{Epoch, EpochReport, Generation};
+use seamline_core::{Barrier, EpochReport, Generation};
 use seamline_dataflow::Dataflow;
 use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
@@ -43,7 +43,7 @@ pub struct Environment {
 /// A simulation's ways into a node.
 #[derive(Clone, Default)]
 pub struct Hooks {
-    /// Is shown the worker's dataflow and its report at the end of each epoch.
+    /// Is shown each epoch's barrier, with the worker's dataflow and its report at the end of that epoch.
     pub observer: Option<Observer>,
     /// Gives each queue whose writers wait for room a single slot, which brings out deadlocks.
     pub one_slot_queues: bool,
@@ -52,7 +52,7 @@ pub struct Hooks {
 }
 
 /// See [`Hooks::observer`].
-pub type Observer = Arc<dyn Fn(Generation, Epoch, &Dataflow, &EpochReport) + Send + Sync>;
+pub type Observer = Arc<dyn Fn(Generation, &Barrier, &Dataflow, &EpochReport) + Send + Sync>;
 
 impl Hooks {
     fn slots(&self, usual: usize) -> usize {
