@@ -573,3 +573,16 @@
 
 - **Found by** the function fuzzer, in seed 3023278892: one call in a million. PostgreSQL folds any number of signs into a literal, and so gets a `bigint`; we folded one.
 - **Why the checks missed it.** It takes that one value, written bare, under a minus sign. Test: the end of `cases/numbers.txt`.
+## A sweep that moved to another worker never ended
+
+- **Found by** seeds 3001821, 3001844 and 3003841: a view was refused for not keeping up, though its input had long been idle.
+- **Cause.** A step that takes too long starts a sweep of its partition, even if the changes were all in other partitions. After a move, the
+  new owner had no backlog for that input, so it scheduled no catch-up, and a view with an open sweep can't join.
+- **Fix.** An open sweep is due whether or not there are changes.
+- **Missed because** it takes a move in the middle of a sweep, which random faults hit in one seed of fifty. Some are now aimed at that.
+
+## A swap was decided while an epoch was running
+
+- **Found by** review. The successor of `CREATE OR REPLACE` could begin to trail in that epoch, and still take the working view's place.
+- **Fix.** The swap is decided between two epochs. The simulation checks each barrier for it, and `trailing_replacement_swapped_in` is planted.
+- **Missed because** the check looked only at commits, and excused any trailing between two of them.

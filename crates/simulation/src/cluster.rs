@@ -200,8 +200,8 @@ impl Cluster {
     fn start(&mut self, name: Name) {
         tracing::info!("{name} starts");
         let (world, shape, process) = (self.world, &self.shape, Process::start(self.world, name));
-        let observer: Observer = Arc::new(|generation, epoch, dataflow, report| {
-            world.audit().step_taken(generation, epoch, dataflow, report)
+        let observer: Observer = Arc::new(|generation, barrier, dataflow, report| {
+            world.audit().step_taken(generation, barrier, dataflow, report)
         });
         let environment = process.environment(Hooks {
             observer: Some(observer),

@@ -11,7 +11,8 @@
 //!
 //! Seeds from [`GOVERNED`] on also have a scanner, and work that is now and then so costly that views are refused.
 //! Those from [`EXTENDED`] on may have eight workers or more, dialling cuts, misconfigured newcomers and a commit log
-//! that is restored from a backup; every other one of them is governed.
+//! that is restored from a backup; every other one of them is governed. Half of those from [`AIMED`] on also have faults
+//! that are timed to a step of a commit, a shipment or a trailing view.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -38,6 +39,7 @@ use tracing_subscriber::prelude::*;
 
 const GOVERNED: u64 = 1_000_000;
 const EXTENDED: u64 = 2_000_000;
+const AIMED: u64 = 3_000_000;
 
 /// Simulates clusters under faults, and checks Seamline's promises.
 #[derive(Parser)]
@@ -88,7 +90,11 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     let log = (!quiet).then(|| log.with_writer(std::io::stderr));
     tracing_subscriber::registry().with(log).with(marks::FromLog).init();
     dice::seed(seed);
-    scenario::run(seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1), seed >= EXTENDED);
+    scenario::run(
+        seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),
+        seed >= EXTENDED,
+        seed >= AIMED && seed % 4 < 2,
+    );
     marks::all().for_each(|(mark, count)| println!("{count:>9} {mark:?}"));
     ExitCode::SUCCESS
 }

@@ -26,7 +26,7 @@ marks! {
     ViewCreated StageEnded ViewReady ViewQueued ViewOfConstants ViewRaisedError UnfinishedViewRefused
     RecoveredMidBackfill RecoveredAfterScanEnded RecoveredWhileScanPaused PartitionMovedMidBackfill
     DoneAndUndoneOnOneWorker DroppedMidBackfill DroppedWithoutRecovery RemoteScanRunHere
-    StaticTableScannedOnce ShipmentLost PartitionMovedAmidShipment LongBacklogCommitted ViewReplaced ReplacementCancelled RecoveredMidReplacement
+    StaticTableScannedOnce LongBacklogCommitted ViewReplaced ReplacementCancelled RecoveredMidReplacement
 
     IndexPublished BackfilledFromIndex RecoveredAmidBackfillFromIndex MovedToAnotherIndex IndexOutlivedReader IndexOutlivedName
 
@@ -39,7 +39,46 @@ marks! {
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionSwept RowSwept ViewRejoined
     RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead
 
+    RecoveredMidCommit RecoveredMidShipment RecoveredAfterIngest RecoveredAtOverrun RecoveredMidSweep RecoveredAtRejoin
+    MovedMidCommit MovedMidShipment MovedAfterIngest MovedAtOverrun MovedMidSweep MovedAtRejoin
+    AimedFault MirrorTrimmed
+
     ScannerScanned WorkStalled ViewFailed
+}
+
+/// A step of the protocols for commits, shipments and trailing views, as seen at the end of an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// The epoch is to be committed.
+    Committing,
+    /// A shipment is under way.
+    Shipping,
+    /// The epoch has ingested one.
+    Ingested,
+    /// A view has begun to trail in it.
+    Overrun,
+    /// A partition is being swept.
+    Sweeping,
+    /// A trailing view has tried it.
+    Rejoining,
+}
+
+impl Phase {
+    pub const ALL: [Self; 6] =
+        [Self::Committing, Self::Shipping, Self::Ingested, Self::Overrun, Self::Sweeping, Self::Rejoining];
+
+    /// Counts a generation that has ended in this phase, and whose successor may have moved partitions.
+    pub fn interrupted(self, have_partitions_moved: bool) {
+        let (recovered, moved) = match self {
+            Self::Committing => (Mark::RecoveredMidCommit, Mark::MovedMidCommit),
+            Self::Shipping => (Mark::RecoveredMidShipment, Mark::MovedMidShipment),
+            Self::Ingested => (Mark::RecoveredAfterIngest, Mark::MovedAfterIngest),
+            Self::Overrun => (Mark::RecoveredAtOverrun, Mark::MovedAtOverrun),
+            Self::Sweeping => (Mark::RecoveredMidSweep, Mark::MovedMidSweep),
+            Self::Rejoining => (Mark::RecoveredAtRejoin, Mark::MovedAtRejoin),
+        };
+        if have_partitions_moved { moved } else { recovered }.hit();
+    }
 }
 
 /// Branches that only the nodes' own log gives away.

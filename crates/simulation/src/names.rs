@@ -13,3 +13,6 @@ pub const WRONG_STORE: Name = "x1";
 pub const WRONG_ADDRESS: Name = "x2";
 pub const NO_ROUTE: Name = "x3";
 pub const SCANNER: Name = "s1";
+
+/// The view that clients replace again and again.
+pub const REPLACED: &str = "replaced";

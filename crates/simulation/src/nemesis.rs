@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::cluster::Cluster;
-use crate::marks::Mark;
+use crate::marks::{Mark, Phase};
 use crate::names::Name;
 use crate::names::{MISFITS, SCANNER, WORKERS};
 use crate::world::{Ailment, Service, Trouble};
@@ -26,6 +26,8 @@ enum Fault {
     Isolation,
     /// One worker's reports are held up while another crashes, so that they arrive in the next generation.
     Straggler,
+    /// The same, but so briefly that the leader doesn't give the first worker up.
+    BriefStraggler,
     Reset,
     Join,
     Drain,
@@ -71,6 +73,9 @@ const HARSH: [Fault; 19] = [
     Fault::Ailment(Service::Log, Ailment::Flaky),
 ];
 
+/// What comes at a [`Phase`].
+const AIMED: [Fault; 6] = [Fault::Crash, Fault::Crash, Fault::Reset, Fault::Join, Fault::Drain, Fault::BriefStraggler];
+
 /// When one of these happens, the log has taken a commit of which no node has yet heard.
 const CUES: [Mark; 4] = [Mark::ViewCreated, Mark::StageEnded, Mark::ViewReady, Mark::DroppedMidBackfill];
 
@@ -84,6 +89,10 @@ pub struct Nemesis {
     cues_seen: u64,
     /// A crash that is to come.
     crash: Option<(Duration, Name)>,
+    /// If it aims at a phase: that phase, and how often it had been seen at the last look.
+    aim: Option<(Phase, u64)>,
+    /// The time before which no aimed fault comes, so that the cluster gets to its next phase.
+    next_aimed_at: Duration,
 }
 
 impl Nemesis {
@@ -99,11 +108,24 @@ impl Nemesis {
         }];
         let faults = GENTLE.iter().chain(harsh).chain(extended).copied().filter(|_| dice::chance(0.5)).collect();
         let longest_gap_ms = dice::pick(&[3_000, 6_000, 10_000]);
-        Self { faults, longest_gap_ms, next_at: dice::millis(0..6_000), cues_seen: 0, crash: None }
+        Self {
+            faults,
+            longest_gap_ms,
+            next_at: dice::millis(0..6_000),
+            cues_seen: 0,
+            crash: None,
+            aim: None,
+            next_aimed_at: Duration::ZERO,
+        }
+    }
+
+    /// Has it also strike just as a worker ends an epoch in some phase.
+    pub fn aimed(self) -> Self {
+        Self { aim: Some((dice::pick(&Phase::ALL), 0)), ..self }
     }
 
     pub fn is_gentle(&self) -> bool {
-        self.faults.iter().all(|fault| GENTLE.contains(fault) || *fault == Fault::Misfit)
+        self.aim.is_none() && self.faults.iter().all(|fault| GENTLE.contains(fault) || *fault == Fault::Misfit)
     }
 
     pub fn step(&mut self, cluster: &mut Cluster) {
@@ -113,6 +135,15 @@ impl Nemesis {
             Mark::CrashAtCue.hit();
             let delay = dice::millis(dice::pick(&[0..1, 1..20, 20..400]));
             self.crash = Some((clock::now() + delay, dice::pick(&cluster.nodes()).name));
+        }
+        if let Some((phase, seen)) = &mut self.aim
+            && std::mem::replace(seen, cluster.world.audit().times_in(*phase)) < *seen
+            && clock::now() >= self.next_aimed_at
+            && dice::chance(0.5)
+        {
+            Mark::AimedFault.hit();
+            self.next_aimed_at = clock::now() + dice::millis(2_000..6_000);
+            self.strike(cluster, dice::pick(&AIMED));
         }
         if let Some((_, name)) = self.crash.take_if(|(time, _)| *time <= clock::now()) {
             cluster.crash(name, random_duration());
@@ -168,6 +199,12 @@ impl Nemesis {
                 if let (Some(leader), [_, _, ..]) = (leader, &workers[..]) {
                     world.afflict(Trouble::Cut(dice::pick(&workers), leader.name), delay);
                     self.crash = Some((clock::now() + delay / 3, dice::pick(&workers)));
+                }
+            }
+            Fault::BriefStraggler => {
+                if let (Some(leader), [first, .., last]) = (leader, &cluster.workers()[..]) {
+                    world.afflict(Trouble::Cut(first, leader.name), dice::millis(600..1_200));
+                    self.crash = Some((clock::now() + dice::millis(0..20), last));
                 }
             }
             Fault::Reset => {

@@ -48,9 +48,10 @@ struct Scenario {
     causes: Option<Causes>,
 }
 
-pub fn run(is_governed: bool, is_extended: bool) {
+pub fn run(is_governed: bool, is_extended: bool, is_aimed: bool) {
     let cluster = Cluster::random(is_governed, is_extended && dice::chance(0.3));
-    let mut nemesis = Nemesis::random(is_extended);
+    let nemesis = Nemesis::random(is_extended);
+    let mut nemesis = if is_aimed { nemesis.aimed() } else { nemesis };
     let mut scenario = Scenario { cluster, sessions: Vec::new(), causes: nemesis.is_gentle().then(Causes::default) };
     scenario.storm(&mut nemesis);
     scenario.calm();
@@ -110,7 +111,14 @@ impl Scenario {
         self.cluster.restart_all_now();
         let epoch = |audit: &Audit| audit.latest().map(|latest| latest.commit.epoch);
         let last = epoch(&self.cluster.world.audit());
-        self.release_until("commits resume", RECOVERY, |this| epoch(&this.cluster.world.audit()) > last);
+        self.release_until("commits resume", RECOVERY, |this| {
+            // A leader that outlived a restore of the log mirrors one more entry, which can put the log two behind.
+            let mut audit = this.cluster.world.audit();
+            if audit.is_log_behind() {
+                audit.rebuild_log();
+            }
+            epoch(&audit) > last
+        });
         self.release_until("all sessions end", PATIENCE, |this| {
             this.sessions.iter().all(|(task, _)| *task == Task::Release)
         });

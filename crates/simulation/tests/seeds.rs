@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 /// Seeds that once failed; the journal says why. A change to the simulation gives a seed another story.
 const REGRESSIONS: &[u64] = &[
     6, 79, 106, 1714, 2372, 3419, 7399, 9514, 10939, 101362, 102471, 204757, 212948, 504930, 1000059, 1000080, 1000259,
-    1020916, 2001075,
+    1020916, 2001075, 3001821, 3001844, 3003495, 3003841, 3003910, 3003933, 3005032,
 ];
 
 fn simulate(arguments: &[&str]) -> Output {
@@ -16,7 +16,7 @@ fn simulate(arguments: &[&str]) -> Output {
 }
 
 #[test]
-fn eight_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
+fn nine_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let counts = String::from_utf8(simulate(&["0..500"]).stdout).unwrap();
     assert!(counts.contains(" 500 Seed\n"), "{counts}");
     let governed = String::from_utf8(simulate(&["1000000..1000200"]).stdout).unwrap();
@@ -26,7 +26,10 @@ fn eight_hundred_seeds_keep_every_promise_and_take_every_rare_branch() {
     let extended = String::from_utf8(simulate(&["2000000..2000100"]).stdout).unwrap();
     let only_extended = ["DiallingCut", "CommonNodeBlamed", "MisfitCame", "LogRestored", "LogRebuilt"];
     let is_only_extended = |line: &&str| only_extended.iter().any(|mark| line.ends_with(mark));
-    let lines = counts.lines().filter(|line| !is_only_there(line) && !is_only_extended(line));
+    let aimed = String::from_utf8(simulate(&["3000000..3000100"]).stdout).unwrap();
+    let is_aimed = |line: &&str| line.ends_with("AimedFault");
+    let lines = counts.lines().filter(|line| !is_only_there(line) && !is_only_extended(line) && !is_aimed(line));
+    let lines = lines.chain(aimed.lines().filter(is_aimed));
     let lines = lines.chain(governed.lines().filter(is_only_there)).chain(extended.lines().filter(is_only_extended));
     let untested: Vec<_> = lines.filter(|line| line.trim().starts_with("0 ")).collect();
     assert!(untested.is_empty(), "these never happened: {untested:?}");

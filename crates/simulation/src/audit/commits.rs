@@ -19,7 +19,7 @@ use super::steps::Steps;
 use super::{Audit, at_once, contents, indexes};
 use crate::clock;
 use crate::marks::Mark;
-use crate::names::WRONG_STORE;
+use crate::names::{REPLACED, WRONG_STORE};
 
 /// A commit that has passed its checks.
 pub struct Committed {
@@ -74,6 +74,8 @@ impl fmt::Display for Committed {
 impl Audit {
     pub(super) fn check_commit(&mut self, commit: Commit) {
         assert!(commit.members.iter().all(|it| it.name != WRONG_STORE), "a worker with another store is a member");
+        let is_current = |member: &Member| member.manifest.object.generation == commit.generation;
+        assert!(commit.members.iter().all(is_current), "a commit names a manifest of an earlier generation");
         let (store, epoch) = (&self.host.store, commit.epoch);
         let catalog = at_once(Catalogs::default().read(store.bucket(), &commit.catalog));
         let catalog = Arc::unwrap_or_clone(catalog.expect("a commit's catalog"));
@@ -189,12 +191,16 @@ fn copies(parts: &[Changes], width: usize) -> Vec<Row> {
 }
 
 /// Checks and counts what has become of each view from one commit to the next.
-fn compare_views(last: &Committed, next: &Committed, Steps { trailed, .. }: &Steps) {
+fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
     let has_recovered = last.commit.generation != next.commit.generation;
     let owners = |Committed { commit, .. }: &Committed| -> Vec<String> {
         let partitions = 0..commit.ownership.partition_count() as u16;
         partitions.map(|partition| commit.members[commit.ownership.owner(partition)].name.clone()).collect()
     };
+    if has_recovered {
+        let phases = steps.last_phases(last.commit.generation, last.commit.epoch);
+        phases.into_iter().for_each(|phase| phase.interrupted(owners(last) != owners(next)));
+    }
     for (relation, view) in last.unfinished() {
         let is_scanning = view.state != ViewState::Queued;
         Mark::ViewQueued.hit_if(!is_scanning);
@@ -211,7 +217,7 @@ fn compare_views(last: &Committed, next: &Committed, Steps { trailed, .. }: &Ste
         Mark::DroppedWhileTrailing.hit_if(next.catalog.get(view).is_none());
         Mark::ViewRejoined.hit_if(next.is_readable(view));
     }
-    for (old, relation) in last.catalog.iter().filter(|(_, relation)| relation.name == "replaced") {
+    for (old, relation) in last.catalog.iter().filter(|(_, relation)| relation.name == REPLACED) {
         let (new, successor) = next.catalog.find(&relation.name).expect("a view that is only ever replaced");
         let is_whole = last.is_readable(new) && (successor.is_ready() || successor.view().is_some_and(is_too_costly));
         assert!(new == old || is_whole && next.catalog.get(old).is_none(), "a swap is not whole");
@@ -227,10 +233,9 @@ fn compare_views(last: &Committed, next: &Committed, Steps { trailed, .. }: &Ste
             is_too_costly(view) && view.index.is_none() || relation.upstream().iter().any(upstream_has_failed);
         assert!(!has_failed(view) || has_cause, "{} fails without cause", relation.name);
         let was_due = before.is_some_and(|it| it.is_replacement()) && last.is_readable(id) && !has_recovered;
-        // A replacement that starts to trail before its swap has to rejoin first.
-        let has_trailed = (last.commit.epoch.0 + 1..next.commit.epoch.0)
-            .any(|epoch| trailed.contains(&(next.commit.generation, Epoch(epoch), id)));
-        let may_be_waiting = !was_due || !relation.is_ready() || has_trailed;
+        // A replacement that trails has to rejoin first. Each barrier decides that anew, and so has this commit's.
+        let is_trailing = steps.trails(next.commit.generation, Epoch(next.commit.epoch.0 - 1), id);
+        let may_be_waiting = !was_due || !relation.is_ready() || is_trailing;
         assert!(may_be_waiting || view.replaces.is_none(), "{} was whole, but is not swapped in", relation.name);
         Mark::ViewFailed.hit_if(has_failed(view));
         Mark::ViewCreated.hit_if(before.is_none());

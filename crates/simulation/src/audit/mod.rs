@@ -100,8 +100,20 @@ impl Audit {
         self.history.get(&epoch).unwrap_or_else(|| panic!("epoch {epoch} was never committed")).clone()
     }
 
+    /// The commits from `epoch` on.
+    pub fn since(&self, epoch: Epoch) -> impl Iterator<Item = &Committed> {
+        self.history.range(epoch..).map(|(_, committed)| &**committed)
+    }
+
     pub fn file_put(&mut self, by: Actor, bytes: Bytes) {
         self.authors.entry(bytes).or_insert(by);
+    }
+
+    /// A copy of the log's entry `number` is deleted. Those from the latest entry on are needed to rebuild a lost log.
+    pub fn copy_deleted(&self, number: u64) {
+        let latest = self.entry.as_ref().map_or(0, |entry| entry.number);
+        assert!(number < latest, "the copy of entry {number} is deleted, though the log has only come to {latest}");
+        Mark::MirrorTrimmed.hit();
     }
 
     /// The node that copied an entry to the bucket, and so answers for it, whoever offers it to the log.

@@ -3,25 +3,30 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use seamline_core::catalog::Definition;
 use seamline_core::cluster::PartitionScan;
-use seamline_core::{Epoch, EpochReport, Generation, RelationId, Result};
+use seamline_core::{Barrier, Epoch, EpochReport, Generation, RelationId, Result};
 use seamline_dataflow::{Dataflow, Witness};
 use seamline_store::{ArrangementId, Block, Layout, Sorted};
 
 use super::{Audit, at_once, contents};
-use crate::marks::Mark;
-use crate::names::SCANNER;
+use crate::marks::{Mark, Phase};
+use crate::names::{REPLACED, SCANNER};
 
 #[derive(Default)]
 pub(super) struct Steps {
     /// The epochs that only some workers have ended: how many have, and their accounts.
     open: BTreeMap<(Generation, Epoch), (usize, Accounts)>,
-    /// If a shipment was under way at the end of the last epoch: its generation, and how many workers that has.
-    shipping: Option<(Generation, usize)>,
+    /// If a shipment was under way at the end of the last epoch: that epoch.
+    shipping: Option<(Generation, Epoch)>,
     /// Where the scans of tables and views stood at the end of each epoch.
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
     /// The views that trailed at the end of each epoch.
-    pub trailed: BTreeSet<(Generation, Epoch, RelationId)>,
+    trailing: BTreeMap<(Generation, Epoch), BTreeSet<RelationId>>,
+    /// The phases that each epoch has shown on any worker.
+    phases: BTreeMap<(Generation, Epoch), BTreeSet<Phase>>,
+    /// How many times a worker has ended an epoch in each phase, for the nemesis to aim at.
+    phase_counts: BTreeMap<Phase, u64>,
 }
 
 type Accounts = BTreeMap<ArrangementId, Account>;
@@ -32,11 +37,34 @@ struct Account {
     due: Vec<Sorted>,
 }
 
+impl Steps {
+    pub fn trails(&self, generation: Generation, epoch: Epoch, view: RelationId) -> bool {
+        self.trailing.get(&(generation, epoch)).is_some_and(|views| views.contains(&view))
+    }
+
+    /// The phases that a generation was in when it ended: those of its `last` committed epoch, and of all later ones.
+    pub fn last_phases(&self, generation: Generation, last: Epoch) -> BTreeSet<Phase> {
+        self.phases.range((generation, last)..=(generation, Epoch(u64::MAX))).flat_map(|(_, it)| it).copied().collect()
+    }
+}
+
 impl Audit {
+    /// How many times a worker has ended an epoch in this phase.
+    pub fn times_in(&self, phase: Phase) -> u64 {
+        self.steps.phase_counts.get(&phase).copied().unwrap_or(0)
+    }
+
     /// One worker has ended an epoch. Once all have, the invariant is checked.
-    pub fn step_taken(&mut self, generation: Generation, epoch: Epoch, dataflow: &Dataflow, report: &EpochReport) {
-        let trailing = report.builds.iter().filter(|it| it.overrun.is_some());
-        self.steps.trailed.extend(trailing.map(|it| (generation, epoch, it.view)));
+    pub fn step_taken(&mut self, generation: Generation, barrier: &Barrier, dataflow: &Dataflow, report: &EpochReport) {
+        let (epoch, previous) = (barrier.epoch, Epoch(barrier.epoch.0 - 1));
+        let trailing = BTreeSet::from_iter(report.builds.iter().filter(|it| it.overrun.is_some()).map(|it| it.view));
+        let was_trailing = self.steps.trailing.get(&(generation, previous)).cloned();
+        self.steps.trailing.insert((generation, epoch), trailing.clone());
+        for definition in &barrier.definitions {
+            let is_late = |view| was_trailing.as_ref().is_some_and(|it| it.contains(view));
+            let is_swap = matches!(definition, Definition::Rename(view, name) if name == REPLACED && is_late(view));
+            assert!(!is_swap, "a replacement that trails is swapped in at epoch {epoch}");
+        }
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
         let entry = self.entry.as_ref().expect("a generation starts in the log");
         let is_deposed = generation < entry.generation;
@@ -51,10 +79,20 @@ impl Audit {
         Mark::PartitionSwept.hit_if(witness.sweeps.0 > 0);
         Mark::RowSwept.hit_if(witness.sweeps.1 > 0);
         if !is_deposed {
-            let present = witness.is_shipping.then_some((generation, witness.workers));
-            let lost = std::mem::replace(&mut self.steps.shipping, present).filter(|(last, _)| *last < generation);
-            Mark::ShipmentLost.hit_if(lost.is_some());
-            Mark::PartitionMovedAmidShipment.hit_if(lost.is_some_and(|(_, workers)| workers != witness.workers));
+            let present = witness.is_shipping.then_some((generation, epoch));
+            let before = std::mem::replace(&mut self.steps.shipping, present);
+            let phases = [
+                (Phase::Committing, barrier.commit),
+                (Phase::Shipping, witness.is_shipping),
+                (Phase::Ingested, !witness.is_shipping && before == Some((generation, previous))),
+                (Phase::Overrun, was_trailing.is_some_and(|before| !trailing.is_subset(&before))),
+                (Phase::Sweeping, witness.sweeps.0 > 0),
+                (Phase::Rejoining, !barrier.rejoining.is_empty()),
+            ];
+            for (phase, _) in phases.into_iter().filter(|(_, is_shown)| *is_shown) {
+                self.steps.phases.entry((generation, epoch)).or_default().insert(phase);
+                *self.steps.phase_counts.entry(phase).or_default() += 1;
+            }
         }
         let (mut workers, mut accounts) = self.steps.open.remove(&(generation, epoch)).unwrap_or_default();
         if let Err(error) = self.enter(&witness, &mut accounts) {

@@ -15,8 +15,8 @@ use super::{Session, is_refusal};
 use crate::audit::ledger::{Life, Table};
 use crate::dice;
 use crate::marks::Mark;
+use crate::names::REPLACED;
 
-const REPLACED: &str = "replaced";
 const MAX_VIEWS: usize = 4;
 /// Larger views are neither made nor built on, so that checking stays quick.
 const MAX_ROWS: usize = 80;

@@ -8,11 +8,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::catalog::ViewState;
 use seamline_core::cluster::{Cluster, Read, Snapshot};
 use seamline_core::expr::Selection;
-use seamline_core::{RelationId, Result, SqlState};
+use seamline_core::{Epoch, RelationId, Result, SqlState};
 use seamline_model::rows_of;
 use tokio::time::sleep;
 
 use super::{Session, is_refusal};
+use crate::audit::Committed;
 use crate::dice;
 use crate::marks::Mark;
 use crate::world::World;
@@ -57,10 +58,12 @@ impl Session {
     }
 
     pub(super) async fn inspect(&self) -> Result<()> {
+        let first = self.world.audit().latest().map_or(Epoch(0), |latest| latest.commit.epoch);
         let status = self.worker.status().await?;
+        // The answer is as of some commit during the call, and a view may have failed since.
         for view in status.views.iter().filter(|view| matches!(view.state, ViewState::Ready { .. })) {
-            let latest = self.world.audit().latest().expect("a commit");
-            assert!(latest.catalog.get(view.id).is_none_or(|it| it.is_ready()), "{} is shown as ready", view.name);
+            let has_it_ready = |at: &Committed| at.catalog.get(view.id).is_some_and(|it| it.is_ready());
+            assert!(self.world.audit().since(first).any(has_it_ready), "{} is shown as ready", view.name);
         }
         let scans = self.worker.scans().await?;
         let places = BTreeSet::from_iter(scans.iter().map(|scan| (&scan.view, &scan.upstream, scan.partition)));

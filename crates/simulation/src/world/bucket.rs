@@ -66,6 +66,7 @@ impl ObjectStore for Objects {
             name(&path).into_iter().for_each(|object| world.audit().deletion_begun(this.0.actor(), object));
             this.request(move || {
                 name(&path).into_iter().for_each(|object| world.audit().object_deleted(object));
+                entry_number(&path).into_iter().for_each(|number| world.audit().copy_deleted(number));
                 at_once(world.objects.delete(&path)).map(|()| path)
             })
         };
@@ -99,6 +100,12 @@ impl ObjectStore for Objects {
 /// The object at `path`, unless that is a probe or a copy of a log entry.
 fn name(path: &Path) -> Option<ObjectName> {
     Some(path.as_ref().strip_prefix("objects/")?.parse().expect("an object's name"))
+}
+
+/// The number of the log entry whose copy is at `path`, if one is.
+fn entry_number(path: &Path) -> Option<u64> {
+    let name = path.as_ref().strip_prefix("commits/")?;
+    Some(name.split_once('-').and_then(|(number, _)| number.parse().ok()).expect("a copy's name"))
 }
 
 impl fmt::Debug for Objects {
