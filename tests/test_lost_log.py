@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -81,3 +82,12 @@ def test_no_second_log_is_built_for_a_running_cluster_nor_any_log_over_missing_o
     assert "is missing" in rebuild_log(cluster, meta=cluster.folder / "other").stderr
     (cluster.folder / "aside").rename(objects)
     cluster.revive(leader)
+
+
+def test_chaos_takes_etcd_back_under_load():
+    with Bucket() as bucket:
+        flags = bucket.flags()
+        argv = [BINARY, "chaos", "--faults", "4", "--only", "OldLog", "--store", flags["store"], "--meta", flags["meta"]]
+        run = subprocess.run(argv, env=os.environ | flags["environment"], capture_output=True, text=True, timeout=900)
+    # So short a run may leave promises untested, which the exit code would count.
+    assert "commit logs that lost entries and were rebuilt" in run.stdout and "violations=0" in run.stdout, run

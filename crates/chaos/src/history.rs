@@ -366,6 +366,10 @@ pub enum Event {
         what: String,
         at: Time,
     },
+    /// A fault was seen to have the effect or the timing that it is meant to. The report counts these by `what`.
+    Confirmed {
+        what: String,
+    },
     /// No node was failing, and every client had recovered from the last failure.
     Calm {
         from: Time,

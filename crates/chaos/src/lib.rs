@@ -34,6 +34,9 @@ pub struct Options {
     /// How many faults to inject.
     #[arg(long, default_value_t = 20)]
     faults: usize,
+    /// Deal only the faults whose names contain this, such as OldLog or Trailing. Calm spells keep their resizes and kills.
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    only: String,
     /// Decides the faults and the data, though not their timing. Fresh unless given.
     #[arg(long)]
     seed: Option<u64>,
@@ -108,7 +111,7 @@ async fn record(options: &Options, dir: &Path, seed: u64) -> Result<()> {
         let cluster = Cluster::start(&options.cluster, dir, history.clone()).await?;
         let load = Load::start(history, options.size, seed, cluster.workers()).await?;
         let sources = start_sources(options, &load).await?;
-        let mut nemesis = Nemesis::new(cluster, load.clone(), seed);
+        let mut nemesis = Nemesis::new(cluster, load.clone(), seed, &options.only)?;
         let serving = nemesis.run(options.faults).await?;
         finish(&load, sources, serving).await;
     } else {

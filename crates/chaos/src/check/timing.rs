@@ -11,12 +11,14 @@ const RESUME: Duration = Duration::from_secs(10);
 const FRESH: Duration = Duration::from_secs(5);
 
 pub fn check(index: &Index, report: &mut Report) {
+    let mut confirmed = BTreeMap::<_, usize>::new();
     for event in index.events {
         match event {
             Event::Start { own_faults: false, .. } => {
                 report.excused = vec![Promise::ResumesPromptly, Promise::Fresh, Promise::NeverStalls]
             }
             Event::Fault { .. } => report.faults += 1,
+            Event::Confirmed { what } => *confirmed.entry(what).or_default() += 1,
             Event::Awaited { goal, what, from, to, reached } => {
                 let promise = if *goal == Goal::Backfills { Promise::BackfillsFinish } else { Promise::Recovers };
                 report.observe(promise, *reached, || format!("waited in vain from {from} to {to} for {what}"));
@@ -27,6 +29,7 @@ pub fn check(index: &Index, report: &mut Report) {
             _ => {}
         }
     }
+    report.remarks.extend(confirmed.into_iter().map(|(what, count)| format!("{what}: {count}")));
     check_resumption(index, report);
     check_freshness(index, report);
 }

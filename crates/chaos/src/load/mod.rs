@@ -238,10 +238,15 @@ impl Load {
 
     /// The leading coordinator, if a worker says so promptly.
     pub async fn leader(&self) -> Option<String> {
+        self.first_value("SELECT name FROM seamline.nodes WHERE is_leader").await
+    }
+
+    /// The first value of a query's result, if it has any and some worker answers promptly.
+    pub async fn first_value(&self, sql: &str) -> Option<String> {
         let mut session = Session::new(self, &self.any_worker(&mut self.rng()));
         let ask = async {
             session.connect().await;
-            let rows = session.query("SELECT name FROM seamline.nodes WHERE is_leader").await.ok()?;
+            let rows = session.query(sql).await.ok()?;
             Some(rows.first()?.get(0)?.to_owned())
         };
         timeout(Duration::from_millis(500), ask).await.ok()?

@@ -179,10 +179,12 @@ impl Cluster {
         (store, meta)
     }
 
-    /// Runs `seamline rebuild-log`, and returns whether that succeeded.
-    pub async fn rebuild_log(&self) -> Result<bool> {
+    /// Runs `seamline rebuild-log`, and returns whether it found entries to restore; or nothing, if it failed.
+    pub async fn rebuild_log(&self) -> Result<Option<bool>> {
         let ((store, meta), mut command) = (self.storage(), self.command(&std::env::current_exe()?, "rebuild-log")?);
-        Ok(command.args(["rebuild-log", "--store", &store, "--meta", &meta]).spawn()?.wait().await?.success())
+        command.args(["rebuild-log", "--store", &store, "--meta", &meta]).stdout(Stdio::piped());
+        let output = command.spawn()?.wait_with_output().await?;
+        Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).contains("It is now at")))
     }
 
     /// Starts a worker like the others, under a new name.

@@ -12,11 +12,11 @@ mod network;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 pub use self::cluster::{Cluster, ClusterOptions};
 use self::folder::Damage;
@@ -60,9 +60,13 @@ enum Fault {
     Misconfigured,
     /// The commit log is put back from a backup, and later rebuilt.
     OldLog,
+    /// Waits until a view trails, and then kills a worker or the leader.
+    KillWhileTrailing(Target),
+    /// The same, but a worker joins or drains.
+    ResizeWhileTrailing,
 }
 
-const DECK: [Fault; 25] = [
+const DECK: [Fault; 28] = [
     Fault::Kill(Target::Worker, None),
     Fault::Kill(Target::Worker, Some(Damage::Wipe)),
     Fault::Kill(Target::Worker, Some(Damage::Stale)),
@@ -88,6 +92,9 @@ const DECK: [Fault; 25] = [
     Fault::DiallingCut,
     Fault::Misconfigured,
     Fault::OldLog,
+    Fault::KillWhileTrailing(Target::Worker),
+    Fault::KillWhileTrailing(Target::Leader),
+    Fault::ResizeWhileTrailing,
 ];
 
 /// What ends a fault. Departures come last, as they may need the rest of the cluster.
@@ -102,6 +109,8 @@ pub struct Nemesis {
     cluster: Cluster,
     load: Arc<Load>,
     rng: StdRng,
+    /// The faults of this run, and those of them that are left before the next shuffle.
+    full_deck: Vec<Fault>,
     deck: Vec<Fault>,
     remedies: Vec<Remedy>,
     /// The nodes that are down, paused or leaving.
@@ -113,10 +122,13 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(cluster: Cluster, load: Arc<Load>, seed: u64) -> Self {
+    /// Deals the faults whose names contain `only`.
+    pub fn new(cluster: Cluster, load: Arc<Load>, seed: u64, only: &str) -> Result<Self> {
         let (rng, usual_workers) = (StdRng::seed_from_u64(!seed), cluster.workers().len());
+        let full_deck = Vec::from_iter(DECK.into_iter().filter(|fault| format!("{fault:?}").contains(only)));
+        ensure!(!full_deck.is_empty(), "no fault's name has \"{only}\". They are {DECK:?}");
         let (deck, remedies, victims) = Default::default();
-        Self { cluster, load, rng, deck, remedies, victims, usual_workers, injected: 0, healthy: false }
+        Ok(Self { cluster, load, rng, full_deck, deck, remedies, victims, usual_workers, injected: 0, healthy: false })
     }
 
     /// Injects so many faults, unless the cluster gets stuck first. Returns whether it is serving.
@@ -149,7 +161,7 @@ impl Nemesis {
     async fn episode(&mut self) -> Result<()> {
         loop {
             if self.deck.is_empty() {
-                self.deck = DECK.into();
+                self.deck.clone_from(&self.full_deck);
                 self.deck.shuffle(&mut self.rng);
             }
             let fault = self.deck.pop().expect("the deck was just refilled");
@@ -188,7 +200,7 @@ impl Nemesis {
         let mut service = std::pin::pin!(self.load.await_service(STUCK));
         self.healthy = loop {
             self.cluster.revive_crashed(&self.victims)?;
-            if let Ok(serving) = tokio::time::timeout(Duration::from_secs(1), &mut service).await {
+            if let Ok(serving) = timeout(Duration::from_secs(1), &mut service).await {
                 break serving;
             }
         };
@@ -225,6 +237,28 @@ impl Nemesis {
             Fault::DiallingCut => self.cut_dials().await,
             Fault::Misconfigured => self.join_misconfigured().await?,
             Fault::OldLog => self.restore_old_log().await?,
+            Fault::KillWhileTrailing(target) => {
+                self.await_trailing().await?;
+                self.kill(target, None).await?;
+            }
+            Fault::ResizeWhileTrailing => {
+                self.await_trailing().await?;
+                self.resize().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Heals the cluster, as no surge gets through otherwise, and waits for one to make a view trail.
+    async fn await_trailing(&mut self) -> Result<()> {
+        self.heal().await?;
+        let has_trailed = async {
+            while self.load.first_value("SELECT name FROM seamline.views WHERE trailing").await.is_none() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        if timeout(LONG, has_trailed).await.is_ok() {
+            self.load.history.record(Event::Confirmed { what: "faults that came while a view trailed".into() });
         }
         Ok(())
     }
@@ -303,7 +337,8 @@ impl Nemesis {
     async fn restore_old_log(&mut self) -> Result<()> {
         self.heal().await?;
         let backup = Backup::take(&self.cluster.storage().1).await?;
-        self.load.any_commit(LONG).await;
+        // A log that has lost a single entry gets it back by itself.
+        let is_outdated = self.load.any_commit(LONG).await && self.load.any_commit(LONG).await;
         sleep(between(&mut self.rng, 0, 3000)).await;
 
         let with_workers = self.rng.random();
@@ -321,8 +356,14 @@ impl Nemesis {
         for node in &coordinators {
             self.cluster.reap(node, Duration::ZERO).await?;
         }
-        let from = self.load.history.now();
-        self.load.awaited(Goal::Service, "a rebuilt commit log".into(), from, self.cluster.rebuild_log().await?);
+        let (from, has_rebuilt) = (self.load.history.now(), self.cluster.rebuild_log().await?);
+        let is_right = has_rebuilt.is_some_and(|has_rebuilt| has_rebuilt || !is_outdated);
+        self.load.awaited(Goal::Service, "a rebuilt commit log".into(), from, is_right);
+        if has_rebuilt == Some(true) {
+            self.load
+                .history
+                .record(Event::Confirmed { what: "commit logs that lost entries and were rebuilt".into() });
+        }
         self.remedies.push(Remedy::Restart(coordinators));
         self.heal().await
     }
