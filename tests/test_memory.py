@@ -1,5 +1,6 @@
 """`--memory` and `--cache` are real bounds, as the operating system sees them."""
 
+import collections
 import contextlib
 import os
 import subprocess
@@ -118,18 +119,22 @@ def test_many_lookups_may_miss_the_disk_cache_at_once(launch):
 )
 def test_a_long_read_takes_only_the_time_that_epochs_leave(cluster, query):
     def ticks():
-        """The worker's time on a processor, outside the kernel: at the usual priority, and at a lower one."""
-        both = [0, 0]
+        """The time that the worker's threads have had on a processor, outside the kernel, by their present policy."""
+        ticks_by_policy = collections.Counter()
         for thread in Path(f"/proc/{cluster.workers[0].pid}/task").iterdir():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 fields = (thread / "stat").read_text().rpartition(")")[2].split()
-                both[int(fields[16]) > os.nice(0) or int(fields[38]) == os.SCHED_IDLE] += int(fields[11])
-        return both
+                ticks_by_policy[int(fields[38])] += int(fields[11])
+        return ticks_by_policy
 
-    before = ticks()
+    def ticks_at_rest():
+        """Background threads that other programs starve are raised to SCHED_BATCH for 5 s, and must then go back."""
+        return until(lambda: None if os.SCHED_BATCH in (now := ticks()) else now, "no thread is raised")
+
+    before = ticks_at_rest()
     subprocess.run([program("psql"), cluster.workers[0].sql, "-c", query], stdout=subprocess.DEVNULL, check=True)
-    usual, lower = (now - then for now, then in zip(ticks(), before))
-    assert lower > usual
+    taken = ticks_at_rest() - before
+    assert taken[os.SCHED_IDLE] > taken[os.SCHED_OTHER]
 
 
 def test_a_read_that_outgrows_its_room_to_spill_fails_by_itself(cluster):
