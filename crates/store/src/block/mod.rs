@@ -177,11 +177,14 @@ impl Block {
 
     /// Its rows, to search and compare in place by some leading columns of their order.
     pub(crate) fn columns(&self, order: &[SortKey]) -> Columns<'_> {
-        let column = |by: &SortKey| {
-            let (packed, nulls) = (&self.0.footer.columns[by.column], self.0.nulls[by.column].as_ref());
-            Column::of(self.values(by.column), &packed.data_type, nulls, *by)
-        };
-        Columns(order.iter().map(column).collect())
+        Columns(order.iter().map(|&by| self.column(by)).collect())
+    }
+
+    /// The same, by one column.
+    #[inline]
+    pub(crate) fn column(&self, by: SortKey) -> Column<'_> {
+        let (packed, nulls) = (&self.0.footer.columns[by.column], self.0.nulls[by.column].as_ref());
+        Column::of(self.values(by.column), &packed.data_type, nulls, by)
     }
 
     /// The highest key in any partition, as a place in partition 0.

@@ -195,6 +195,23 @@ impl<'a> Column<'a> {
         if self.descending { order.reverse() } else { order }
     }
 
+    /// A row's abbreviated key: a number that never falls as rows rise in this column's order. Different rows may share one.
+    #[inline]
+    pub fn abbreviated(&self, row: usize) -> i64 {
+        if self.is_null(row) {
+            return if self.nulls_first { i64::MIN } else { i64::MAX };
+        }
+        let rising = match (self.values, self.width) {
+            (Values::Packed(values), _) => values.get(row),
+            (values, Some(_)) => values.integer(row).clamp(i64::MIN.into(), i64::MAX.into()) as i64,
+            (values, None) => {
+                let buffer = values.bytes(row);
+                Prefix { buffer, len: buffer.len() }.word(0) as i64 ^ i64::MIN
+            }
+        };
+        if self.descending { !rising } else { rising }
+    }
+
     /// Marks each row that differs from the one before it.
     pub fn mark_changes(&self, changed: &mut [bool]) {
         fn mark<T: PartialEq>(changed: &mut [bool], values: &[T]) {

@@ -2,7 +2,8 @@
 //! deleted before them.
 //!
 //! Keys are read in rounds of bounded size, and each round goes on where the last one ended. The first `n` rows of a
-//! sum of runs lie among the first `n` of each block, so those are all that a round unpacks.
+//! sum of runs lie among the first `n` of each block, and are not above the `n`th of any block. So a round unpacks little
+//! more than `n` rows of a key, however many runs it has.
 //!
 //! **Deleted rows.** A row and its retraction lie in different runs until a compaction brings them together. Under
 //! retention millions of such pairs lead each key. No row of a real table has a negative total weight, so the rows
@@ -14,6 +15,7 @@
 //! searched for in place.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
@@ -68,7 +70,7 @@ impl Located {
     pub async fn first(&self, count: usize) -> Result<Found> {
         let may_cancel = self.picks.iter().any(|pick| pick.block.size().retractions > 0);
         if self.picks.len() == 1 && self.gaps.list.is_empty() && !may_cancel {
-            return Ok(self.heads(count));
+            return Ok(self.heads(count, |_| true));
         }
         self.read_in_rounds(count, count.saturating_add(if may_cancel { SPARE_ROWS } else { 0 }), |_| None).await
     }
@@ -87,8 +89,10 @@ impl Located {
     ) -> Result<Found> {
         let (mut rest, mut lacking, mut rounds) = (Cow::Borrowed(self), vec![count; self.key_count], Vec::new());
         loop {
-            let heads =
-                if rest.gaps.list.is_empty() { rest.heads(depth) } else { rest.to_mut().read_heads(depth).await? };
+            if !rest.gaps.list.is_empty() {
+                rest.to_mut().read_leading_gaps(depth).await?;
+            }
+            let heads = rest.heads(depth, |_| true);
             let is_live = matters(&heads.changes.columns[self.layout.first_sum()..], &heads.changes.weights);
             let passed = passes(&heads.changes);
             // For each key that needs another round: the last row of this one, and whether that row is cancelled.
@@ -124,37 +128,45 @@ impl Located {
         }
     }
 
-    /// The sum of each key's first `depth` rows in each block, cancelled rows included. Only the first `depth` of the
-    /// result are sure to have their whole weights.
-    fn heads(&self, depth: usize) -> Found {
+    /// The sum of the rows that may be among the first `depth` of each chosen key, cancelled rows included. Only the first
+    /// `depth` of the result are sure to have their whole weights, and a key with fewer has no more.
+    fn heads(&self, depth: usize, is_chosen: impl Fn(usize) -> bool) -> Found {
         let depth = u32::try_from(depth).unwrap_or(u32::MAX);
         let head = |(key, rows): &(u32, Range<u32>)| (*key, rows.start..rows.end.min(rows.start.saturating_add(depth)));
-        let heads =
-            |pick: &Pick<u32>| Pick { block: pick.block.clone(), ranges: pick.ranges.iter().map(head).collect() };
-        self.add_up(&self.picks.iter().map(heads).collect::<Vec<_>>(), None, true)
+        let heads = |pick: &Pick<u32>| {
+            let chosen = pick.ranges.iter().filter(|(key, rows)| is_chosen(*key as usize) && !rows.is_empty());
+            let ranges = Vec::from_iter(chosen.map(head));
+            (!ranges.is_empty()).then(|| Pick { block: pick.block.clone(), ranges })
+        };
+        let mut picks = Vec::from_iter(self.picks.iter().filter_map(heads));
+        if let Some(&by) = self.layout.rest().first().filter(|_| picks.len() > 1 && depth > 0) {
+            prune(&mut picks, by, depth as usize, self.key_count);
+        }
+        self.add_up(&picks, None, true)
     }
 
-    /// The same, after reading gaps until each that remains starts after its key's first `depth` rows.
-    async fn read_heads(&mut self, depth: usize) -> Result<Found> {
-        let mut gaps_at_once = 1;
-        loop {
-            let heads = self.heads(depth);
+    /// Reads gaps until each that remains starts after its key's first `depth` rows. Only keys with gaps are unpacked.
+    async fn read_leading_gaps(&mut self, depth: usize) -> Result<()> {
+        let (mut open, mut gaps_at_once) = (Vec::from_iter(self.gaps.list.iter().map(|gap| gap.key)), 1);
+        while !open.is_empty() {
+            let mut is_open = vec![false; self.key_count];
+            open.iter().for_each(|&key| is_open[key as usize] = true);
+            let heads = self.heads(depth, |key| is_open[key]);
             let rows = Vec::from_iter(heads.by_key(self.key_count));
             let columns = Columns::new(&heads.changes.columns, self.layout.order());
             let is_in_the_way = |gap: &Gap| {
                 let last = rows[gap.key as usize].clone().nth(depth.saturating_sub(1));
-                last.is_none_or(|last| gap.bounds.start <= columns.key(gap.prefix.partition(), last))
+                is_open[gap.key as usize]
+                    && last.is_none_or(|last| gap.bounds.start <= columns.key(gap.prefix.partition(), last))
             };
             // The lowest may have enough rows to leave all others out of the way.
             let lasts = self.gaps.nth_start(is_in_the_way, |count| count.min(gaps_at_once) - 1);
-            if lasts.is_empty() {
-                return Ok(heads);
-            }
             self.gaps
                 .read(&mut self.picks, |gap| lasts.get(&gap.key).is_some_and(|last| gap.bounds.start <= *last))
                 .await?;
-            gaps_at_once *= 2;
+            (open, gaps_at_once) = (lasts.into_keys().collect(), gaps_at_once * 2);
         }
+        Ok(())
     }
 
     /// Moves the start of each chosen key to within a few rows of its first live one, or of its first gap.
@@ -193,6 +205,34 @@ impl Located {
             !ranges.is_empty()
         });
     }
+}
+
+/// Leaves out the rows that sort after the `depth`th row of their key in any block, going by the column that leads the order.
+/// A large run's first rows mostly precede all of a small run's, so this spares most runs' other columns their cache misses.
+/// No range may be empty.
+fn prune(picks: &mut Vec<Pick<u32>>, by: SortKey, depth: usize, key_count: usize) {
+    let mut cutoffs = vec![i64::MAX; key_count];
+    for Pick { block, ranges } in picks.iter() {
+        let column = LazyCell::new(|| block.column(by));
+        for (key, rows) in ranges.iter().filter(|(_, rows)| rows.len() == depth) {
+            cutoffs[*key as usize] = column.abbreviated(rows.end as usize - 1).min(cutoffs[*key as usize]);
+        }
+    }
+    picks.retain_mut(|Pick { block, ranges }| {
+        let column = LazyCell::new(|| block.column(by));
+        // The first rows are read in a loop of their own, where no branch waits for a cache miss.
+        let first = |(key, rows): &(u32, Range<u32>)| match cutoffs[*key as usize] {
+            i64::MAX => true,
+            cutoff => column.abbreviated(rows.start as usize) <= cutoff,
+        };
+        let mut has_rows = Vec::from_iter(ranges.iter().map(first)).into_iter();
+        ranges.retain(|_| has_rows.next() == Some(true));
+        for (key, rows) in ranges.iter_mut().filter(|(key, _)| cutoffs[*key as usize] < i64::MAX) {
+            let is_kept = |row| column.abbreviated(row) <= cutoffs[*key as usize];
+            rows.end = gallop(rows.start as usize + 1..rows.end as usize, is_kept) as u32;
+        }
+        !ranges.is_empty()
+    });
 }
 
 /// One key's rows in one block. All that were before `rows` cancel, and the key's first live row is before `end`.

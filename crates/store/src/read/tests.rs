@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray};
 use rand::prelude::*;
+use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Generation, ObjectName};
 
 use crate::segment::Segment;
@@ -98,6 +99,32 @@ async fn segments_give_the_same_rows_as_one_block_in_memory_whatever_their_keys(
                 (seen, range.start) = (seen + page.rows(), page.end);
             }
             assert_eq!(seen, all.1.len());
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_first_rows_of_several_runs_are_those_of_their_sum_whatever_leads_their_order() {
+    let (rng, store) = (&mut StdRng::seed_from_u64(0), Store::new(bucket(), None).unwrap());
+    let directions = [(false, false), (false, true), (true, false), (true, true)];
+    for (values, (descending, nulls_first)) in
+        AWKWARD[1..].iter().chain([&URLS]).flat_map(|it| directions.map(|by| (it, by)))
+    {
+        let mut changes = |count| {
+            let numbers = Vec::from_iter((0..count).map(|_| rng.random_range(-400..400)));
+            let keys = integers(&numbers, |it| Some(it.unsigned_abs().count_ones().into()));
+            Changes { columns: [vec![keys], values(&numbers)].concat(), weights: vec![1; count].into() }
+        };
+        let runs = [2_000, 300, 300, 20].map(&mut changes);
+        let types = runs[0].columns.iter().map(|column| column.data_type().clone()).collect();
+        let layout = Layout::new(types, &[0], &[SortKey { column: 1, descending, nulls_first }]);
+        let all = Sorted::new(&layout, &Changes::concat(&runs), 3);
+        let mut trace = stored(&store, &(layout.clone(), Sorted::new(&layout, &runs[0], 3)), 200, 100).await;
+        trace = runs[1..].iter().fold(trace, |trace, run| trace.with(&Sorted::new(&layout, run, 3)));
+        let (sum, keys) = (trace.blank().with(&all), all.keys(&layout));
+        for count in [1, 4, 50] {
+            let first = async |of: &Trace| of.locate(&store, &keys).await.unwrap().first(count).await.unwrap().changes;
+            assert_eq!(first(&trace).await, first(&sum).await);
         }
     }
 }
