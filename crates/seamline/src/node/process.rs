@@ -85,11 +85,13 @@ pub fn processor_time() -> Duration {
 
 /// Keeps the process within `memory_bytes`, and returns `store` with a memory cache that takes what all else leaves.
 ///
-/// The cache has under half of the memory, and shrinks whenever the process holds over three quarters. The allocator
-/// then also gives freed memory back at once; otherwise what one burst of work has freed counts for seconds, on top of what
-/// the next takes.
+/// The cache has under half of the memory, and shrinks whenever the process is above a low-water mark. Above a high-water mark
+/// the allocator also gives freed memory back at once; otherwise what one burst of work has freed counts for seconds, on top of
+/// what the next takes. The marks are apart because a full cache keeps the process at the first, and memory that is given back
+/// all the time costs a page fault whenever it is used.
 pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
-    let (min_cache_bytes, high_water) = (memory_bytes / 32, memory_bytes / 4 * 3);
+    let high_water = memory_bytes - BURST_BYTES.clamp(memory_bytes / 8, memory_bytes / 4);
+    let (min_cache_bytes, low_water) = (memory_bytes / 32, high_water - memory_bytes / 8);
     let max_cache_bytes = (memory_bytes.saturating_sub(BURST_BYTES) / 2).max(min_cache_bytes);
     let store = store.caching_at_most(max_cache_bytes);
     let watched = store.clone();
@@ -103,7 +105,7 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     };
     std::thread::Builder::new().name("memory".into()).spawn(move || {
         while let Some(bytes) = held() {
-            let spare_bytes = (watched.stats().memory_bytes + high_water).saturating_sub(bytes);
+            let spare_bytes = (watched.stats().memory_bytes + low_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
             if bytes > high_water {
                 // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.

@@ -100,8 +100,8 @@ impl Block {
         let footer_start = bytes.len();
         let mut bytes = postcard::to_extend(&footer, bytes).expect("writing to memory");
         bytes.extend(((bytes.len() - footer_start) as u32).to_le_bytes());
-        bytes.shrink_to_fit();
-        Self::new(bytes.into(), footer)
+        // A copy, as an allocator may shrink a buffer without freeing any of it, and a cache is charged for the length.
+        Self::new(Bytes::copy_from_slice(&bytes), footer)
     }
 
     /// The sum of some blocks.
@@ -149,7 +149,8 @@ impl Block {
     pub(crate) fn memory_bytes(&self) -> usize {
         let Contents { bytes, footer, nulls, .. } = &*self.0;
         let lists = size_of_val(&*footer.partitions) + size_of_val(&*footer.columns) + size_of_val(&**nulls);
-        size_of::<Contents>() + bytes.len() + lists
+        // Allocators round a size up to a class, of which there are about four between two powers of two.
+        size_of::<Contents>() + bytes.len().next_multiple_of(bytes.len().next_power_of_two().div_ceil(8)) + lists
     }
 
     pub(crate) fn size(&self) -> Size {

@@ -36,7 +36,7 @@ impl Trace {
             let batch = search.missing.split_off(search.missing.len() - count);
             let addresses = Vec::from_iter(batch.iter().map(|(address, ..)| *address));
             let picks_before = search.located.picks.len();
-            for (part, (_, run, entry, wanted)) in store.read(&addresses).await?.into_iter().zip(batch) {
+            for (part, (_, run, entry, wanted)) in store.parts(&addresses).await?.into_iter().zip(batch) {
                 search.visit_part(part, run, entry, wanted);
             }
             search.copy_out(picks_before);

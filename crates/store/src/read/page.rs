@@ -96,15 +96,21 @@ impl Trace {
         // any that is dense just here: without them, the page would be cut short by whichever of many runs is.
         let total = runs.iter().map(|(_, density)| density).sum::<f64>().max(f64::MIN_POSITIVE);
         let (mut allowed, mut spare) = (0, max_rows / 5);
+        let (is_bulk, mut next_segments) = (store.is_bulk(self.unpacked_bytes()), Vec::new());
         for (entries, density) in runs {
             allowed = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed);
-            for entry in entries {
-                if entry.bounds.start >= page.end {
-                    break;
-                }
-                page.add_segment(store, entry, &mut allowed).await?;
+            let mut rest = entries;
+            while let Some(entry) = rest.first().filter(|entry| entry.bounds.start < page.end) {
+                page.add_segment(store, entry, &mut allowed, is_bulk).await?;
+                rest = &rest[1..];
             }
+            // The next page will enter about as many segments as this one has.
+            let entered = entries[..entries.len() - rest.len()].iter().filter(|it| it.bounds.start >= range.start);
+            next_segments.extend(rest.iter().take(entered.count()).filter_map(Entry::extent));
             allowed = allowed.saturating_add(std::mem::take(&mut spare));
+        }
+        if is_bulk && !next_segments.is_empty() {
+            store.disk.read_ahead(next_segments);
         }
         if page.end < range.end {
             page.end_at(page.end.clone());
@@ -239,7 +245,7 @@ impl Page {
     }
 
     /// Picks a segment's rows, and reads just the blocks that they are in.
-    async fn add_segment(&mut self, store: &Store, entry: &Entry, allowed: &mut usize) -> Result<()> {
+    async fn add_segment(&mut self, store: &Store, entry: &Entry, allowed: &mut usize, is_bulk: bool) -> Result<()> {
         let root = match &entry.place {
             Place::Memory(block) => Part::Block(block.clone()),
             Place::Stored(_) if self.skip(store, entry, None) => return Ok(()),
@@ -271,7 +277,7 @@ impl Page {
             if batch.is_empty() {
                 return Ok(());
             }
-            for part in store.parts(&batch).await? {
+            for part in if is_bulk { store.bulk_parts(&batch).await? } else { store.parts(&batch).await? } {
                 let Part::Block(block) = part else { unreachable!("an index leads only to blocks") };
                 self.add(block, &entry.gone, allowed);
             }

@@ -174,7 +174,7 @@ async fn a_full_disk_cache_fetches_a_block_and_not_its_segment() {
     let trace = stored(&Store::new(bucket.clone(), None).unwrap(), &all, 30_000, 1_000).await;
     let store = Store::new(bucket, Some((folder.path().into(), trace.bytes_in_bucket()))).unwrap();
     let segment = trace.runs[0].entries[0].segment().unwrap();
-    store.read(&[segment.root()]).await.unwrap();
+    store.parts(&[segment.root()]).await.unwrap();
     let root = store.cached(segment.root()).unwrap();
     let store = store.caching_at_most(1 << 20);
     store.keep(segment.root().extent, root);

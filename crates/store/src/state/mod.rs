@@ -59,7 +59,8 @@ impl Default for Sizes {
     fn default() -> Self {
         Self {
             block_bytes: 2 << 20,
-            packed_block_bytes: 32 << 10,
+            // Blocks vary a little, and most should fit an allocation of 32 KiB.
+            packed_block_bytes: 30 << 10,
             object_bytes: 16 << 20,
             flush_bytes: 32 << 20,
             small_merge_rows: 1 << 19,

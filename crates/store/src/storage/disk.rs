@@ -51,9 +51,6 @@ struct Object {
 /// While a copy of this is alive, sweeps keep its object.
 pub(crate) type Spared = Arc<()>;
 
-/// A read that has to wait for the device: its place in the batch, its file, and its buffer.
-type SlowRead = (usize, Arc<File>, Extent, Vec<u8>);
-
 impl DiskCache {
     pub fn open(folder: Option<PathBuf>, capacity_bytes: u64) -> io::Result<Self> {
         let cache = Self { folder, capacity_bytes, index: Mutex::default() };
@@ -74,28 +71,37 @@ impl DiskCache {
     /// What the operating system still has in memory is copied at once. The device is asked for all the rest together,
     /// and a thread of the blocking pool waits for it, so the caller's thread never does.
     pub async fn read(&self, extents: &[Extent]) -> Vec<Option<Bytes>> {
-        let (mut found, mut slow, mut files) = (vec![None; extents.len()], Vec::<SlowRead>::new(), BTreeMap::new());
-        for (at, &extent) in extents.iter().enumerate() {
-            let Some(file) = files.entry(extent.object).or_insert_with(|| self.open_file(extent.object)) else {
-                continue;
-            };
-            let mut buffer = vec![0; extent.len as usize];
-            let read = preadv2(&*file, &mut [IoSliceMut::new(&mut buffer)], extent.offset, ReadWriteFlags::NOWAIT);
-            if read == Ok(buffer.len()) {
-                found[at] = verified(extent, buffer);
-            } else {
-                slow.push((at, file.clone(), extent, buffer));
+        let (mut found, mut slow, mut files) = (vec![None; extents.len()], Vec::new(), BTreeMap::new());
+        let mut first = 0;
+        for adjacent in extents.chunk_by(|a, b| a.object == b.object && a.offset + a.len == b.offset) {
+            let object = adjacent[0].object;
+            if let Some(file) = files.entry(object).or_insert_with(|| self.open_file(object)) {
+                let mut read = Read::new(first, file.clone(), adjacent);
+                if read.try_at_once() { read.verify_into(&mut found) } else { slow.push(read) }
             }
+            first += adjacent.len();
         }
         if !slow.is_empty() {
             // A runtime with one thread is a test's or the simulation's, where a second thread would be a source of chance.
-            let read = match Handle::current().runtime_flavor() {
+            let done = match Handle::current().runtime_flavor() {
                 RuntimeFlavor::CurrentThread => read_together(slow),
                 _ => tokio::task::spawn_blocking(|| read_together(slow)).await.unwrap_or_default(),
             };
-            read.into_iter().for_each(|(at, bytes)| found[at] = bytes);
+            done.into_iter().for_each(|read| read.verify_into(&mut found));
         }
         found
+    }
+
+    /// Has the device start on some extents that a sequential reader will want next. Nothing waits for it.
+    pub fn read_ahead(&self, extents: Vec<Extent>) {
+        let Some(folder) = self.folder.clone() else { return };
+        let advise = move |extent: Extent| {
+            let file = File::open(folder.join(extent.object.to_string())).ok()?;
+            fadvise(file, extent.offset, NonZeroU64::new(extent.len), Advice::WillNeed).ok()
+        };
+        if Handle::current().runtime_flavor() != RuntimeFlavor::CurrentThread {
+            tokio::task::spawn_blocking(move || extents.into_iter().for_each(|extent| _ = advise(extent)));
+        }
     }
 
     /// Keeps some bytes of an object, if there is room on the disk.
@@ -195,17 +201,48 @@ impl Index {
     }
 }
 
-/// Starts all reads before it waits for the first, as a device serves several times more when its queue is full.
-fn read_together(reads: Vec<SlowRead>) -> Vec<(usize, Option<Bytes>)> {
-    for (_, file, extent, _) in &reads {
-        let _ = fadvise(file, extent.offset, NonZeroU64::new(extent.len), Advice::WillNeed);
-    }
-    let read = |(at, file, extent, mut buffer): SlowRead| {
-        (at, file.read_exact_at(&mut buffer, extent.offset).ok().and_then(|()| verified(extent, buffer)))
-    };
-    reads.into_iter().map(read).collect()
+/// One system call's worth of reading: adjacent extents of a file, each into a buffer of its own.
+struct Read {
+    /// The index of the first extent in its batch.
+    first: usize,
+    file: Arc<File>,
+    extents: Vec<Extent>,
+    buffers: Vec<Vec<u8>>,
 }
 
-fn verified(extent: Extent, bytes: Vec<u8>) -> Option<Bytes> {
-    (crc32fast::hash(&bytes) == extent.checksum).then(|| bytes.into())
+impl Read {
+    fn new(first: usize, file: Arc<File>, extents: &[Extent]) -> Self {
+        let buffers = extents.iter().map(|extent| vec![0; extent.len as usize]).collect();
+        Self { first, file, extents: extents.to_vec(), buffers }
+    }
+
+    fn len(&self) -> u64 {
+        self.extents.iter().map(|extent| extent.len).sum()
+    }
+
+    /// Fills the buffers if that needs no wait for the device, and says whether it did.
+    fn try_at_once(&mut self) -> bool {
+        self.fill(ReadWriteFlags::NOWAIT) == Ok(self.len() as usize)
+    }
+
+    fn fill(&mut self, flags: ReadWriteFlags) -> rustix::io::Result<usize> {
+        let mut slices = Vec::from_iter(self.buffers.iter_mut().map(|buffer| IoSliceMut::new(buffer)));
+        preadv2(&self.file, &mut slices, self.extents[0].offset, flags)
+    }
+
+    /// Puts the buffers that pass their checksums in their places. One that a failed or short read has left unfilled doesn't.
+    fn verify_into(self, found: &mut [Option<Bytes>]) {
+        for ((place, extent), bytes) in found[self.first..].iter_mut().zip(self.extents).zip(self.buffers) {
+            *place = (crc32fast::hash(&bytes) == extent.checksum).then(|| bytes.into());
+        }
+    }
+}
+
+/// Starts all reads before it waits for the first, as a device serves several times more when its queue is full.
+fn read_together(mut reads: Vec<Read>) -> Vec<Read> {
+    for read in &reads {
+        let _ = fadvise(&read.file, read.extents[0].offset, NonZeroU64::new(read.len()), Advice::WillNeed);
+    }
+    reads.iter_mut().for_each(|read| _ = read.fill(ReadWriteFlags::empty()));
+    reads
 }

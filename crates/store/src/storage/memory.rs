@@ -40,6 +40,11 @@ impl MemoryCache {
         self.0.get(&extent)
     }
 
+    /// The same, but it doesn't count as a use.
+    pub fn peek(&self, extent: Extent) -> Option<Part> {
+        self.0.peek(&extent)
+    }
+
     /// Whether it is here. This doesn't count as a use.
     pub fn contains(&self, extent: Extent) -> bool {
         self.0.contains_key(&extent)
@@ -51,6 +56,15 @@ impl MemoryCache {
 
     pub fn used_bytes(&self) -> u64 {
         self.0.weight()
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.0.capacity()
+    }
+
+    /// Whether it has so little room that an insert is likely to evict something.
+    pub fn is_full(&self) -> bool {
+        self.used_bytes() >= self.capacity_bytes() / 8 * 7
     }
 
     pub fn set_capacity(&self, bytes: u64) {

@@ -204,20 +204,45 @@ impl Store {
         self.memory.get(address.extent)
     }
 
-    /// Some parts. Those that are not in memory are read together.
+    /// Some parts. Those that are not in memory are read together, and kept there.
     pub(crate) async fn parts(&self, addresses: &[Address]) -> Result<Vec<Part>> {
-        let cached = Vec::from_iter(addresses.iter().map(|&address| self.cached(address)));
+        let cached = addresses.iter().map(|&address| self.cached(address)).collect();
+        self.complete(addresses, cached, |_| true).await
+    }
+
+    /// Whether a scan of this many unpacked bytes is a *bulk* scan: one too large to be worth a place in the memory cache.
+    pub(crate) fn is_bulk(&self, unpacked_bytes: u64) -> bool {
+        unpacked_bytes > self.memory.capacity_bytes()
+    }
+
+    /// The next blocks of a bulk scan, which leaves a full memory cache as it is. Its buffers are freed with its page and
+    /// reused for the next, so they stay in the processor's cache. Only the last block is kept, as the next page may start in it.
+    pub(crate) async fn bulk_parts(&self, addresses: &[Address]) -> Result<Vec<Part>> {
+        let cached = addresses.iter().map(|address| self.memory.peek(address.extent)).collect();
+        let (has_room, last) = (!self.memory.is_full(), addresses.last().map(|address| address.extent));
+        self.complete(addresses, cached, |extent| has_room || Some(extent) == last).await
+    }
+
+    /// Reads the parts that are missing from `cached`, and caches those that `is_kept` chooses.
+    async fn complete(
+        &self,
+        addresses: &[Address],
+        cached: Vec<Option<Part>>,
+        is_kept: impl Fn(Extent) -> bool,
+    ) -> Result<Vec<Part>> {
         let missing = Vec::from_iter(addresses.iter().zip(&cached).filter(|(_, it)| it.is_none()).map(|(&it, _)| it));
         let mut read = Vec::new();
         for batch in missing.chunks(READS_AT_ONCE) {
             read.extend(self.read(batch).await?);
         }
+        let kept = missing.iter().zip(&read).filter(|(address, _)| is_kept(address.extent));
+        kept.for_each(|(address, part)| self.keep(address.extent, part.clone()));
         let mut read = read.into_iter();
         Ok(cached.into_iter().filter_map(|part| part.or_else(|| read.next())).collect())
     }
 
-    /// Reads some parts together into the memory cache: from the disk cache, or else with their segments from the bucket.
-    pub(crate) async fn read(&self, addresses: &[Address]) -> Result<Vec<Part>> {
+    /// Reads some parts together: from the disk cache, or else with their segments from the bucket.
+    async fn read(&self, addresses: &[Address]) -> Result<Vec<Part>> {
         let (store, addresses) = (self.clone(), addresses.to_vec());
         detached(async move {
             let _reserved = store.lane.reads.reserve(addresses.iter().map(|it| it.extent.len).sum()).await;
@@ -236,7 +261,7 @@ impl Store {
         }
         for (at, (address, bytes)) in addresses.iter().zip(on_disk).enumerate() {
             match bytes {
-                Some(bytes) => self.keep(address.extent, parts[at].insert(address.open(bytes)?).clone()),
+                Some(bytes) => parts[at] = Some(address.open(bytes)?),
                 None => absent.entry(address.segment).or_default().push(at),
             }
         }
