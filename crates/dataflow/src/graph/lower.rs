@@ -42,6 +42,7 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         None => Layout::new(rows.types.clone(), &key, &[]),
     });
     lowering.feed(&rows, rows_of(id));
+    lowering.find_winners();
     Graph { layouts: lowering.layouts, flows: finish(lowering.flows), index: view.index.clone(), wants: lowering.wants }
 }
 
@@ -198,7 +199,7 @@ impl Lowering<'_> {
         let (rows, lens) = self.ordered(input, Layout::new(input.types.clone(), keys, order));
         let columns = lens.columns.clone();
         let order = order.iter().map(|&by| SortKey { column: columns[by.column], ..by }).collect();
-        let operator = Operator::TopN(TopN { lens, order, ranking, limit });
+        let operator = Operator::TopN(TopN { lens, order, ranking, limit, winners: None });
         let types = [self.layout(rows).types(), &[DataType::Int64]].concat();
         let shown = [columns, vec![types.len() - 1]].concat();
         Stream { key: Some(keys.to_vec()), ..self.flow(operator, vec![rows], types, None).select(&shown) }

@@ -18,6 +18,7 @@ mod lower;
 mod overflow;
 mod range_join;
 mod want;
+mod winners;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -21,7 +21,7 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use seamline_core::plan::JoinKind;
 use seamline_core::{Result, batches};
-use seamline_store::{Cut, Key, Located, Sorted, Store, Trace};
+use seamline_store::{ArrangementId, Cut, Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::compare::Compare;
@@ -31,7 +31,7 @@ pub(crate) use self::pipeline::{Pipeline, Probed};
 pub(crate) use self::range_join::RangeJoin;
 pub(crate) use self::reduce::{Reading, Reduce};
 pub(crate) use self::region::Region;
-pub(crate) use self::top_n::TopN;
+pub(crate) use self::top_n::{TopN, Winners};
 pub(crate) use self::window::{Window, measures as window_measures};
 use crate::output::Output;
 use crate::shard;
@@ -62,6 +62,15 @@ impl Update {
     /// How many changes it has.
     pub fn rows(&self) -> usize {
         self.changes.iter().flatten().map(Sorted::len).sum()
+    }
+
+    /// The sum of the changes to each input.
+    fn added_up(&self) -> Result<Vec<Sorted>> {
+        let merge = |(input, parts): (&Trace, &Vec<Sorted>)| {
+            batches::check_size(parts.iter().map(Sorted::bytes).sum(), "the changes to one of its inputs")?;
+            Ok(Sorted::merge(input.layout(), parts))
+        };
+        self.before.iter().zip(&self.changes).map(merge).collect()
     }
 
     /// Cuts an epoch's update into `count` [shards](shard) or fewer, whose outputs add up to its own. A change to a replicated
@@ -156,13 +165,7 @@ impl Operator {
     pub async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {
         let Update { before, changes, region } = update;
         let (store, layout) = (&output.host.store, before[0].layout());
-        let added_up = || {
-            let merge = |(input, parts): (&Trace, &Vec<Sorted>)| {
-                batches::check_size(parts.iter().map(Sorted::bytes).sum(), "the changes to one of its inputs")?;
-                Ok(Sorted::merge(input.layout(), parts))
-            };
-            before.iter().zip(changes).map(merge).collect::<Result<Vec<_>>>()
-        };
+        let added_up = || update.added_up();
         match self {
             Self::Pass(_) => {
                 for part in &changes[0] {
@@ -187,6 +190,36 @@ impl Operator {
             }
         }
         Ok(())
+    }
+
+    /// The arrangement that keeps its output, if it is a top-N that can [prune](Self::prune) by that.
+    pub fn winners(&self) -> Option<ArrangementId> {
+        if let Self::TopN(top_n) = self { top_n.winners.as_ref().map(|winners| winners.id) } else { None }
+    }
+
+    /// The changes of an update, without those that can't affect the output of an operator with [lenses](Self::lenses):
+    /// those that fail its filters, and those that rank below a top-N's `winners`, which must be as old as its inputs.
+    pub async fn prune(
+        &self,
+        update: &Update,
+        winners: Option<&Trace>,
+        output: &mut Output<'_>,
+    ) -> Result<Vec<Vec<Sorted>>> {
+        let seen = self.lenses().iter().zip(update.added_up()?).map(|(lens, changes)| lens.select(changes, output));
+        let mut changes = Vec::from_iter(seen);
+        if let (Self::TopN(top_n), Some(winners)) = (self, winners) {
+            changes[0] = top_n.prune(&update.before[0], &changes[0], winners, output.host).await?;
+        }
+        Ok(changes.into_iter().map(|changes| vec![changes]).collect())
+    }
+
+    /// The keys that an operator with [lenses](Self::lenses) looks up in one input, for an update that has been pruned.
+    pub fn keys_looked_up(&self, update: &Update, input: usize) -> Sorted {
+        // A join looks up each side's changes in the other side.
+        let sources = (0..update.before.len()).filter(|&source| source != input || !matches!(self, Self::Join(_)));
+        let keys_of =
+            |source: usize| update.changes[source].iter().map(move |it| it.keys(update.before[source].layout()));
+        Sorted::merge(&update.before[input].layout().of_key(), &Vec::from_iter(sources.flat_map(keys_of)))
     }
 
     /// How it sees each input, if it can read any that was not made for it.

@@ -1,5 +1,8 @@
 //! The best rows of each group. The arrangement keeps all rows in rank order, so the next one is at hand when a winner
 //! goes, and only the head of a group is ever read.
+//!
+//! In a large group nearly every change ranks below the last winner, and so changes nothing. Where the view keeps the
+//! winners by the same key anyway, an epoch finds that out from them, without reading the input.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,12 +10,15 @@ use std::sync::Arc;
 use arrow::array::Int64Array;
 use seamline_core::plan::{Ranking, SortKey};
 use seamline_core::{Changes, Result};
-use seamline_store::{Located, Rows, Sorted};
+use seamline_store::{ArrangementId, Found, Located, Rows, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::lens::Lens;
-use crate::Tuning;
 use crate::output::Output;
+use crate::{Host, Tuning};
+
+/// The winners are consulted only if the input has this many times their rows. In smaller groups most changes matter.
+const MIN_ROWS_PER_WINNER: u64 = 4;
 
 /// The rows of its input that rank `limit` or better in their key, each with its rank.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +28,15 @@ pub(crate) struct TopN {
     pub order: Vec<SortKey>,
     pub ranking: Ranking,
     pub limit: u64,
+    pub winners: Option<Winners>,
+}
+
+/// An arrangement that has a row for each output row of a top-N and no others, under the same key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Winners {
+    pub id: ArrangementId,
+    /// A prefix of the top-N's order, over this arrangement's columns.
+    pub order: Vec<SortKey>,
 }
 
 #[derive(Default)]
@@ -35,6 +50,32 @@ impl TopN {
     /// How many rows of a group it reads, unless there are ties.
     pub(super) fn depth(&self) -> usize {
         (self.limit as usize).saturating_add(1)
+    }
+
+    /// Drops the changes of each group that has all its winners, if they all sort strictly after the last of those. Such
+    /// rows have `limit` rows ahead of them both before and after, and are ahead of no winner.
+    pub(super) async fn prune(&self, input: &Trace, changes: &Sorted, winners: &Trace, host: &Host) -> Result<Sorted> {
+        let worth_it = input.stored_rows() >= MIN_ROWS_PER_WINNER * winners.net_rows();
+        let Some(Winners { order, .. }) = self.winners.as_ref().filter(|_| worth_it) else {
+            return Ok(changes.clone());
+        };
+        let (keys, changed) = Found::of(input.layout(), changes);
+        let located = winners.locate(&host.store, &keys).await?;
+        if located.bytes() > host.tuning.batch_bytes {
+            return Ok(changes.clone());
+        }
+        let found = located.all(None).await?;
+        let partitions = found.partitions(&keys);
+        let old = Rows::new(&partitions, &found.changes.columns, order);
+        let new = Rows::new(changes.partitions(), &changes.changes().columns, &self.order[..order.len()]);
+        let matters = |(winners, mut changes): (Range<usize>, Range<usize>)| {
+            let count =
+                found.changes.weights[winners.clone()].iter().fold(0, |sum: u64, &it| sum.saturating_add(it as u64));
+            let last = winners.max_by(|&a, &b| old.compare(a, &old, b)).filter(|_| count >= self.limit);
+            last.is_none_or(|last| changes.any(|change| new.compare(change, &old, last).is_le()))
+        };
+        let matters = Vec::from_iter(found.by_key(keys.len()).zip(changed.by_key(keys.len())).map(matters));
+        Ok(changes.filter(&changed.keys.iter().map(|&key| matters[key as usize]).collect()))
     }
 
     /// Emits the output for some groups, times `sign`.

@@ -11,6 +11,7 @@ mod checkpoint;
 mod definitions;
 mod round;
 mod scheduler;
+mod shared_lookups;
 pub(crate) mod shipment;
 mod view;
 

@@ -25,6 +25,7 @@ use crate::host::run_on;
 use crate::host::spending::{FlowWork, Work};
 use crate::operator::{Region, Update};
 use crate::output::Output;
+use crate::runtime::shared_lookups::{Handles, SharedLookups};
 use crate::runtime::view::View;
 use crate::{Host, Tuning, shard};
 
@@ -75,12 +76,7 @@ impl Rounds<'_> {
             let mut emitted = carried.remove(&round).unwrap_or_default();
             let due = flows.iter().filter(|flow| flow.round == round && !stopped.contains_key(&flow.view()));
             let updates = Vec::from_iter(due.filter_map(|&flow| Some((flow, self.update(flow, &delta)?))));
-            let (all_rows, mut tasks) = (updates.iter().map(|(_, update)| update.rows()).sum(), Vec::new());
-            for (flow, update) in updates {
-                let count = shard::count(self.host, update.rows(), all_rows);
-                tasks.extend(update.split(count).into_iter().map(|shard| (flow.view(), self.start(flow, shard))));
-            }
-            for (view, update) in tasks {
+            for (view, update) in self.start_all(updates) {
                 match update.await.inspect_err(|_| *self.failed = Some(view))? {
                     Ok(pieces) => emitted.extend(pieces),
                     Err(overrun) => self.overruns.push((view, overrun)),
@@ -180,20 +176,58 @@ impl Rounds<'_> {
         Some(Update { before, changes, region: Region::outside(Vec::new()) })
     }
 
+    /// Starts the tasks of a round, each with its view. A flow that is large enough to be cut into shards shares no lookups,
+    /// as those run on one thread.
+    fn start_all(
+        &self,
+        updates: Vec<(&Arc<Flow>, Update)>,
+    ) -> Vec<(RelationId, impl Future<Output = Budgeted<Vec<Piece>>> + use<>)> {
+        let all_rows = updates.iter().map(|(_, update)| update.rows()).sum();
+        let shards = |update: &Update| shard::count(self.host, update.rows(), all_rows);
+        let whole = updates.iter().filter(|(_, update)| shards(update) == 1).map(|(flow, _)| &***flow);
+        let (lookups, mut tasks) = (SharedLookups::start(self.host, self.state, whole), Vec::new());
+        for (flow, update) in updates {
+            match shards(&update) {
+                1 => tasks.push((flow, update, lookups.handles(flow))),
+                count => tasks.extend(update.split(count).into_iter().map(|shard| (flow, shard, Handles::default()))),
+            }
+        }
+        // Those that share go first, so that the others keep the threads busy while the shared lookups run.
+        tasks.sort_by_key(|(_, _, handles)| handles.is_empty());
+        tasks.into_iter().map(|(flow, update, handles)| (flow.view(), self.start(flow, update, handles))).collect()
+    }
+
     /// Starts a task that runs an update through its flow.
-    fn start(&self, flow: &Arc<Flow>, update: Update) -> impl Future<Output = Budgeted<Vec<Piece>>> + use<> {
+    fn start(
+        &self,
+        flow: &Arc<Flow>,
+        mut update: Update,
+        lookups: Handles,
+    ) -> impl Future<Output = Budgeted<Vec<Piece>>> + use<> {
+        // A view that is joining has yet to append the output of its last steps.
+        let is_ready = self.views[&flow.view()].build.is_none();
+        let winners = flow.operator.winners().filter(|_| is_ready).map(|id| self.state.trace(id));
         let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
         let budget = self.budget.clone();
         run_on(&self.host.foreground, async move {
             let sum = |size: fn(&Sorted) -> usize| update.changes.iter().flatten().map(size).sum::<usize>() as u64;
             let given = Given { rows: sum(Sorted::len), bytes: sum(Sorted::bytes), is_backlog: false };
             let meter = Meter::default();
-            let work = persevere(|| async {
-                meter.release_all();
-                let mut output = Output::new(&host, &meter, &flow.sinks, &flow.errors, &ownership);
-                flow.operator.update(&update, &mut output).await?;
-                Ok(output.finish())
-            });
+            let output = || Output::new(&host, &meter, &flow.sinks, &flow.errors, &ownership);
+            let work = async {
+                if winners.is_some() || !lookups.is_empty() {
+                    let prune = || async { flow.operator.prune(&update, winners.as_ref(), &mut output()).await };
+                    update.changes = persevere(prune).await?;
+                    lookups.look_up(&flow, &mut update).await;
+                }
+                let run = || async {
+                    meter.release_all();
+                    let mut output = output();
+                    flow.operator.update(&update, &mut output).await?;
+                    Ok(output.finish())
+                };
+                persevere(run).await
+            };
             let outcome = budget.run(&host, flow.view(), &meter, given, work).await;
             let bytes = outcome.iter().flatten().flatten().map(Piece::bytes).sum();
             let maintenance = Work { rows: given.rows, time: meter.read().time, bytes };

@@ -11,11 +11,10 @@ use seamline_core::Result;
 
 use crate::block::Pick;
 use crate::order::gallop;
-use crate::read::gap::Gaps;
 use crate::read::probes::Probes;
 use crate::segment::{Address, Index, Part, Route};
 use crate::trace::run::{Entry, Place, Run};
-use crate::{Block, Found, Key, Located, Rows, Sorted, Store, Trace};
+use crate::{Found, Key, Located, Rows, Sorted, Store, Trace};
 
 impl Trace {
     /// All rows of `keys`, which have the layout [`Layout::of_key`](crate::Layout::of_key).
@@ -25,11 +24,10 @@ impl Trace {
 
     /// Where those rows lie.
     pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
-        let located =
-            Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new(), gaps: Gaps::default() };
+        let (located, runs) = self.located_ahead(keys);
         let (places, probes, hashes) = (keys.rows(&self.layout.of_key()), Probes::new(keys), OnceLock::new());
         let mut search = Search { store, keys, places, probes, hashes, located, missing: Vec::new() };
-        self.runs.iter().filter(|_| !keys.is_empty()).for_each(|run| search.visit_run(run));
+        runs.iter().filter(|_| !keys.is_empty()).for_each(|run| search.visit_run(run));
 
         while !search.missing.is_empty() {
             let count = store.reads_at_once(search.missing.iter().rev().map(|(address, ..)| address));
@@ -141,18 +139,6 @@ impl<'a> Search<'a> {
         let is_sparse =
             |pick: &mut Pick<u32>| pick.rows().map(|rows| rows.len()).sum::<usize>() * 2 < pick.block.rows();
         let sparse = Vec::from_iter(self.located.picks.extract_if(first.., is_sparse));
-        if sparse.is_empty() {
-            return;
-        }
-        let (found, mut end) = (self.located.add_up(&sparse, None, false), 0);
-        let rows_of = |same: &[u32]| {
-            end += same.len() as u32;
-            (same[0], end - same.len() as u32..end)
-        };
-        let ranges = Vec::from_iter(found.keys.chunk_by(u32::eq).map(rows_of));
-        if !ranges.is_empty() {
-            let block = Block::pack(&Sorted::trusted(found.partitions(self.keys), found.changes));
-            self.located.picks.push(Pick { block, ranges });
-        }
+        self.located.add_merged(self.keys, &sparse);
     }
 }

@@ -153,6 +153,23 @@ impl Located {
         Found { changes, keys }
     }
 
+    /// Adds up some picks that have been taken out of its own, and puts them back as one new block.
+    pub(super) fn add_merged(&mut self, keys: &Sorted, picks: &[Pick<u32>]) {
+        if picks.is_empty() {
+            return;
+        }
+        let (found, mut end) = (self.add_up(picks, None, false), 0);
+        let rows_of = |same: &[u32]| {
+            end += same.len() as u32;
+            (same[0], end - same.len() as u32..end)
+        };
+        let ranges = Vec::from_iter(found.keys.chunk_by(u32::eq).map(rows_of));
+        if !ranges.is_empty() {
+            let block = Block::pack(&Sorted::trusted(found.partitions(keys), found.changes));
+            self.picks.push(Pick { block, ranges });
+        }
+    }
+
     /// Picks the rows that the `wanted` keys have in a block.
     pub(super) fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, wanted: Range<usize>) {
         let is_gone = |partition| entry.is_some_and(|entry| entry.gone.contains(&partition));

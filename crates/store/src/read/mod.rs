@@ -3,6 +3,7 @@
 pub mod lookup;
 pub mod matches;
 pub mod page;
+pub mod prelocated;
 pub mod probes;
 
 mod backward;

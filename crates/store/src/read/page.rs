@@ -56,7 +56,7 @@ impl Trace {
             let entries = run.entries_within(range).iter().map(narrow_entry).collect();
             Arc::new(Run { entries, size: run.size, ..Run::default() })
         };
-        Self { layout: self.layout.clone(), runs: self.runs.iter().map(narrow).collect() }
+        Self::new(self.layout.clone(), self.runs.iter().map(narrow).collect())
     }
 
     /// Brings about the first `rows` of `range` into the disk cache, many segments at a time, ahead of reading them in pages.

@@ -63,7 +63,7 @@ async fn stored(store: &Store, (layout, sorted): &(Layout, Sorted), segment_rows
     }
     store.disk.write(object, 0, &bytes);
     store.bucket().put(object, bytes.into()).await.unwrap();
-    Trace { layout: Arc::new(layout.clone()), runs: vec![Arc::new(run)] }
+    Trace::new(Arc::new(layout.clone()), vec![Arc::new(run)])
 }
 
 fn bucket() -> Bucket {

@@ -18,11 +18,11 @@ pub(super) type Slot = Arc<Mutex<Trace>>;
 
 /// What a slot is stored as. Each large block stays as it is: merging it would double what a live change costs a flush.
 pub(super) fn parts(slot: &Slot, block_bytes: usize) -> Vec<Trace> {
-    let Trace { layout, runs } = slot.lock().clone();
+    let Trace { layout, runs, .. } = slot.lock().clone();
     let (large, small) =
         runs.into_iter().partition::<Vec<_>, _>(|run| run.size.unpacked_bytes >= block_bytes as u64 / 4);
     let parts = large.into_iter().map(|run| vec![run]).chain([small]);
-    parts.map(|runs| Trace { layout: layout.clone(), runs }).collect()
+    parts.map(|runs| Trace::new(layout.clone(), runs)).collect()
 }
 
 #[derive(Clone)]
@@ -39,7 +39,7 @@ impl Backlog {
     }
 
     pub fn push(&mut self, epoch: Epoch, run: Arc<Run>) {
-        let blank = || Arc::new(Mutex::new(Trace { layout: self.layout.clone(), runs: Vec::new() }));
+        let blank = || Arc::new(Mutex::new(Trace::new(self.layout.clone(), Vec::new())));
         self.epochs.entry(epoch).or_insert_with(blank).lock().runs.push(run);
     }
 
@@ -60,7 +60,7 @@ impl Backlog {
 
     pub fn within(&self, epochs: impl RangeBounds<Epoch>) -> Trace {
         let runs = self.epochs.range(epochs).flat_map(|(_, slot)| slot.lock().runs.clone());
-        Trace { layout: self.layout.clone(), runs: runs.collect() }
+        Trace::new(self.layout.clone(), runs.collect())
     }
 
     pub fn last_through(&self, epoch: Epoch) -> Option<Epoch> {
@@ -80,7 +80,7 @@ impl Backlog {
     pub fn traces(&self, stored_as: impl Fn(&Slot) -> Option<Vec<Arc<Run>>>) -> Vec<(Epoch, Trace)> {
         let trace = |slot: &Slot| {
             let runs = stored_as(slot).unwrap_or_else(|| slot.lock().runs.clone());
-            Trace { layout: self.layout.clone(), runs }
+            Trace::new(self.layout.clone(), runs)
         };
         self.epochs.iter().map(|(&epoch, slot)| (epoch, trace(slot))).collect()
     }

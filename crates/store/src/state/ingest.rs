@@ -21,13 +21,13 @@ impl RunWriter {
     pub async fn write(&self, sums: Vec<(Arc<Layout>, Vec<Block>)>) -> Result<Vec<Trace>> {
         let in_memory = |(layout, blocks): (_, Vec<Block>)| {
             let runs = blocks.into_iter().filter(|block| block.rows() > 0).map(Run::in_memory).map(Arc::new);
-            Trace { layout, runs: runs.collect() }
+            Trace::new(layout, runs.collect())
         };
         let traces = Vec::from_iter(sums.into_iter().map(in_memory));
         let layouts = Vec::from_iter(traces.iter().map(|trace| trace.layout.clone()));
         let (objects, parts) = (&self.0.objects, traces.into_iter().map(|trace| (trace, Key::everything())).collect());
         let written = objects.write_ranges(&objects.store, parts, Errand::Flush).await?;
-        let trace = |(layout, run): (_, Option<Run>)| Trace { layout, runs: Vec::from_iter(run.map(Arc::new)) };
+        let trace = |(layout, run): (_, Option<Run>)| Trace::new(layout, Vec::from_iter(run.map(Arc::new)));
         Ok(layouts.into_iter().zip(written).map(trace).collect())
     }
 }

@@ -124,7 +124,7 @@ struct Runs {
 
 impl Arrangement {
     fn trace(&self, runs: Vec<Arc<Run>>) -> Trace {
-        Trace { layout: self.layout.clone(), runs }
+        Trace::new(self.layout.clone(), runs)
     }
 
     /// The trace of some stored runs for a manifest, if there are any; and the same again, but holding no objects. While

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use seamline_core::{Extent, ObjectName};
 use serde::{Deserialize, Serialize};
 
+use crate::read::prelocated::Prelocated;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Sorted};
 
@@ -21,9 +22,16 @@ use crate::{Block, Key, Layout, Sorted};
 pub struct Trace {
     pub(crate) layout: Arc<Layout>,
     pub(crate) runs: Vec<Arc<Run>>,
+    /// A lookup in its first runs that has been done ahead, for several readers.
+    #[serde(skip)]
+    pub(crate) prelocated: Option<Arc<Prelocated>>,
 }
 
 impl Trace {
+    pub(crate) fn new(layout: Arc<Layout>, runs: Vec<Arc<Run>>) -> Self {
+        Self { layout, runs, prelocated: None }
+    }
+
     /// The shape of its rows.
     pub fn layout(&self) -> &Arc<Layout> {
         &self.layout
@@ -32,7 +40,11 @@ impl Trace {
     /// The trace after these changes.
     pub fn with(&self, changes: &Sorted) -> Self {
         let added = (!changes.is_empty()).then(|| Arc::new(Run::in_memory(Block::pack(changes))));
-        Self { layout: self.layout.clone(), runs: self.runs.iter().cloned().chain(added).collect() }
+        Self {
+            runs: self.runs.iter().cloned().chain(added).collect(),
+            prelocated: self.prelocated.clone(),
+            ..self.blank()
+        }
     }
 
     /// Traces whose sum has the same rows in `range`, which lies within one partition. Each stored segment that lies wholly
@@ -42,13 +54,13 @@ impl Trace {
         entries.filter(|entry| !entry.gone.contains(&range.start.partition())).map(|entry| {
             let is_within = range.start <= entry.bounds.start && entry.bounds.end <= range.end;
             let run = Run { entries: vec![entry.clone()], size: entry.size, ..Run::default() };
-            (entry.extent().filter(|_| is_within), Self { layout: self.layout.clone(), runs: vec![Arc::new(run)] })
+            (entry.extent().filter(|_| is_within), Self::new(self.layout.clone(), vec![Arc::new(run)]))
         })
     }
 
     /// A trace of the same layout, without runs.
     pub fn blank(&self) -> Self {
-        Self { layout: self.layout.clone(), runs: Vec::new() }
+        Self::new(self.layout.clone(), Vec::new())
     }
 
     /// Whether it has no runs. It may also hold nothing because its runs cancel.
