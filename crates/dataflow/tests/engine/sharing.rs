@@ -83,3 +83,67 @@ fn filtered_minimums_and_top_ns_are_right_on_a_shared_index() {
         assert!(cluster.catalog.views().any(|(_, view)| view.shared().next().is_some()));
     });
 }
+
+/// A top-N by column 1 of a table of four columns, or a join of that column with the table's key, with some of its columns.
+fn reader_of_column_1(rng: &mut StdRng, relation: RelationId) -> Plan {
+    let all = || Box::new(Plan::Scan { relation, columns: vec![0, 1, 2, 3] });
+    let low = rng.random_range(0..10);
+    let input = Box::new(Plan::Filter(all(), Op::Between(low, low + rng.random_range(5..25)).of(&[3, 2])));
+    let plan = if rng.random_bool(0.6) {
+        let order = [2, 3].map(|column| SortKey { column, descending: rng.random(), nulls_first: rng.random() }).into();
+        let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(rng).unwrap();
+        Plan::TopN { input, keys: vec![1], order, ranking, limit: rng.random_range(1..4) }
+    } else {
+        let kind = *[JoinKind::Inner, JoinKind::Left].choose(rng).unwrap();
+        Plan::Join { left: input, right: all(), kind, on: vec![(1, 0)], condition: None, strategy: JoinStrategy::ToOne }
+    };
+    let mut columns = Vec::from_iter((0..plan.width()).filter(|&column| column == 1 || rng.random_bool(0.7)));
+    columns.shuffle(rng);
+    let plan = Plan::Project(Box::new(plan), columns.into_iter().map(Expr::Column).collect());
+    if rng.random_bool(0.1) { Plan::Union(vec![plan.clone(), plan]) } else { plan }
+}
+
+#[test]
+fn views_that_share_lookups_or_skip_changes_below_their_winners_are_right() {
+    for_seeds(20, |seed| async move {
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        let table = cluster.create_table(4, &[0]);
+        for turn in 0..30 {
+            let rng = &mut cluster.rng;
+            let mut value = |below| Some(rng.random_range(0..below)).filter(|_| rng.random_bool(0.95));
+            let mut row = || (vec![value(150).or(Some(0)), value(5), value(12), value(25)], value(4) == Some(0));
+            let rows = (0..if turn == 0 { 200 } else { 8 }).map(|_| row()).collect();
+            cluster.put(table, rows);
+            if turn < 12 {
+                let plan = reader_of_column_1(&mut cluster.rng, table);
+                cluster.create_view(plan, None, Placement::Owner);
+                cluster.finish_backfills().await;
+            }
+            cluster.commit().await;
+        }
+    });
+}
+
+#[test]
+fn a_change_that_ranks_below_the_winners_of_a_top_n_emits_nothing() {
+    for_seeds(5, |seed| async move {
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        cluster.tuning.batch_bytes = 1 << 20;
+        cluster.restart(2).await;
+        let table = cluster.create_table(2, &[0]);
+        let put = |cluster: &mut Cluster, key| cluster.put(table, vec![(vec![Some(key), Some(7)], false)]);
+        (10..50).for_each(|key| put(&mut cluster, key));
+        let (order, ranking) = (vec![SortKey::ascending(0)], Ranking::RowNumber);
+        let best = Box::new(Plan::TopN { input: scan(table), keys: vec![1], order, ranking, limit: 2 });
+        let counted = Plan::Project(best, vec![Expr::Column(0), Expr::Column(1), Op::Slow(1).of(&[2])]);
+        cluster.create_view(counted, None, Placement::Owner);
+        cluster.finish_backfills().await;
+
+        for (key, emitted) in [(50, 0), (9, 4)] {
+            let began = PROCESSOR_TIME.get();
+            put(&mut cluster, key);
+            cluster.commit().await;
+            assert_eq!((PROCESSOR_TIME.get() - began).as_millis(), emitted);
+        }
+    });
+}
