@@ -72,12 +72,6 @@ impl Gaps {
         Self { list, store: self.store.clone() }
     }
 
-    /// Those of the keys at some rising indices, which are numbered from 0 again.
-    pub fn select(&self, keys: &[u32]) -> Self {
-        let renumber = |gap: &Gap| keys.binary_search(&gap.key).ok().map(|key| Gap { key: key as u32, ..gap.clone() });
-        Self { list: self.list.iter().filter_map(renumber).collect(), store: self.store.clone() }
-    }
-
     /// For each key, the start of one of its gaps that are `chosen`: the `nth` lowest, given their number.
     pub fn nth_start(&self, is_chosen: impl Fn(&Gap) -> bool, nth: impl Fn(usize) -> usize) -> Cuts {
         self.nth_of(is_chosen, nth).map(|gap| (gap.key, gap.bounds.start.clone())).collect()

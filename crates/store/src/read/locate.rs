@@ -5,12 +5,13 @@
 //! for the disk a few times and not once for each key.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use seamline_core::Result;
 
 use crate::block::Pick;
 use crate::order::gallop;
+use crate::read::gap::Gaps;
 use crate::read::probes::Probes;
 use crate::segment::{Address, Index, Part, Route};
 use crate::trace::run::{Entry, Place, Run};
@@ -24,7 +25,16 @@ impl Trace {
 
     /// Where those rows lie.
     pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
-        let (located, runs) = self.located_ahead(keys);
+        match &self.prelocated {
+            Some(ahead) => self.locate_with(ahead, store, keys).await,
+            None => self.locate_in(&self.runs, store, keys).await,
+        }
+    }
+
+    /// The same, in some of its runs.
+    pub(super) async fn locate_in(&self, runs: &[Arc<Run>], store: &Store, keys: &Sorted) -> Result<Located> {
+        let located =
+            Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new(), gaps: Gaps::default() };
         let (places, probes, hashes) = (keys.rows(&self.layout.of_key()), Probes::new(keys), OnceLock::new());
         let mut search = Search { store, keys, places, probes, hashes, located, missing: Vec::new() };
         runs.iter().filter(|_| !keys.is_empty()).for_each(|run| search.visit_run(run));

@@ -3,7 +3,6 @@
 pub mod lookup;
 pub mod matches;
 pub mod page;
-pub mod prelocated;
 pub mod probes;
 
 mod backward;
@@ -11,6 +10,7 @@ mod cuts;
 mod gap;
 mod heads;
 mod locate;
+mod prelocated;
 mod sizes;
 
 #[cfg(test)]

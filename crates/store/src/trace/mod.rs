@@ -7,13 +7,14 @@ pub mod history;
 pub mod manifest;
 pub mod run;
 
+use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
 use seamline_core::{Extent, ObjectName};
 use serde::{Deserialize, Serialize};
 
-use crate::read::prelocated::Prelocated;
+use crate::block::Pick;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Sorted};
 
@@ -25,6 +26,20 @@ pub struct Trace {
     /// A lookup in its first runs that has been done ahead, for several readers.
     #[serde(skip)]
     pub(crate) prelocated: Option<Arc<Prelocated>>,
+}
+
+/// Where the rows of some keys lie, in the first runs of a trace: see [`Trace::prelocate`].
+pub(crate) struct Prelocated {
+    pub run_count: usize,
+    pub keys: Block,
+    /// All those keys' rows in those runs. Each range is led by the index of its key.
+    pub picks: Vec<Pick<u32>>,
+}
+
+impl fmt::Debug for Prelocated {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Prelocated").field(&self.keys).finish()
+    }
 }
 
 impl Trace {
