@@ -10,6 +10,7 @@ pub mod batches;
 pub mod cancel;
 pub mod catalog;
 pub mod cluster;
+pub mod dictionary;
 pub mod expr;
 pub mod index;
 pub mod inlet;

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_null_array};
-use arrow::compute::{concat, prep_null_mask_filter};
+use arrow::compute::{concat, prep_null_mask_filter, take};
 use arrow::datatypes::DataType;
+use seamline_core::dictionary::{Encoded, as_encoded};
 use seamline_core::expr::{Compiler, Expr, Function};
-use seamline_core::{Changes, Error, Result, SqlState};
+use seamline_core::{Changes, Error, Result, SqlState, ipc};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,13 +50,28 @@ impl Scalar {
             Expr::Call { returns, .. } if rows.is_empty() => Ok(new_null_array(returns, 0)),
             Expr::Call { code, arguments, returns, .. } => {
                 let function = self.function.get_or_init(|| compiler.compile(code)).as_ref().map_err(Error::clone)?;
-                let values = function.call(&rows.project(arguments).to_batch())?;
+                let arguments = rows.project(arguments);
+                let values = match self.dictionary(&arguments) {
+                    Some(encoded) => {
+                        let entries = ipc::batch_of(vec![encoded.values().clone()], encoded.values().len());
+                        take(&function.call(&entries)?, encoded.keys(), None)?
+                    }
+                    None => function.call(&arguments.decoded().to_batch())?,
+                };
                 if values.data_type() != returns || values.len() != rows.len() {
                     return Err(SqlState::INTERNAL.error(format!("{} where {returns} was planned", values.data_type())));
                 }
                 Ok(values)
             }
         }
+    }
+
+    /// Its one argument, if that is a dictionary on whose entries it is better evaluated than on the rows. Some entries may
+    /// belong to no row, so it must not be able to fail on them.
+    fn dictionary<'a>(&self, arguments: &'a Changes) -> Option<&'a Encoded> {
+        let [argument] = &arguments.columns[..] else { return None };
+        let is_smaller = |it: &&Encoded| it.null_count() == 0 && 2 * it.values().len() <= it.len();
+        as_encoded(argument).filter(is_smaller).filter(|_| !self.expr.can_fail() && !self.may_widen())
     }
 
     /// See [`Function::bounds`].

@@ -32,7 +32,7 @@ mod wide;
 
 pub use batch::combiner::Combiner;
 pub use batch::loose::Loose;
-pub use batch::pigeonholes::Pigeonholes;
+pub use batch::partitioner::RadixPartitioner;
 pub use batch::sorted::Sorted;
 pub use block::Block;
 pub use bucket::Bucket;
@@ -41,6 +41,7 @@ pub use order::{Key, Rows, Sorting, sort};
 pub use read::lookup::{Found, Located};
 pub use read::matches::Matches;
 pub use read::page::{Cut, Page};
+pub use read::vector::Vector;
 pub use state::{RunWriter, Sizes, State};
 pub use storage::catalogs::Catalogs;
 pub use storage::store::Store;

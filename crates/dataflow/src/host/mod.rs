@@ -63,7 +63,7 @@ pub struct Tuning {
     pub step_rows: usize,
     /// The most rows that an operator takes or gives at a time.
     pub batch_rows: usize,
-    /// About the most bytes in such a batch, or in one that is sorted. Wide rows come fewer at a time.
+    /// About the most bytes in a batch, or in one that is sorted. Wide rows come fewer at a time.
     pub batch_bytes: usize,
     /// How many rows of a flow's output are sorted together. More make fewer runs, and fewer stay in the CPU's cache.
     pub sort_rows: usize,
@@ -84,7 +84,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             sizes: Sizes::default(),
-            step_rows: 1 << 22,
+            step_rows: 1 << 23,
             batch_rows: 1 << 17,
             batch_bytes: 16 << 20,
             sort_rows: 1 << 16,
@@ -98,6 +98,11 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// The rows that a scan takes through its transforms at a time: few enough to stay in the CPU's cache.
+    pub(crate) fn vector_rows(&self) -> usize {
+        (self.batch_rows / 16).max(4)
+    }
+
     /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
         let output_bytes = memory_bytes.max(64 << 20);

@@ -13,6 +13,7 @@ mod pipeline;
 mod range_join;
 mod reduce;
 mod region;
+mod scan;
 mod top_n;
 mod window;
 
@@ -33,7 +34,7 @@ pub(crate) use self::reduce::{Reading, Reduce};
 pub(crate) use self::region::Region;
 pub(crate) use self::top_n::{TopN, Winners};
 pub(crate) use self::window::{Window, measures as window_measures};
-use crate::output::Output;
+use crate::output::{Output, ProbeInputs};
 use crate::shard;
 
 #[derive(Serialize, Deserialize)]
@@ -140,7 +141,10 @@ impl Operator {
         match self {
             _ if page.rows() == 0 => {}
             // Changes add, so a row and its retraction needn't meet before they reach an arrangement.
-            Self::Pass(columns) => output.emit(&page.changes(Some(columns))).await,
+            Self::Pass(columns) => {
+                let (max_rows, probed) = (output.host.tuning.vector_rows(), ProbeInputs::default());
+                scan::emit_page(&page, columns, max_rows, &probed, output).await?
+            }
             Self::Pipeline(pipeline) => pipeline.scan(inputs, &page, output).await?,
             Self::Join(join) => join.scan(inputs, range, &page, output).await?,
             Self::RangeJoin(join) => join.probe(layout, &page.sorted(None), &inputs[1], output).await?,

@@ -21,6 +21,7 @@ use seamline_store::{Cut, Found, Key, Page, Sorted, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::Update;
+use super::scan::emit_page;
 use crate::Host;
 use crate::broadcast::{BuildSide, HashTable, Rescan};
 use crate::output::{Output, ProbeId, ProbeInputs};
@@ -65,7 +66,10 @@ impl Pipeline {
     pub(super) async fn scan(&self, inputs: &[Trace], page: &Page, output: &mut Output<'_>) -> Result<()> {
         let probed = self.probed(output.host, inputs[1..].iter(), page.rows().saturating_mul(PAGES_PER_STEP));
         output.keep_loaded(&probed);
-        output.emit_probing(&page.changes(Some(&self.columns)), &probed).await
+        // A lookup in runs costs less for each key if it has many.
+        let has_lookups = probed.build_sides.values().any(|side| matches!(side, BuildSide::Stored(_)));
+        let max_rows = if has_lookups { usize::MAX } else { output.host.tuning.vector_rows() };
+        emit_page(page, &self.columns, max_rows, &probed, output).await
     }
 
     pub(super) async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {

@@ -6,6 +6,7 @@
 //! A transform may widen rows without limit. So batches are cut to about `batch_bytes` on the way, and the task yields
 //! between the cuts, which lets its meter stop it.
 
+mod buffer;
 pub mod level;
 mod overflow;
 mod probe;
@@ -21,27 +22,26 @@ use arrow::array::{
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
 use futures::future::BoxFuture;
+use seamline_core::dictionary::decode;
+use seamline_core::expr::Expr;
 use seamline_core::{Changes, Error, Ownership, Result, batches, terms};
-use seamline_store::{ArrangementId, Combiner, Layout, Pigeonholes, Sorted};
+use seamline_store::{ArrangementId, Layout, Sorted};
 use serde::{Deserialize, Serialize};
 
+use self::buffer::Buffer;
 pub(crate) use self::probe::{Probe, ProbeId, ProbeInputs};
+use crate::Host;
 use crate::broadcast::BuildSide;
 use crate::exchange::Piece;
 use crate::host::meter::Meter;
 use crate::scalar::{Scalar, bytes_of, truth};
-use crate::{Host, Tuning};
 
-/// Hashing isn't worth setting up for fewer rows than a full sort's over this.
-const FEWEST_TO_COMBINE: usize = 256;
 /// How much a [`Transform::Unnest`] hands on at once.
 const UNNESTED_BYTES: usize = 1 << 20;
 /// The width of computed values is estimated from this many rows, before it is paid for a whole batch.
 const SAMPLE_ROWS: usize = 8;
 /// A batch of fewer rows isn't worth a sample. The limit on the size of any expression's values bounds it.
 const FEWEST_TO_SAMPLE: usize = 1024;
-/// A sink's combiner may hold this many batches' bytes.
-const COMBINED_BATCHES: usize = 8;
 
 /// One use of a flow's output.
 #[derive(Serialize, Deserialize)]
@@ -97,27 +97,13 @@ pub(crate) struct Output<'a> {
     errors_target: &'a Target,
     ownership: &'a Ownership,
     /// One for each sink.
-    buffers: Vec<Buffer>,
+    buffers: Vec<Buffer<'a>>,
+    /// See [`Self::common_filter`], once that has been asked for.
+    common_filter: Option<Option<Arc<Scalar>>>,
     errors: Errors,
     pieces: Vec<Piece>,
     /// The hash tables that were last probed, which are thus kept for the next batch and for other tasks.
     loaded: [Vec<BuildSide>; 2],
-}
-
-/// A sink's rows that are not yet in pieces.
-#[derive(Default)]
-struct Buffer {
-    waiting: Vec<Changes>,
-    waiting_rows: usize,
-    waiting_bytes: usize,
-    /// The sum of earlier rows, if they are an aggregate's.
-    combined: Option<Combiner>,
-    /// Once most of a batch has been new, sorting is the quicker way, and combining is not tried again.
-    is_diverse: bool,
-    /// What the meter has been told that those two hold.
-    bytes: usize,
-    /// Where rows go next, once there are too many for one sort.
-    holes: Option<Pigeonholes>,
 }
 
 /// The weight of each error, by its SQLSTATE and message.
@@ -140,7 +126,10 @@ impl<'a> Output<'a> {
         errors_target: &'a Target,
         ownership: &'a Ownership,
     ) -> Self {
-        let buffers = sinks.iter().map(|_| Buffer::default()).collect();
+        let buffers = sinks
+            .iter()
+            .map(|sink| Buffer::new(&sink.target.layout, &host.tuning, ownership.partition_count()))
+            .collect();
         Self {
             host,
             meter,
@@ -148,6 +137,7 @@ impl<'a> Output<'a> {
             errors_target,
             ownership,
             buffers,
+            common_filter: None,
             errors: BTreeMap::new(),
             pieces: Vec::new(),
             loaded: Default::default(),
@@ -202,12 +192,13 @@ impl<'a> Output<'a> {
                 }
                 Some(Transform::Probe(probe)) => {
                     if let Some((_, keys)) = probed.only.as_ref().filter(|(id, _)| *id == probe.id) {
-                        let keep = keys.contains(&changes.project(&probe.key));
+                        let keep = keys.contains(&changes.project(&probe.key).decoded());
                         if keep.count_set_bits() < len {
                             changes = changes.filter(&keep.into());
                             continue;
                         }
                     }
+                    probe.key.iter().for_each(|&key| changes.columns[key] = decode(&changes.columns[key]));
                     let table =
                         probed.build_sides[&probe.id].table_for(&self.host.store, &changes.project(&probe.key)).await?;
                     let fitting = (max_bytes / table.widest.max(1)).max(1);
@@ -225,7 +216,7 @@ impl<'a> Output<'a> {
                             .await;
                     };
                     if let Transform::Unnest(kept, _) = transform {
-                        let kept = changes.project(kept);
+                        let kept = changes.project(kept).decoded();
                         return self.run_parts(sinks, place + 1, kept.unnest(&columns, UNNESTED_BYTES), probed).await;
                     }
                     Changes { columns, weights: changes.weights }
@@ -257,31 +248,34 @@ impl<'a> Output<'a> {
 
     /// Hands rows that have been through all transforms to the sinks' buffers.
     async fn deliver(&mut self, sinks: &[usize], changes: Changes) {
-        let (bytes, max_bytes) = (changes.bytes(), self.host.tuning.batch_bytes);
-        if bytes <= 2 * max_bytes {
-            return sinks.iter().for_each(|&sink| self.buffer(sink, changes.clone(), bytes));
+        if sinks.iter().all(|&sink| self.buffers[sink].is_hashing()) {
+            return sinks.iter().for_each(|&sink| self.buffer(sink, &changes));
+        }
+        let (changes, max_bytes) = (changes.decoded(), self.host.tuning.batch_bytes);
+        if changes.bytes() <= 2 * max_bytes {
+            return sinks.iter().for_each(|&sink| self.buffer(sink, &changes));
         }
         for part in batches::cut(changes.row_bytes(), max_bytes).map(|rows| changes.slice(rows)) {
-            sinks.iter().for_each(|&sink| self.buffer(sink, part.clone(), part.bytes()));
+            sinks.iter().for_each(|&sink| self.buffer(sink, &part));
             tokio::task::yield_now().await;
         }
     }
 
-    fn buffer(&mut self, sink: usize, changes: Changes, bytes: usize) {
-        let (buffer, tuning) = (&mut self.buffers[sink], &self.host.tuning);
-        if changes.is_empty() {
-            return;
-        }
-        self.meter.hold(bytes as i64);
-        buffer.bytes += bytes;
-        buffer.waiting_bytes += bytes;
-        buffer.waiting_rows += changes.len();
-        buffer.waiting.push(changes);
-        if (buffer.waiting_rows >= tuning.sort_rows || buffer.waiting_bytes >= tuning.batch_bytes)
-            && !self.combine(sink)
-        {
-            self.sort(sink);
-        }
+    fn buffer(&mut self, sink: usize, changes: &Changes) {
+        let before = self.buffers[sink].bytes();
+        let filled = self.buffers[sink].add(changes);
+        self.meter.hold(self.buffers[sink].bytes() as i64 - before as i64);
+        filled.iter().for_each(|rows| self.push(&self.sinks[sink].target, rows));
+    }
+
+    /// A filter that can't fail, over the operator's output, with which all sinks begin.
+    pub fn common_filter(&mut self) -> Option<Arc<Scalar>> {
+        let find = || {
+            let mut filters = self.sinks.iter().map(Sink::first_filter);
+            let first = filters.next()??;
+            filters.all(|other| other.as_ref() == Some(&first)).then(|| Arc::new(Scalar::from(&first)))
+        };
+        self.common_filter.get_or_insert_with(find).clone()
     }
 
     /// For about how many of `rows` the values of `scalars` make a batch; one at least.
@@ -323,15 +317,9 @@ impl<'a> Output<'a> {
     }
 
     pub fn finish(mut self) -> Vec<Piece> {
-        for sink in 0..self.sinks.len() {
-            if self.buffers[sink].waiting_rows > self.host.tuning.sort_rows / FEWEST_TO_COMBINE {
-                self.combine(sink);
-            }
-            self.sort(sink);
-            if let Some(holes) = self.buffers[sink].holes.take() {
-                self.meter.hold(-(holes.bytes() as i64));
-                holes.finish().for_each(|rows| self.push(&self.sinks[sink].target, &rows));
-            }
+        for (sink, buffer) in self.sinks.iter().zip(take(&mut self.buffers)) {
+            self.meter.hold(-(buffer.bytes() as i64));
+            buffer.finish().for_each(|rows| self.push(&sink.target, &rows));
         }
         if !self.errors.is_empty() {
             let states = StringArray::from_iter_values(self.errors.keys().map(|(state, _)| state));
@@ -366,8 +354,8 @@ impl<'a> Output<'a> {
             Transform::Project(_) | Transform::Unnest(..) | Transform::Probe(_) => {
                 unreachable!("it may give its rows in parts")
             }
-            Transform::Spread => return spread::one_key(changes),
-            Transform::Broadcast => return spread::every_key(&changes),
+            Transform::Spread => return spread::one_key(changes.decoded()),
+            Transform::Broadcast => return spread::every_key(&changes.decoded()),
             Transform::Level(ends) => return level::append(changes, *ends),
             Transform::PairCount => return overflow::pair_count(&changes),
             Transform::FailAbove(limit) => return overflow::fail_above(&changes, *limit),
@@ -379,47 +367,6 @@ impl<'a> Output<'a> {
         Changes { columns, weights: changes.weights }
     }
 
-    /// Adds up a sink's waiting rows if that is worth it, and says whether there is room for more.
-    fn combine(&mut self, sink: usize) -> bool {
-        let buffer = &mut self.buffers[sink];
-        if buffer.combined.is_none() && !buffer.is_diverse {
-            buffer.combined = Combiner::new(&self.sinks[sink].target.layout);
-        }
-        let Some(combiner) = &mut buffer.combined else { return false };
-        let before = combiner.rows();
-        let (added, added_bytes) = (take(&mut buffer.waiting_rows), take(&mut buffer.waiting_bytes));
-        buffer.waiting.drain(..).for_each(|changes| combiner.add(&changes));
-        let freed = added_bytes - added_bytes * (combiner.rows() - before) / added;
-        buffer.bytes -= freed;
-        self.meter.hold(-(freed as i64));
-        buffer.is_diverse = (combiner.rows() - before) * 2 > added;
-        let Tuning { step_rows, batch_bytes, .. } = self.host.tuning;
-        !buffer.is_diverse && combiner.rows() < step_rows && buffer.bytes < COMBINED_BATCHES * batch_bytes
-    }
-
-    fn sort(&mut self, sink: usize) {
-        let buffer = &mut self.buffers[sink];
-        self.meter.hold(-(take(&mut buffer.bytes) as i64));
-        (buffer.waiting_rows, buffer.waiting_bytes) = (0, 0);
-        let parts: Vec<_> = buffer.waiting.drain(..).chain(buffer.combined.take().map(Combiner::finish)).collect();
-        let (target @ Target { layout, .. }, partition_count) =
-            (&self.sinks[sink].target, self.ownership.partition_count());
-        let Tuning { sort_rows, batch_bytes, .. } = self.host.tuning;
-        let rows: usize = parts.iter().map(Changes::len).sum();
-        if rows == 0 {
-            return;
-        } else if rows < sort_rows && buffer.holes.is_none() {
-            return self.push(target, &Sorted::new(layout, &Changes::concat(&parts), partition_count));
-        }
-        let holes = buffer
-            .holes
-            .get_or_insert_with(|| Pigeonholes::new(layout.clone(), partition_count, sort_rows, batch_bytes));
-        let before = holes.bytes();
-        let filled: Vec<_> = parts.iter().flat_map(|part| holes.add(part)).collect();
-        self.meter.hold(holes.bytes() as i64 - before as i64);
-        filled.iter().for_each(|rows| self.push(target, rows));
-    }
-
     fn push(&mut self, target: &Target, rows: &Sorted) {
         // Not their packed size, as an epoch unpacks them.
         self.meter.hold(rows.bytes() as i64);
@@ -429,6 +376,18 @@ impl<'a> Output<'a> {
 }
 
 impl Sink {
+    /// The filter that it begins with, over the operator's output, unless that can fail.
+    fn first_filter(&self) -> Option<Expr> {
+        let is_selection = |it: &&Transform| matches!(it, Transform::Project(values) if values.iter().all(|it| matches!(it.expr(), Expr::Column(_))));
+        let (selections, rest) = self.transforms.split_at(self.transforms.iter().take_while(is_selection).count());
+        let Transform::Filter(test) = rest.first()? else { return None };
+        let source = |column: usize, selection: &Transform| match selection {
+            Transform::Project(values) => values[column].expr().columns()[0],
+            _ => unreachable!("a selection"),
+        };
+        (!test.expr().can_fail()).then(|| test.expr().moved(|column| selections.iter().rev().fold(column, source)))
+    }
+
     pub fn probes(&self) -> impl Iterator<Item = &Probe> {
         self.transforms.iter().filter_map(|it| if let Transform::Probe(probe) = it { Some(probe) } else { None })
     }
@@ -464,7 +423,9 @@ impl Measure {
     }
 
     pub fn of(self, changes: &Changes) -> ArrayRef {
-        let column = changes.columns[self.column()].as_ref();
+        let column = &changes.columns[self.column()];
+        let column = if matches!(self, Self::Sum(_)) { decode(column) } else { column.clone() };
+        let column = column.as_ref();
         let weights = match column.nulls() {
             Some(nulls) => {
                 let mut weights = changes.weights.to_vec();

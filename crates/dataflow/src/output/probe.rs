@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, NullArray, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::take;
-use seamline_core::Changes;
 use seamline_core::plan::JoinKind;
+use seamline_core::{Changes, dictionary};
 use seamline_store::ArrangementId;
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +47,7 @@ fn gather(columns: &[ArrayRef], rows: &UInt32Array, first: usize, is_read: &dyn 
     let gather = |(column, index): (&ArrayRef, usize)| match is_read(index) {
         false => Arc::new(NullArray::new(rows.len())) as ArrayRef,
         true if column.is_empty() => new_null_array(column.data_type(), rows.len()),
-        true => take(column, rows, None).expect("rows in range"),
+        true => dictionary::gather(column, rows),
     };
     columns.iter().zip(first..).map(gather).collect()
 }

@@ -230,11 +230,14 @@ impl Scheduler {
             let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
             let all_rows = state.trace(flow.inputs[0]).stored_rows();
             let unscanned = || backfill.free().filter(|(_, it)| !it.uncovered.is_empty() && it.sweep.is_none());
-            // Large steps add up more rows before they send them. They shrink toward the end, to keep all threads busy.
-            let rows_left = all_rows as usize * unscanned().count() / backfill.progress().len().max(1);
+            // Large steps add up more rows before they send them. So those that run together share out all that is left.
+            let unfinished = backfill.ahead().values().filter(|it| !it.uncovered.is_empty()).count();
+            let rows_left = all_rows as usize * unfinished / backfill.progress().len().max(1);
             let Tuning { step_rows, batch_rows, .. } = self.host.tuning;
             let max_rows = (rows_left / (2 * self.host.threads)).max(2 * batch_rows).min(step_rows).min(allowance);
             let count = partitions_with(max_rows, all_rows, backfill);
+            // Partitions differ in size, and a step that stopped just short of its last would leave that to another.
+            let max_rows = (2 * max_rows).min(allowance);
             let partitions: BTreeSet<_> = unscanned().map(|(partition, _)| partition).take(count).collect();
             (max_rows > 0 && !partitions.is_empty()).then_some(Choice { flow: index, partitions, max_rows })
         })
@@ -294,7 +297,7 @@ impl Running {
 
 /// About how many of a backfill's partitions have `rows` out of `all_rows`; one at least.
 fn partitions_with(rows: usize, all_rows: u64, backfill: &Backfill) -> usize {
-    (rows * backfill.progress().len() / all_rows.max(1) as usize).max(1)
+    (rows * backfill.progress().len()).div_ceil(all_rows.max(1) as usize).max(1)
 }
 
 fn unfinished(views: &Views) -> impl Iterator<Item = RelationId> {

@@ -14,6 +14,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use arrow::array::ArrayRef;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
@@ -21,7 +22,7 @@ use seamline_core::plan::SortKey;
 use seamline_core::{Partition, Result, SqlState};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub(crate) use self::unpack::{Pick, unpack, unpack_sorted};
+pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted};
 use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, SMALL_DICTIONARY, StringPlanes};
 use crate::{Key, Layout, Sorted};
@@ -188,6 +189,17 @@ impl Block {
         Column::of(self.values(by.column), &packed.data_type, nulls, by)
     }
 
+    /// Whether a column may have a value between a floor and a ceiling. Only packed integers can say no.
+    pub(crate) fn may_overlap(&self, column: usize, ends: &[Option<ArrayRef>; 2]) -> bool {
+        let Values::Packed(values) = self.values(column) else { return true };
+        let is_comparable =
+            |end: &&ArrayRef| *end.data_type() == self.0.footer.columns[column].data_type && end.is_valid(0);
+        let integer = |end| Column::new(std::slice::from_ref(end), SortKey::ascending(0)).values.integer(0);
+        let ([floor, ceiling], (least, most)) =
+            (ends.each_ref().map(|end| end.as_ref().filter(is_comparable).map(integer)), values.bounds());
+        floor.is_none_or(|floor| floor <= most) && ceiling.is_none_or(|ceiling| least <= ceiling)
+    }
+
     /// The highest key in any partition, as a place in partition 0.
     pub(crate) fn highest_key(&self, layout: &Layout) -> Option<Key> {
         let keys = self.columns(layout.key());
@@ -238,7 +250,7 @@ impl Block {
 }
 
 impl PackedColumn {
-    fn pack(columns: &[arrow::array::ArrayRef], index: usize, out: &mut Vec<u8>) -> Self {
+    fn pack(columns: &[ArrayRef], index: usize, out: &mut Vec<u8>) -> Self {
         let (column, rows) = (Column::new(columns, SortKey::ascending(index)), 0..columns[index].len());
         let validity = column.nulls.map(|nulls| {
             let start = out.len();

@@ -3,15 +3,20 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayData, ArrayRef, BooleanArray, BooleanBufferBuilder, GenericByteArray, NullArray, make_array};
+use arrow::array::{
+    ArrayData, ArrayRef, BooleanArray, BooleanBufferBuilder, GenericByteArray, NullArray, UInt32Array, make_array,
+};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{BinaryType, ByteArrayType, DataType, LargeBinaryType, Utf8Type};
-use seamline_core::{Changes, Partition};
+use seamline_core::{Changes, Partition, dictionary};
 
 use super::Block;
 use crate::order::{Values, float_order};
 use crate::packed::{FEW_ROWS, Integers, Places};
 use crate::{Layout, Sorted};
+
+/// A dictionary is worth passing on if it has fewer entries than its rows over this.
+const ROWS_PER_ENTRY: usize = 4;
 
 /// Some rows of a block. Each range has a *lead*, which sorts before its rows' columns: their partition, say.
 #[derive(Clone)]
@@ -47,6 +52,19 @@ pub(crate) fn unpack<L: Copy>(layout: &Layout, picks: &[Pick<L>], wanted: Option
     let columns = layout.types().iter().enumerate().map(column).collect();
     let weights = picked.integers(Block::weights, |weight| weight).into();
     (leads, Changes { columns, weights })
+}
+
+/// The same rows, without their leads. A column of strings stays dictionary-encoded where that saves work.
+pub(crate) fn unpack_encoded<L>(layout: &Layout, picks: &[Pick<L>], wanted: &[usize]) -> Changes {
+    let picked = Picked::new(picks);
+    let column = |(column, data_type): (usize, &DataType)| match data_type {
+        _ if !wanted.contains(&column) => Some(Arc::new(NullArray::new(picked.len)) as ArrayRef),
+        DataType::Utf8 => picked.encoded::<Utf8Type>(column),
+        DataType::Binary => picked.encoded::<BinaryType>(column),
+        _ => None,
+    };
+    let columns = layout.types().iter().enumerate().map(|it| column(it).unwrap_or_else(|| picked.column(it.0, it.1)));
+    Changes { columns: columns.collect(), weights: picked.integers(Block::weights, |weight| weight).into() }
 }
 
 /// The sum of the picked rows, as if they had no columns but those `wanted`.
@@ -134,6 +152,27 @@ impl<'a> Picked<'a> {
             places.for_each(|row| values.push(halves.integer(row)));
         }
         values
+    }
+
+    /// A column of strings as codes into its blocks' dictionaries, if all have one and those are small.
+    fn encoded<T: ByteArrayType>(&self, column: usize) -> Option<ArrayRef> {
+        let dictionary = |(block, _): &(&'a Block, _)| match block.values(column) {
+            Values::PackedStrings(strings) => strings.dictionary(),
+            _ => None,
+        };
+        let dictionaries: Vec<_> = self.blocks.iter().map(dictionary).collect::<Option<_>>()?;
+        if dictionaries.iter().map(|(_, entries)| entries.len()).sum::<usize>() * ROWS_PER_ENTRY >= self.len {
+            return None;
+        }
+        let (mut codes, mut lengths, mut bytes) = (vec![0; self.len], Vec::new(), Vec::new());
+        let mut rest = &mut codes[..];
+        for ((_, places), (own, entries)) in self.blocks.iter().zip(dictionaries) {
+            let first = lengths.len() as u32;
+            places.unpack(own, &mut rest, |code| first + code as u32);
+            lengths.extend(entries.inspect(|entry| bytes.extend_from_slice(entry)).map(<[u8]>::len));
+        }
+        let values = GenericByteArray::<T>::new(OffsetBuffer::from_lengths(lengths), bytes.into(), None);
+        Some(dictionary::encode(UInt32Array::new(codes.into(), self.nulls(column)), Arc::new(values)))
     }
 
     fn strings<T: ByteArrayType>(&self, column: usize, nulls: Option<NullBuffer>) -> ArrayRef {

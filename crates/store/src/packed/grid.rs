@@ -46,7 +46,8 @@ impl Grid {
 }
 
 wide! {
-    fn extremes(values: &[i64]) -> (i64, i64) {
+    /// The least and the greatest of some values.
+    pub(crate) fn extremes(values: &[i64]) -> (i64, i64) {
         let (mut min, mut max) = (i64::MAX, i64::MIN);
         for &value in values {
             (min, max) = (min.min(value), max.max(value));

@@ -130,6 +130,11 @@ impl Integers<'_> {
         (self.bits == 0).then_some(self.base)
     }
 
+    /// A range that has all of them.
+    pub fn bounds(self) -> (i128, i128) {
+        (self.base.into(), i128::from(self.base).saturating_add_unsigned(u128::from(self.mask) * u128::from(self.step)))
+    }
+
     /// Fills `out` with the rows from `first` on.
     #[inline]
     pub fn unpack<T: Clone>(self, first: usize, out: &mut [T], convert: impl Fn(i64) -> T) {

@@ -7,7 +7,7 @@ mod places;
 mod strings;
 
 pub(crate) use dictionary::{Dictionary, Prefix, SMALL_DICTIONARY};
-pub(crate) use grid::Grid;
+pub(crate) use grid::{Grid, extremes};
 pub(crate) use integers::{Integers, Plane};
 pub(crate) use places::{FEW_ROWS, Places};
 pub(crate) use strings::{StringPlanes, Strings};

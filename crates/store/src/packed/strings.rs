@@ -64,6 +64,11 @@ impl<'a> Strings<'a> {
         &self.block[self.place(row)]
     }
 
+    /// Each row's code and the strings that the codes stand for, if it has a dictionary.
+    pub(crate) fn dictionary(self) -> Option<(Integers<'a>, impl ExactSizeIterator<Item = &'a [u8]>)> {
+        Some((self.codes?, (0..self.entries).map(move |entry| &self.block[self.entry(entry)])))
+    }
+
     pub(crate) fn is_sound(self, rows: usize, is_text: bool) -> bool {
         let offsets = (0..=self.entries).map(|entry| self.offsets.get(entry) as usize);
         let start = self.offsets.get(0) as usize;

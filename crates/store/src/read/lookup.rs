@@ -5,13 +5,13 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, new_null_array};
+use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
 use arrow::datatypes::DataType;
 use seamline_core::{Changes, Partition, Result};
 
 use crate::batch::consolidate::{add_sums, add_up};
 use crate::block::{Pick, unpack};
-use crate::order;
+use crate::order::{self, Columns, indices_of};
 use crate::read::gap::Gaps;
 use crate::read::probes::Probes;
 use crate::trace::run::Entry;
@@ -73,14 +73,41 @@ pub struct Located {
 }
 
 impl Located {
-    /// The keys of `sorted`, and where its rows lie.
-    pub(crate) fn of(layout: &Arc<Layout>, sorted: &Sorted) -> (Sorted, Self) {
-        let firsts = sorted.rows_by_key(layout).firsts();
-        let ends = firsts.iter().skip(1).copied().chain([sorted.len() as u32]);
-        let ranges = (0..).zip(firsts.iter().zip(ends).map(|(&first, end)| first..end)).collect();
-        let picks = vec![Pick { block: Block::pack(sorted), ranges }];
-        let located = Self { layout: layout.clone(), key_count: firsts.len(), picks, gaps: Gaps::default() };
-        (sorted.keys_at(layout, &firsts.into()), located)
+    /// The keys of some rows, and where the rows of each lie. Only key columns are unpacked, and of each key's rows in a
+    /// block only the first is sorted.
+    pub(crate) fn of(layout: &Arc<Layout>, picks: &[Pick<Partition>]) -> (Sorted, Self) {
+        let (key_columns, of_key) = (layout.key_columns(), layout.of_key());
+        let (partitions, rows) = unpack(layout, picks, Some(&key_columns));
+        let (rows, mut is_first, mut end) = (rows.project(&key_columns), vec![false; partitions.len()], 0);
+        for rows in picks.iter().flat_map(Pick::rows).filter(|rows| !rows.is_empty()) {
+            is_first[end] = true;
+            end += rows.len();
+        }
+        Columns::new(&rows.columns, of_key.key()).0.iter().for_each(|column| column.mark_changes(&mut is_first));
+        let firsts = UInt32Array::from(indices_of(&is_first));
+        let (heads, firsts) = (rows.take(&firsts), firsts.values());
+        let partitions = Vec::from_iter(firsts.iter().map(|&row| partitions[row as usize]));
+
+        let sorting = order::sort(&partitions, &heads.columns, of_key.key(), &[]);
+        let distinct = UInt32Array::from(Vec::from_iter(sorting.groups().map(|same| same[0])));
+        let partitions = distinct.values().iter().map(|&head| partitions[head as usize]).collect();
+        let keys = Changes { weights: vec![1; distinct.len()].into(), ..heads.take(&distinct) };
+
+        let (numbers, ends) = (sorting.numbers(), firsts.iter().skip(1).copied().chain([rows.len() as u32]));
+        let mut stretches = numbers.into_iter().zip(firsts.iter().zip(ends).map(|(first, end)| end - first));
+        let by_key = |pick: &Pick<Partition>| {
+            let mut ranges = Vec::new();
+            for mut rest in pick.ranges.iter().map(|(_, rows)| rows.clone()) {
+                while !rest.is_empty() {
+                    let (key, len) = stretches.next().expect("a stretch for each row");
+                    ranges.push((key, rest.start..rest.start + len));
+                    rest.start += len;
+                }
+            }
+            Pick { block: pick.block.clone(), ranges }
+        };
+        let (picks, gaps) = (picks.iter().map(by_key).collect(), Gaps::default());
+        (Sorted::trusted(partitions, keys), Self { layout: layout.clone(), key_count: distinct.len(), picks, gaps })
     }
 
     /// Where the same `keys` lie after these changes.

@@ -4,6 +4,7 @@ pub mod lookup;
 pub mod matches;
 pub mod page;
 pub mod probes;
+pub mod vector;
 
 mod backward;
 mod cuts;

@@ -14,6 +14,7 @@ use seamline_core::{Changes, Partition, Result};
 
 use super::gap::Gaps;
 use super::probes::{Probes, Stretch};
+use super::vector::{Bounds, Vector};
 use crate::block::{Pick, unpack, unpack_sorted};
 use crate::segment::{Index, Part};
 use crate::trace::run::{Entry, Place, Run};
@@ -154,6 +155,11 @@ impl Page {
         unpack(&self.layout, &self.picks, wanted).1
     }
 
+    /// The same rows, in vectors of at most `max_rows`. Rows that lie outside any of `bounds` may be left out.
+    pub fn vectors(&self, max_rows: usize, bounds: &[Bounds]) -> Vec<Vector<'_>> {
+        Vector::split(&self.layout, &self.picks, max_rows, bounds)
+    }
+
     /// The rows, added up as if they had no columns but those `wanted`.
     pub fn sorted(&self, wanted: Option<&[usize]>) -> Sorted {
         unpack_sorted(&self.layout, &self.picks, wanted)
@@ -209,7 +215,7 @@ impl Page {
     pub fn by_key(&self) -> (Sorted, Located) {
         assert!(self.cut == Cut::BetweenKeys, "part of a key");
         let Some(first) = self.picks.first().filter(|_| self.is_one_key()) else {
-            return Located::of(&self.layout, &self.sorted(None));
+            return Located::of(&self.layout, &self.picks);
         };
         // It is one key, with too many rows to unpack.
         let (partition, rows) = first.ranges[0].clone();

@@ -144,8 +144,9 @@ impl Writer<'_> {
                 if merging.len() >= 3 * threads {
                     self.append_next(&mut merging, &mut runs).await?;
                 }
-                // Flushes and merges share these threads.
-                tokio::task::yield_now().await;
+                // Flushes and merges share these threads. A yield after each page would leave this task waiting behind
+                // the merge that it has just spawned, where no other thread can steal it.
+                tokio::task::coop::consume_budget().await;
             }
         }
         while !merging.is_empty() {

@@ -11,44 +11,44 @@ use seamline_core::{Changes, Partition};
 
 use crate::{Layout, Sorted, Sorting};
 
-const HOLES: usize = 16;
+const BUCKETS: usize = 16;
 
 /// Changes that wait to be sorted.
-pub struct Pigeonholes {
+pub struct RadixPartitioner {
     layout: Arc<Layout>,
     partition_count: usize,
     sort_rows: usize,
     sort_bytes: usize,
-    holes: [Hole; HOLES],
+    buckets: [Bucket; BUCKETS],
 }
 
 #[derive(Default)]
-struct Hole {
+struct Bucket {
     partitions: Vec<Partition>,
     parts: Vec<Changes>,
     bytes: usize,
 }
 
-impl Pigeonholes {
+impl RadixPartitioner {
     /// Empty ones, each of which is sorted once it has `sort_rows` or `sort_bytes`.
     pub fn new(layout: Arc<Layout>, partition_count: usize, sort_rows: usize, sort_bytes: usize) -> Self {
-        Self { layout, partition_count, sort_rows, sort_bytes, holes: Default::default() }
+        Self { layout, partition_count, sort_rows, sort_bytes, buckets: Default::default() }
     }
 
     /// Adds changes, and returns the batches that they have filled.
     pub fn add(&mut self, changes: &Changes) -> Vec<Sorted> {
         let partitions = self.layout.partitions(changes, self.partition_count);
-        let shift = (self.partition_count.next_power_of_two() / HOLES).max(1).ilog2();
-        let holes: Vec<_> = partitions.iter().map(|&partition| u32::from(partition) >> shift).collect();
-        let (dealt, mut filled) = (Sorting::by_number(&holes, HOLES), Vec::new());
-        for (hole, rows) in self.holes.iter_mut().zip(dealt.groups()).filter(|(_, rows)| !rows.is_empty()) {
-            hole.partitions.extend(rows.iter().map(|&row| partitions[row as usize]));
+        let shift = (self.partition_count.next_power_of_two() / BUCKETS).max(1).ilog2();
+        let buckets: Vec<_> = partitions.iter().map(|&partition| u32::from(partition) >> shift).collect();
+        let (dealt, mut filled) = (Sorting::by_number(&buckets, BUCKETS), Vec::new());
+        for (bucket, rows) in self.buckets.iter_mut().zip(dealt.groups()).filter(|(_, rows)| !rows.is_empty()) {
+            bucket.partitions.extend(rows.iter().map(|&row| partitions[row as usize]));
             let is_all = rows.len() == changes.len();
             let part = if is_all { changes.clone() } else { changes.take(&UInt32Array::from(rows.to_vec())) };
-            hole.bytes += part.bytes();
-            hole.parts.push(part);
-            if hole.partitions.len() >= self.sort_rows || hole.bytes >= self.sort_bytes {
-                filled.push(std::mem::take(hole).sort(&self.layout));
+            bucket.bytes += part.bytes();
+            bucket.parts.push(part);
+            if bucket.partitions.len() >= self.sort_rows || bucket.bytes >= self.sort_bytes {
+                filled.push(std::mem::take(bucket).sort(&self.layout));
             }
         }
         filled
@@ -56,28 +56,28 @@ impl Pigeonholes {
 
     /// The size of what waits.
     pub fn bytes(&self) -> usize {
-        self.holes.iter().map(|hole| hole.bytes).sum()
+        self.buckets.iter().map(|bucket| bucket.bytes).sum()
     }
 
     /// Sorts the rest. Neighbours that have few rows go together.
     pub fn finish(self) -> impl Iterator<Item = Sorted> {
-        let mut holes = self.holes.into_iter().filter(|hole| !hole.parts.is_empty()).peekable();
+        let mut buckets = self.buckets.into_iter().filter(|bucket| !bucket.parts.is_empty()).peekable();
         std::iter::from_fn(move || {
-            let mut hole = holes.next()?;
-            while let Some(next) = holes.next_if(|next| {
-                hole.partitions.len() + next.partitions.len() <= self.sort_rows
-                    && hole.bytes + next.bytes <= self.sort_bytes
+            let mut bucket = buckets.next()?;
+            while let Some(next) = buckets.next_if(|next| {
+                bucket.partitions.len() + next.partitions.len() <= self.sort_rows
+                    && bucket.bytes + next.bytes <= self.sort_bytes
             }) {
-                hole.bytes += next.bytes;
-                hole.partitions.extend(next.partitions);
-                hole.parts.extend(next.parts);
+                bucket.bytes += next.bytes;
+                bucket.partitions.extend(next.partitions);
+                bucket.parts.extend(next.parts);
             }
-            Some(hole.sort(&self.layout))
+            Some(bucket.sort(&self.layout))
         })
     }
 }
 
-impl Hole {
+impl Bucket {
     fn sort(self, layout: &Layout) -> Sorted {
         Sorted::in_partitions(layout, &self.partitions, &Changes::concat(&self.parts))
     }

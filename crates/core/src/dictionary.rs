@@ -1,0 +1,52 @@
+//! Dictionary-encoded strings, which let a scan or a join pass a column on without copying its bytes.
+//!
+//! Such a column is an Arrow dictionary with `UInt32` codes. Its values have no NULLs, but may repeat or go unused. It stands
+//! for a column of its values' type, and exists only between an operator and its sinks: never in a sorted batch or a block.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, UInt32Type};
+
+use crate::Changes;
+
+/// A dictionary-encoded column.
+pub type Encoded = DictionaryArray<UInt32Type>;
+
+/// The dictionary that `column` is, if it is one.
+pub fn as_encoded(column: &dyn Array) -> Option<&Encoded> {
+    column.as_dictionary_opt()
+}
+
+/// The column whose rows have these `codes` into `values`.
+pub fn encode(codes: UInt32Array, values: ArrayRef) -> ArrayRef {
+    if codes.values().iter().fold(0, |most, &code| most.max(code)) as usize >= values.len() {
+        return Arc::new(Encoded::new(codes, values));
+    }
+    // SAFETY: all codes are in range. Arrow's own check of that is several times slower.
+    Arc::new(unsafe { Encoded::new_unchecked(codes, values) })
+}
+
+/// The values of `column` at `rows`, which may be NULL. Strings are not copied, but become a dictionary.
+pub fn gather(column: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
+    match column.data_type() {
+        DataType::Utf8 | DataType::Binary | DataType::LargeBinary if column.null_count() == 0 => {
+            encode(rows.clone(), column.clone())
+        }
+        _ => take(column, rows, None).expect("rows in range"),
+    }
+}
+
+/// The plain column with the same values.
+pub fn decode(column: &ArrayRef) -> ArrayRef {
+    as_encoded(column).map_or(column.clone(), |it| take(it.values(), it.keys(), None).expect("codes in range"))
+}
+
+impl Changes {
+    /// The same rows, with no dictionary-encoded column.
+    pub fn decoded(mut self) -> Self {
+        self.columns.iter_mut().for_each(|column| *column = decode(column));
+        self
+    }
+}

@@ -1,0 +1,200 @@
+//! Partial aggregation by hashing, ahead of the sort. It pays where many rows fall into few groups.
+//!
+//! Each row's group key is reduced to a few integers ([`strings`] numbers the strings), which [`groups`] maps to a group
+//! number. A group's weight and sums lie together, so that a row touches one cache line of them.
+
+mod groups;
+mod strings;
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
+use foldhash::HashMap;
+use seamline_core::{Changes, terms};
+
+use self::groups::{Groups, Part};
+use self::strings::StringIds;
+use crate::Layout;
+use crate::batch::consolidate::add_terms;
+use crate::order::Column;
+
+/// The rows that are added at a time. Their groups' cache lines stay in the CPU's cache from one column to the next.
+const CHUNK_ROWS: usize = 2048;
+/// About what the tables take for each group, in bytes, beside its key and its sums.
+const GROUP_BYTES: usize = 32;
+
+/// The sum of some changes so far, in no order.
+pub struct Combiner {
+    layout: Arc<Layout>,
+    /// One for each ordered column. It stays empty unless that has strings.
+    strings: Vec<StringIds>,
+    groups: Groups,
+    /// The ordered columns of each group's first row, and their size in bytes.
+    keys: Vec<Changes>,
+    key_bytes: usize,
+    /// For each group, `stride` words: its weight, and then its counts and decimal sums.
+    totals: Vec<u64>,
+    stride: usize,
+    sums: Vec<Sum>,
+}
+
+/// Where one of a group's sums is kept.
+enum Sum {
+    /// At this word, less the group's weight. A count of a column without NULLs thus costs nothing.
+    Count(usize),
+    /// At this word and the next, the low half first.
+    Decimal(usize),
+    /// By group and bucket.
+    Terms(HashMap<(u32, i32), i128>),
+}
+
+impl Combiner {
+    /// One for rows of `layout`, if they are groups.
+    pub fn new(layout: &Arc<Layout>) -> Option<Self> {
+        let mut stride = 1;
+        let mut reserve = |words: usize| {
+            stride += words;
+            stride - words
+        };
+        let sum_of = |data_type: &DataType| match data_type {
+            DataType::Int64 => Sum::Count(reserve(1)),
+            DataType::Binary => Sum::Terms(HashMap::default()),
+            _ => Sum::Decimal(reserve(2)),
+        };
+        let sums = Vec::from_iter(layout.types()[layout.first_sum()..].iter().map(sum_of));
+        (layout.rest().is_empty() || !sums.is_empty()).then(|| Self {
+            layout: layout.clone(),
+            strings: layout.order().iter().map(|_| StringIds::default()).collect(),
+            groups: Groups::default(),
+            keys: Vec::new(),
+            key_bytes: 0,
+            totals: Vec::new(),
+            stride,
+            sums,
+        })
+    }
+
+    /// How many groups it holds.
+    pub fn rows(&self) -> usize {
+        self.groups.len()
+    }
+
+    /// About how many bytes it holds.
+    pub fn bytes(&self) -> usize {
+        let terms = |sum: &Sum| if let Sum::Terms(totals) = sum { totals.len() * GROUP_BYTES } else { 0 };
+        self.key_bytes
+            + size_of_val(&*self.totals)
+            + self.rows() * GROUP_BYTES
+            + self.sums.iter().map(terms).sum::<usize>()
+    }
+
+    /// Adds some changes, whose strings may be [dictionary-encoded](seamline_core::dictionary).
+    pub fn add(&mut self, changes: &Changes) {
+        let (parts, mut firsts) = (self.parts(changes), Vec::new());
+        let groups = self.groups.number(&parts, changes.len(), &mut firsts);
+        let (ordered, sums) = changes.columns.split_at(self.layout.first_sum());
+        if !firsts.is_empty() {
+            let keys = Changes { columns: ordered.to_vec(), weights: changes.weights.clone() };
+            let keys = keys.take(&firsts.into()).decoded();
+            self.key_bytes += keys.bytes();
+            self.keys.push(keys);
+            self.totals.resize(self.groups.len() * self.stride, 0);
+        }
+        let (totals, stride) = (&mut self.totals[..], self.stride);
+        for (start, groups) in (0..).step_by(CHUNK_ROWS).zip(groups.chunks(CHUNK_ROWS)) {
+            let (places, weights) = (|| groups.iter().map(|&group| group as usize * stride), &changes.weights[start..]);
+            for (place, &weight) in places().zip(weights) {
+                totals[place] = totals[place].wrapping_add_signed(weight);
+            }
+            for (sum, column) in self.sums.iter_mut().zip(sums) {
+                match sum {
+                    Sum::Count(word) => {
+                        let counts = column.as_primitive::<Int64Type>().values();
+                        if counts.ptr_eq(&changes.weights) {
+                            continue;
+                        }
+                        for ((place, count), &weight) in places().zip(&counts[start..]).zip(weights) {
+                            let total = &mut totals[place + *word];
+                            *total = total.wrapping_add_signed(count.wrapping_sub(weight));
+                        }
+                    }
+                    &mut Sum::Decimal(word) => {
+                        for (place, &value) in places().zip(&column.as_primitive::<Decimal128Type>().values()[start..])
+                        {
+                            let halves = totals[place + word..].first_chunk_mut().expect("two words");
+                            let total = join(*halves).wrapping_add(value);
+                            *halves = [total as u64, (total >> 64) as u64];
+                        }
+                    }
+                    Sum::Terms(totals) => {
+                        for (row, &group) in (start..).zip(groups) {
+                            for (bucket, amount) in terms::decode(column.as_binary::<i32>().value(row)) {
+                                let total = totals.entry((group, bucket)).or_default();
+                                *total = total.wrapping_add(amount);
+                            }
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// The sum of all that was added.
+    pub fn finish(self) -> Changes {
+        if self.keys.is_empty() {
+            return self.layout.nothing();
+        }
+        let (mut columns, totals) = (Changes::concat(&self.keys).columns, || self.totals.chunks_exact(self.stride));
+        for (sum, data_type) in self.sums.into_iter().zip(&self.layout.types()[columns.len()..]) {
+            columns.push(match sum {
+                Sum::Count(word) => {
+                    Arc::new(Int64Array::from_iter_values(totals().map(|it| it[0].wrapping_add(it[word]) as i64)))
+                }
+                Sum::Decimal(word) => {
+                    let sums = Decimal128Array::from_iter_values(totals().map(|it| join([it[word], it[word + 1]])));
+                    Arc::new(sums.with_data_type(data_type.clone())) as ArrayRef
+                }
+                Sum::Terms(totals) => {
+                    let (groups, totals): (Vec<_>, Vec<_>) =
+                        totals.into_iter().map(|((group, bucket), amount)| (group, (bucket, amount))).unzip();
+                    add_terms(&groups, self.groups.len(), |index| [totals[index]])
+                }
+            });
+        }
+        Changes { columns, weights: totals().map(|it| it[0] as i64).collect() }
+    }
+
+    /// Three parts for each ordered column: its low half, the rest of a wide decimal, and whether it is NULL.
+    fn parts<'a>(&mut self, changes: &'a Changes) -> Vec<Part<'a>> {
+        let mut parts = Vec::new();
+        for (&by, strings) in self.layout.order().iter().zip(&mut self.strings) {
+            let values = &changes.columns[by.column];
+            let mut halves = match self.layout.types()[by.column] {
+                DataType::Utf8 | DataType::Binary | DataType::LargeBinary => [Some(strings.of(values).into()), None],
+                _ => {
+                    let column = Column::new(&changes.columns, by);
+                    let low = column.low_halves(changes.len());
+                    let excess = |high: Vec<i64>| high.iter().zip(&*low).map(|(high, low)| high ^ low >> 63).collect();
+                    let high = column.high_halves().map(excess);
+                    [Some(low), high]
+                }
+            };
+            let nulls = values.nulls().filter(|nulls| nulls.null_count() > 0);
+            let is_null = nulls.map(|nulls| nulls.iter().map(|is_valid| i64::from(!is_valid)).collect::<Cow<_>>());
+            if let Some(is_null) = &is_null {
+                for half in halves.iter_mut().flatten() {
+                    half.to_mut().iter_mut().zip(&**is_null).for_each(|(value, is_null)| *value &= is_null - 1);
+                }
+            }
+            parts.extend(halves.into_iter().chain([is_null]));
+        }
+        parts
+    }
+}
+
+#[inline]
+fn join([low, high]: [u64; 2]) -> i128 {
+    i128::from(high) << 64 | i128::from(low)
+}
