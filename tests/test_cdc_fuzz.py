@@ -18,7 +18,7 @@ from harness import Upstream, patiently
 from harness.following import catch_up
 
 TABLES, ROUNDS, QUERIES_A_ROUND = 16, 8, 8
-UNREADABLE, REJECTED = "55000", "22000"
+UNREADABLE, REJECTED, NO_OPERATOR = "55000", "22000", "42883"
 
 
 def seeds(wanted):
@@ -130,7 +130,7 @@ class Run:
         assert table.may_recopy or copies == self.copies[table.name], f"{table.name} was copied again for nothing"
         self.copies[table.name], table.may_recopy = copies, False
         theirs = printed(self.theirs, self.everything(table))
-        excused = [UNREADABLE] * table.may_stop + [REJECTED] * (table.may_reject or table.is_retyped)
+        excused = [UNREADABLE] * table.may_stop + [REJECTED] * bool(table.odd_columns | table.retyped_columns)
         for suffix in ["", "_view"]:
             ours = printed(self.ours, self.everything(table, suffix))
             assert ours == theirs or ours in excused, (table.name, self.cluster.sql("SELECT table_name, error FROM seamline.sources WHERE error IS NOT NULL"))
@@ -143,16 +143,23 @@ class Run:
             assert printed(self.ours, f"VERIFY MATERIALIZED VIEW {table.name}_view") == Counter(), table.name
         for query in (table.query() for _ in range(QUERIES_A_ROUND if ours == theirs else 0)):
             ours, theirs = printed(self.ours, query), printed(self.theirs, query)
-            if isinstance(ours, Counter) and isinstance(theirs, Counter):
+            # Seamline groups and sorts `json` by its text, in any table. PostgreSQL has no operators for that.
+            is_lenient = theirs == NO_OPERATOR and self.names_json(table, query)
+            if isinstance(ours, Counter) and not is_lenient:
                 assert ours == theirs, query
                 self.tally["queries"] += 1
         self.states[table.name] = self.states[table.name][-1:]
 
+    def names_json(self, table, query):
+        columns = "SELECT attname FROM pg_attribute WHERE attrelid = %s::regclass AND atttypid = 'json'::regtype"
+        return any(re.search(rf"\b{name}\b", query) for [name] in self.theirs.execute(columns, [table.name]))
+
     def check_rejects_exist(self, table):
-        """Each reject must be about a value that upstream still has."""
+        """Each reject must be about a value that upstream still has, in a column that has had an odd value or another type."""
         rejects = self.cluster.sql(f"SELECT key, column_name, row_count FROM {table.name}_rejected")
         assert rejects, f"{table.name} is unreadable for a rejected value, but lists none"
         for key, column, count in rejects:
+            assert column in table.odd_columns | table.retyped_columns, (table.name, key, column)
             pairs = ", ".join(f"'{it}', concat({it})" for it in table.key)
             query = f"SELECT count({column}) FROM {table.name} WHERE jsonb_build_object({pairs}) = %s"
             assert self.theirs.execute(query, [key]).fetchone()[0] >= count, (table.name, key, column)
@@ -165,7 +172,7 @@ class Run:
             with self.cluster.paused(*self.cluster.workers) if is_paused else contextlib.nullcontext():
                 for table in self.tables:
                     if number == ROUNDS - 1 and not table.may_stop:
-                        table.takes_odd = table.may_reject = False
+                        table.takes_odd, table.odd_columns = False, set()
                         self.apply(table, f"DELETE FROM {table.name}")
                     self.change(table, not is_paused and self.random.random() < 0.3)
             if self.random.random() < 0.15:

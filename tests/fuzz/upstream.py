@@ -41,6 +41,7 @@ KINDS = [
     Kind("name", WORDS),
     Kind('text COLLATE "en-x-icu"', WORDS),
     Kind('varchar(9) COLLATE "POSIX"', WORDS),
+    *[Kind('text COLLATE "C.utf8"', [*WORDS, "'É'"])] * 2,
     Kind("text COLLATE caseless", WORDS),
     Kind("bytea", ["''", "'\\x00ff'", "'a'"]),
     Kind("uuid", ["'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'", "'00000000000000000000000000000000'"]),
@@ -88,6 +89,7 @@ QUERIES = [
     *(f"SELECT {call} FROM {{t}}" for call in ["{a}::text", "{a}::varchar(2)", "{a} || '.'", "{a} / 7", "{a} IS NULL"]),
     *(f"SELECT {call} FROM {{t}}" for call in ["coalesce({a}, {x})", "{a} IN ({x}, NULL)", "nullif({a}, {x})"]),
     *(f"SELECT {call} FROM {{t}}" for call in ["count(DISTINCT {a})", "max({a}::text)", "ARRAY[{a}]", "{a}[1]"]),
+    *(f"SELECT {call} FROM {{t}}" for call in ["{a} ILIKE {x}", "{a} ~* {x}", r"{a} ~ '\w'", "initcap({a} || {b})"]),
     # PostgreSQL's sum of floats depends on the order of the rows.
     "SELECT sum({a}) / 7 FROM {t} WHERE pg_typeof({a})::text NOT IN ('real', 'double precision')",
     "SELECT {a} = (SELECT max({a}) FROM {t}) FROM {t}",
@@ -140,10 +142,10 @@ class Table:
         self.may_stop = False
         #: Whether it has had DDL since the last check that may call for a new copy.
         self.may_recopy = False
-        #: Whether a value may have been written that Seamline needn't hold.
-        self.may_reject = False
-        #: Whether a column has had another type, whose values needn't fit the one that it is stored in.
-        self.is_retyped = False
+        #: The columns to which a value may have been written that Seamline needn't hold.
+        self.odd_columns = set()
+        #: The columns that have had another type, whose values needn't fit the one that they are stored in.
+        self.retyped_columns = set()
         #: Whether odd values are still being written.
         self.takes_odd = random.random() < 0.4
 
@@ -159,7 +161,8 @@ class Table:
         if not is_key and self.random.random() < 0.15:
             return "NULL"
         is_odd = self.takes_odd and kind.odd and self.random.random() < 0.2
-        self.may_reject |= bool(is_odd)
+        if is_odd:
+            self.odd_columns.add(column)
         return self.fill(self.random.choice(kind.odd if is_odd else kind.values))
 
     def create(self):
@@ -231,7 +234,8 @@ class Table:
             (SELECT min(pubname) FROM pg_publication)); END $$""".format
 
         def retype(new, using):
-            self.columns[column], self.is_retyped = new, True
+            self.columns[column] = new
+            self.retyped_columns.add(column)
             return [f"{alter} ALTER {column} TYPE {self.fill(new.name)} {using}"]
 
         def widen():
@@ -293,7 +297,7 @@ class Table:
 
     def query(self):
         a, b = self.random.choice(self.followed), self.random.choice([*self.followed, None])
-        literals = [value for value in self.columns[a].values if value.startswith(("'", "E'"))] or ["'ok'"]
+        literals = [value for value in self.columns[a].values if value.startswith(("'", "E'"))] or ["'ok'", "'sad'", "'none'"]
         return self.random.choice(QUERIES).format(t=self.name, a=a, b=b or a, x=self.random.choice(literals))
 
     def showing_query(self):

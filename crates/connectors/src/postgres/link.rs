@@ -231,7 +231,12 @@ fn column_type(theirs: &Column, listed: Option<Type>, is_key: bool, in_c: bool) 
     let local = theirs.local_type(in_c).map_err(|why| format!("{why}; or list the table's columns without it"))?;
     let is_opaque_key = is_key && !local.can_be_key() && local.foreign().is_none();
     match (listed, local) {
-        (None | Some(Foreign(self::Foreign::Other)), _) if is_opaque_key => Ok(Foreign(self::Foreign::Other)),
+        (None, _) if is_opaque_key => Ok(Foreign(self::Foreign::Other(theirs.base_oid))),
+        (Some(own @ Foreign(self::Foreign::Other(_))), _)
+            if is_opaque_key || matches!(local, Foreign(self::Foreign::Other(_))) =>
+        {
+            Ok(own)
+        }
         (None, _) | (Some(Text | Varchar(_)), Foreign(_)) => Ok(local),
         (Some(own @ Foreign(self::Foreign::Enum(_))), Foreign(self::Foreign::Enum(_))) => Ok(own),
         (Some(Varchar(_)), Text | Varchar(_)) => Ok(Varchar(None)),
@@ -252,7 +257,9 @@ fn behave_alike(a: Type, b: Type) -> bool {
 fn is_same_meaning(a: Type, b: Type) -> bool {
     match (a, b) {
         (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(_)) => true,
-        (Type::Foreign(Foreign::Enum(_)), Type::Foreign(Foreign::Enum(_))) => true,
+        // Their OIDs change when upstream is restored from a dump.
+        (Type::Foreign(Foreign::Enum(_)), Type::Foreign(Foreign::Enum(_)))
+        | (Type::Foreign(Foreign::Other(_)), Type::Foreign(Foreign::Other(_))) => true,
         (Type::Decimal { scale: a, .. }, Type::Decimal { scale: b, .. }) => a == b,
         _ => a == b,
     }

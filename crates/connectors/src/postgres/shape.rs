@@ -64,7 +64,7 @@ pub struct Column {
     pub default: Option<u32>,
     pub type_oid: u32,
     /// Its type under any domains.
-    base_oid: u32,
+    pub base_oid: u32,
     pub base_name: String,
     pub collation: Collation,
     /// An enum's labels, each with a version that changes if it is renamed.
@@ -160,14 +160,14 @@ impl Column {
             (BPCHAR, _) if let Some(length) = length => Type::Foreign(Foreign::Char(length)),
             (BPCHAR, _) => return unfit(" without a length"),
             (INET, _) => Type::Foreign(Foreign::Inet),
-            (BPCHAR_ARRAY, _) => Type::Foreign(Foreign::Other),
+            (BPCHAR_ARRAY, _) => Type::Foreign(Foreign::Other(self.base_oid)),
             // Upstream enforces the length, and may raise it at any time.
             (_, Some(Type::Varchar(_))) => Type::Varchar(None),
             // Ours has no lower bound of 0.
-            (_, Some(Type::Vector(_))) => Type::Foreign(Foreign::Other),
+            (_, Some(Type::Vector(_))) => Type::Foreign(Foreign::Other(self.base_oid)),
             // A user's type may have the name of one of PostgreSQL's.
             (oid, Some(ty)) if Type::from_oid(oid).is_some() => ty,
-            _ => Type::Foreign(Foreign::Other),
+            _ => Type::Foreign(Foreign::Other(self.base_oid)),
         };
         match (self.collation, ty) {
             (Collation::C | Collation::CodePoints, _) => Ok(ty),

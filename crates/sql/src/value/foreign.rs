@@ -24,8 +24,8 @@ pub enum Foreign {
     Nondeterministic,
     /// `inet`, whose cast to text shows a netmask that its printed form omits.
     Inet,
-    /// Any other type.
-    Other,
+    /// Any other type, by its OID.
+    Other(u32),
 }
 
 impl Foreign {
@@ -34,9 +34,10 @@ impl Foreign {
         match (name, modifiers) {
             ("upstream_char", &[length @ 1..=10_485_760]) => Some(Self::Char(length)),
             ("upstream_enum", &[oid]) => Some(Self::Enum(oid)),
-            (_, []) => [Self::Collated, Self::Nondeterministic, Self::Inet, Self::Other]
-                .into_iter()
-                .find(|it| it.to_string() == name),
+            ("upstream_other", &[oid]) => Some(Self::Other(oid)),
+            (_, []) => {
+                [Self::Collated, Self::Nondeterministic, Self::Inet].into_iter().find(|it| it.to_string() == name)
+            }
             _ => None,
         }
     }
@@ -70,7 +71,7 @@ impl Foreign {
             Self::Collated | Self::Nondeterministic => {
                 "add COLLATE \"C\" to use it as text, or create its table with the option collation = 'C'"
             }
-            Self::Inet | Self::Other => "it can be shown; cast it to text for anything else",
+            Self::Inet | Self::Other(_) => "it can be shown; cast it to text for anything else",
         }
     }
 
@@ -88,7 +89,7 @@ impl fmt::Display for Foreign {
             Self::Collated => f.write_str("upstream_collated"),
             Self::Nondeterministic => f.write_str("upstream_nondeterministic"),
             Self::Inet => f.write_str("upstream_inet"),
-            Self::Other => f.write_str("upstream_other"),
+            Self::Other(oid) => write!(f, "upstream_other({oid})"),
         }
     }
 }

@@ -247,7 +247,7 @@ impl Binder<'_> {
             Foreign::Collated | Foreign::Nondeterministic => return Err(foreign.refusal("a cast")),
             Foreign::Char(_) => "rtrim(a, ' ')",
             Foreign::Inet => "a || CASE WHEN a LIKE '%/%' THEN '' WHEN a LIKE '%:%' THEN '/128' ELSE '/32' END",
-            Foreign::Enum(_) | Foreign::Other => "a",
+            Foreign::Enum(_) | Foreign::Other(_) => "a",
         };
         self.substitute(definition, vec![value.cast(Type::Text)])
     }

@@ -257,7 +257,7 @@ fn missing(name: &str) -> Vec<Signature> {
         "regexp_replace" => lengths(&[Text, Text, Text, Int, Int, Text], 4),
         "regexp_substr" => lengths(&[Text, Text, Int, Int, Text, Int], 3),
         // Of a MAC address.
-        "trunc" => all(&[&[Type::Foreign(Foreign::Other)]]),
+        "trunc" => all(&[&[Type::Foreign(Foreign::Other(0))]]),
         "length" => all(&[&[Bytea, Type::Name]]),
         _ => Vec::new(),
     }

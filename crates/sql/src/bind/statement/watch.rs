@@ -55,7 +55,7 @@ impl Binder<'_> {
         // These types have no equality but that of their text.
         let ty = |at: usize| Type::of(&view.columns[at]);
         let keys = list(&|at| match ty(at) {
-            Type::Json | Type::Foreign(Foreign::Inet | Foreign::Other) => format!("c{at}::text"),
+            Type::Json | Type::Foreign(Foreign::Inet | Foreign::Other(_)) => format!("c{at}::text"),
             Type::Foreign(Foreign::Nondeterministic) => format!("c{at} COLLATE \"C\""),
             _ => format!("c{at}"),
         });
