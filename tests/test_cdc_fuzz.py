@@ -18,7 +18,9 @@ from harness import Upstream, patiently
 from harness.following import catch_up
 
 TABLES, ROUNDS, QUERIES_A_ROUND = 16, 8, 8
-UNREADABLE, REJECTED, NO_OPERATOR = "55000", "22000", "42883"
+UNREADABLE, REJECTED = "55000", "22000"
+#: PostgreSQL refuses to compare columns of two collations even if they agree, as `C` and `POSIX` do. Seamline compares them.
+MIXED_COLLATIONS = ["42P21", "42P22"]
 
 
 def seeds(wanted):
@@ -143,16 +145,10 @@ class Run:
             assert printed(self.ours, f"VERIFY MATERIALIZED VIEW {table.name}_view") == Counter(), table.name
         for query in (table.query() for _ in range(QUERIES_A_ROUND if ours == theirs else 0)):
             ours, theirs = printed(self.ours, query), printed(self.theirs, query)
-            # Seamline groups and sorts `json` by its text, in any table. PostgreSQL has no operators for that.
-            is_lenient = theirs == NO_OPERATOR and self.names_json(table, query)
-            if isinstance(ours, Counter) and not is_lenient:
+            if isinstance(ours, Counter) and theirs not in MIXED_COLLATIONS:
                 assert ours == theirs, query
                 self.tally["queries"] += 1
         self.states[table.name] = self.states[table.name][-1:]
-
-    def names_json(self, table, query):
-        columns = "SELECT attname FROM pg_attribute WHERE attrelid = %s::regclass AND atttypid = 'json'::regtype"
-        return any(re.search(rf"\b{name}\b", query) for [name] in self.theirs.execute(columns, [table.name]))
 
     def check_rejects_exist(self, table):
         """Each reject must be about a value that upstream still has, in a column that has had an odd value or another type."""

@@ -92,6 +92,8 @@ pub enum Overrun {
     Error,
     /// It reads a view that trails.
     Upstream,
+    /// A relation that it reads has been truncated, loaded or replaced, which is too much for an epoch.
+    BulkChange,
 }
 
 impl Overrun {
@@ -102,6 +104,7 @@ impl Overrun {
             Self::Memory => "the size of its changes",
             Self::Error => "a failed update",
             Self::Upstream => "upstream",
+            Self::BulkChange => "a bulk change upstream",
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What clients ask of tables. Unlike changes, writes don't add: their order matters.
 //!
 //! A write lies wholly inside one epoch, and takes effect on all its partitions or on none. Its rows have the table's
-//! columns, in order and with just their types, and have been checked against `NOT NULL`.
+//! columns as they are or once were, in order and with just their types, and have been checked against `NOT NULL`.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
@@ -63,6 +63,8 @@ pub struct Replay {
 pub struct Edit {
     /// The table.
     pub table: RelationId,
+    /// The [version](crate::catalog::Evolution::version) of the table that it was planned for. It fails on any other.
+    pub version: u32,
     /// What to do.
     pub action: Action,
     /// How many rows its client has been told that it writes, if it has. With any other count, it does nothing.

@@ -161,6 +161,8 @@ pub(crate) struct PageRead {
     pub arrangement: ArrangementId,
     /// If it is of the changes from one commit to another, and not of the rows.
     pub between: Option<(Epoch, Epoch)>,
+    /// The layout to read those changes in. Some may have been stored before it had all its columns.
+    pub layout: Option<Arc<Layout>>,
     pub selector: Selector,
     pub columns: Vec<usize>,
     pub from: Key,
@@ -173,6 +175,7 @@ impl PageRead {
             manifest: member.manifest,
             arrangement,
             between: None,
+            layout: None,
             selector,
             columns,
             from: Key::default(),
@@ -188,6 +191,7 @@ impl PageRead {
         let Some(trace) = trace else {
             return Ok(Selected { rows: None, next: None });
         };
+        let trace = if let Some(layout) = self.layout.clone() { trace.in_layout(layout) } else { trace };
         let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
         let has_few_keys = self.selector.keys.as_ref().is_some_and(|keys| keys.rows() <= FEW_KEYS);
         let shared = Arc::new((self, trace));

@@ -88,7 +88,7 @@ impl Parsed {
             syntax => syntax,
         };
         match syntax {
-            Syntax::Query(query) => visit_relations(query, any).is_break(),
+            Syntax::Query(query) | Syntax::CreateTableAs { query, .. } => visit_relations(query, any).is_break(),
             Syntax::Insert(insert) => visit_relations(&insert.source, any).is_break(),
             syntax => matches!(syntax, Syntax::ShowCreate(_) | Syntax::Subscribe(..) | Syntax::Verify(_)),
         }

@@ -1,9 +1,13 @@
 //! The shape of an arrangement's rows.
 
+use std::any::Any;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, new_empty_array};
 use arrow::datatypes::DataType;
+use parking_lot::Mutex;
+use seamline_core::catalog::Constant;
 use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Partition};
 use serde::{Deserialize, Serialize};
@@ -20,6 +24,25 @@ pub struct Layout {
     order: Vec<SortKey>,
     key_len: usize,
     is_replicated: bool,
+    added: Option<Arc<AddedColumns>>,
+}
+
+/// The columns that have been added to an arrangement since its first rows were written.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AddedColumns {
+    /// The index of the first. They are adjacent, and in the order in which they were added.
+    pub first: usize,
+    /// What each is read as in a block that lacks it.
+    pub missing: Vec<Constant>,
+    /// Those values in packed form, which the readers of blocks keep here.
+    #[serde(skip)]
+    pub cache: Mutex<Option<Box<dyn Any + Send + Sync>>>,
+}
+
+impl PartialEq for AddedColumns {
+    fn eq(&self, other: &Self) -> bool {
+        (self.first, &self.missing) == (other.first, &other.missing)
+    }
 }
 
 impl Layout {
@@ -31,13 +54,23 @@ impl Layout {
                 order.push(by);
             }
         }
-        Self { types, order, key_len: key.len(), is_replicated: false }
+        Self { types, order, key_len: key.len(), is_replicated: false, added: None }
     }
 
     /// With sums of these types after its other columns: `Int64`, `Decimal128`, or `Binary` for terms.
     pub fn with_sums(mut self, sums: impl IntoIterator<Item = DataType>) -> Self {
         self.types.extend(sums);
         self
+    }
+
+    /// The same, where the columns just before `end` have been added, and older blocks have these `missing` values in them.
+    pub fn with_added(self, end: usize, missing: &[Constant]) -> Self {
+        let added = AddedColumns { first: end - missing.len(), missing: missing.to_vec(), cache: Mutex::default() };
+        Self { added: (!missing.is_empty()).then(|| Arc::new(added)), ..self }
+    }
+
+    pub(crate) fn added(&self) -> Option<&AddedColumns> {
+        self.added.as_deref()
     }
 
     /// The same rows, of which every worker keeps all. They count as partition 0, whoever owns that.

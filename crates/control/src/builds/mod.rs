@@ -58,7 +58,8 @@ pub(crate) fn mend(catalog: &Catalog, stuck: &BTreeMap<RelationId, Error>) -> Ve
         |id, view: &View| matches!(view.state, ViewState::Ready { .. }) && stuck.get(&id).is_some_and(Error::is_damage);
     let harmed = catalog.views().filter(|(id, view)| is_harmed(*id, view));
     let suspects: BTreeSet<_> = harmed.flat_map(|(_, view)| view.shared()).chain(stuck.keys().copied()).collect();
-    for (id, view) in catalog.views().filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
+    let views = catalog.in_dependency_order().into_iter().filter_map(|(id, relation)| Some((id, relation.view()?)));
+    for (id, view) in views.filter(|(_, view)| !matches!(view.state, ViewState::Failed(_))) {
         let is_reached = view.plan.upstream().iter().any(|upstream| states.contains_key(upstream))
             || view.shared().chain([id]).any(|index| suspects.contains(&index));
         match stuck.get(&id) {

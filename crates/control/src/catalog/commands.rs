@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use seamline_core::catalog::{Definition, Kind, Noun, Relation, ViewState};
+use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, ViewState};
 use seamline_core::cluster::{Command, Outcome};
+use seamline_core::index::Index;
 use seamline_core::source::{Slot, SourceState, rejects_of};
 use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
+
+use super::alter;
 
 const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
 
@@ -67,10 +70,21 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
                 Err(error) => Err(error),
             }
         }
+        Command::AlterTable { name, if_exists, change } => match find(catalog, &name, Noun::Table) {
+            Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => Ok(skipped(&error.message)),
+            found => alter_table(catalog, found?, change),
+        },
+        Command::Truncate(name) => truncate(catalog, &name),
+        Command::Stage(table) => {
+            let name = temporary_name(catalog, &table.name);
+            create(catalog, Relation { name, is_staging: true, ..*table }, false)
+        }
+        Command::Load { staging, table } => load(catalog, staging, &table),
         Command::Together(commands) => together(catalog, commands),
         Command::Drop { names, noun, if_exists, cascade } => drop_named(catalog, names, noun, if_exists, cascade),
         Command::Cancel(id) => {
-            let unfinished = catalog.get(id).is_some_and(|view| !view.is_ready() || view.is_replacement());
+            let unfinished =
+                catalog.get(id).is_some_and(|view| !view.is_ready() || view.is_replacement() || view.is_staging);
             remove(catalog, unfinished.then_some(id).into_iter().collect(), true, Vec::new())
         }
         Command::Refresh(id) => Ok((refresh(catalog, id), Outcome::default())),
@@ -93,8 +107,11 @@ pub(crate) fn swaps(catalog: &Catalog, is_whole: impl Fn(RelationId) -> bool) ->
     let ready = catalog.iter().filter(|(id, view)| view.is_ready() && is_whole(*id));
     let pairs = ready.filter_map(|(new, view)| Some((new, view.view()?.replaces?)));
     let swap = |(new, old)| {
+        if catalog.get(new).and_then(|it| it.view()).is_some_and(|view| view.inherited_key.is_some()) {
+            return vec![Definition::Swap(old, new)];
+        }
         let name = catalog.get(old).expect("a view goes only with its replacement").name.clone();
-        [Definition::Drop(old), Definition::Rename(new, name)]
+        vec![Definition::Drop(old), Definition::Rename(new, name)]
     };
     pairs.flat_map(swap).collect()
 }
@@ -102,18 +119,18 @@ pub(crate) fn swaps(catalog: &Catalog, is_whole: impl Fn(RelationId) -> bool) ->
 /// Queues a failed view again, with the failed views that it is built on. Those that failed with them follow by themselves.
 fn refresh(catalog: &Catalog, id: RelationId) -> Vec<Definition> {
     let (mut needed, mut definitions) = (BTreeSet::from([id]), Vec::new());
-    for (id, view) in catalog.iter().rev().filter(|(_, view)| view.view().is_some() && view.failure().is_some()) {
+    for (id, view) in catalog
+        .in_dependency_order()
+        .into_iter()
+        .rev()
+        .filter(|(_, view)| view.view().is_some() && view.failure().is_some())
+    {
         if needed.contains(&id) {
             needed.extend(view.upstream());
             definitions.push(Definition::SetState(id, ViewState::Queued));
         }
     }
     definitions
-}
-
-/// The view that is being built to replace this one.
-fn successor(catalog: &Catalog, old: RelationId) -> Option<(RelationId, &Arc<Relation>)> {
-    catalog.iter().find(|(_, new)| new.view().is_some_and(|new| new.replaces == Some(old)))
 }
 
 fn skipped(reason: &str) -> Decision {
@@ -125,11 +142,49 @@ fn check_free(catalog: &Catalog, name: &str) -> Result<()> {
     catalog.find(name).map_or(Ok(()), taken)
 }
 
-/// Refuses to `change` a relation if any of these `views` needs it.
-fn check_unneeded<'a>(id: RelationId, change: &str, views: impl Iterator<Item = &'a Relation>) -> Result<()> {
-    let names = Vec::from_iter(views.filter(|view| view.needs().any(|needed| needed == id)).map(|view| &*view.name));
-    let message = format!("cannot {change} because these views depend on it: {}", names.join(", "));
-    if names.is_empty() { Ok(()) } else { Err(SqlState::HAS_DEPENDENTS.error(message)) }
+fn check_not_being_replaced(catalog: &Catalog, id: RelationId) -> Result<()> {
+    let Some((old, (_, new))) = catalog.get(id).zip(catalog.successor(id)) else { return Ok(()) };
+    let advice = format!("wait until \"{}\" is ready, or drop that", new.name);
+    Err(OBJECT_IN_USE.error(format!("\"{}\" is being replaced; {advice}", old.name)))
+}
+
+/// Refuses a table whose columns a connector writes to.
+fn check_own_columns(catalog: &Catalog, id: RelationId) -> Result<()> {
+    let owner = catalog.iter().find(|(table, it)| it.source.is_some() && [*table, rejects_of(*table)].contains(&id));
+    let Some((_, table)) = owner else { return Ok(()) };
+    Err(SqlState::WRONG_KIND.error(format!("the columns of \"{}\" are named by its source", table.name)))
+}
+
+fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChange) -> Result<Decision> {
+    check_own_columns(catalog, id)?;
+    let (table, mut doomed) = (catalog.get(id).expect("just found"), BTreeSet::new());
+    match &change {
+        ColumnChange::Add { column, if_not_exists: true, .. }
+            if let Err(taken) = alter::check_free(table, &column.name) =>
+        {
+            return Ok(skipped(&taken.message));
+        }
+        ColumnChange::Drop { name, if_exists: true, .. } if let Err(missing) = alter::column_of(table, name) => {
+            return Ok(skipped(&missing.message));
+        }
+        ColumnChange::Drop { name, cascade: true, .. } => {
+            doomed = alter::users(catalog, id, alter::column_of(table, name)?)
+        }
+        _ => {}
+    }
+    let cascades = |view: &Arc<Relation>| format!("drop cascades to {} {}", view.noun(), view.name);
+    let notices = doomed.iter().filter_map(|&id| catalog.get(id)).map(cascades).collect();
+    let (mut definitions, outcome) = remove(catalog, doomed, true, notices)?;
+    definitions.extend(alter::alter_table(catalog, id, change)?);
+    Ok((definitions, outcome))
+}
+
+fn truncate(catalog: &Catalog, name: &str) -> Result<Decision> {
+    let id = find(catalog, name, Noun::Table)?;
+    if catalog.get(id).is_some_and(|table| table.source.is_some()) || catalog.lists_unheld_values(id) {
+        return Err(SqlState::WRONG_KIND.error(format!("cannot truncate table \"{name}\", as a source writes to it")));
+    }
+    Ok((vec![Definition::Truncate(id)], Outcome::default()))
 }
 
 /// Each is decided against the catalog as those before it leave it.
@@ -146,18 +201,26 @@ fn together(catalog: &Catalog, commands: Vec<Command>) -> Result<Decision> {
 }
 
 fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
-    if catalog.find(&view.name).is_none() {
+    let is_in_place = view.evolution.version > 0;
+    if catalog.find(&view.name).is_none() && is_in_place {
+        return Err(SqlState::CONFLICT.error(format!("\"{}\" has just been dropped", view.name)));
+    } else if catalog.find(&view.name).is_none() {
         return create(catalog, view, false);
     }
     let old = find(catalog, &view.name, view.noun())?;
     check_settled(catalog.get(old).expect("just found"))?;
-    let others = catalog.iter().map(|(_, other)| &**other).filter(|other| other.is_named());
-    check_unneeded(old, &format!("replace {} {}", view.noun(), view.name), others.chain([&view]))?;
+    if is_in_place {
+        alter::check_replacement(catalog, old, &view)?;
+    } else {
+        let is_reader = |other: &Relation| other.needs().any(|needed| needed == old);
+        let readers = catalog.iter().filter(|(_, other)| other.is_named() && is_reader(other)).map(|(id, _)| id);
+        let readers = readers.chain(is_reader(&view).then_some(old)).collect();
+        alter::check_unused(catalog, readers, &format!("replace {} {}", view.noun(), view.name))?;
+    }
     let doomed = if let Kind::View(new) = &mut view.kind {
         new.replaces = Some(old);
-        // A name has at most 63 bytes.
-        view.name = format!("{}__{}", &view.name[..view.name.floor_char_boundary(50)], catalog.next_id().0);
-        successor(catalog, old).map(|(earlier, _)| earlier)
+        view.name = temporary_name(catalog, &view.name);
+        catalog.successor(old).map(|(earlier, _)| earlier)
     } else {
         Some(old)
     };
@@ -167,6 +230,27 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
     let (created, outcome) = create(&after, view, false)?;
     definitions.extend(created);
     Ok((definitions, outcome))
+}
+
+/// The name of a relation that is built to take the place of the one with this `name`. A name has at most 63 bytes.
+fn temporary_name(catalog: &Catalog, name: &str) -> String {
+    format!("{}__{}", &name[..name.floor_char_boundary(50)], catalog.next_id().0)
+}
+
+fn load(catalog: &Catalog, staging: RelationId, name: &str) -> Result<Decision> {
+    let lost = || SqlState::UNAVAILABLE.error("the cluster had to recover during the load, which has changed nothing");
+    let (rows, id) = (catalog.get(staging).ok_or_else(lost)?, find(catalog, name, Noun::Table)?);
+    let table = catalog.get(id).expect("just found");
+    if (&table.columns, &table.kind, &table.evolution) != (&rows.columns, &rows.kind, &rows.evolution) {
+        return Err(SqlState::CONFLICT.error(format!("table \"{name}\" was altered during the load")));
+    }
+    Ok((vec![Definition::Load(id, staging), Definition::Drop(staging)], Outcome::default()))
+}
+
+/// Drops the staging tables that an earlier generation has left. Nobody knows which of the writes to them it committed.
+pub(crate) fn abandon_loads(catalog: &Catalog) -> Vec<Definition> {
+    let staging = catalog.iter().filter(|(_, table)| table.is_staging).map(|(id, _)| id).collect();
+    remove(catalog, staging, true, Vec::new()).map(|(definitions, _)| definitions).unwrap_or_default()
 }
 
 /// Refuses a view that is yet to take another's place.
@@ -181,16 +265,11 @@ fn rename(catalog: &Catalog, id: RelationId, column: Option<String>, to: String)
     let relation = catalog.get(id).expect("just found");
     check_settled(relation)?;
     let Some(column) = column else { return check_free(catalog, &to).map(|()| Definition::Rename(id, to)) };
-    let (name, position) = (&relation.name, |name| relation.columns.iter().position(|own| own.name == name));
-    let index = position(&*column)
-        .ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{column}\" does not exist")))?;
-    if position(&*to).is_some() {
-        return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{to}\" of relation \"{name}\" already exists")));
-    } else if relation.source.is_some() {
-        return Err(SqlState::WRONG_KIND.error(format!("the columns of \"{name}\" are named by its source")));
-    }
-    let views = catalog.iter().map(|(_, view)| &**view).filter(|view| view.index().is_none());
-    check_unneeded(id, &format!("rename a column of {name}"), views)?;
+    let (name, index) = (&relation.name, alter::column_of(relation, &column)?);
+    alter::check_free(relation, &to)?;
+    check_not_being_replaced(catalog, id)?;
+    check_own_columns(catalog, id)?;
+    alter::check_unused(catalog, alter::users(catalog, id, index), &format!("rename column {column} of {name}"))?;
     Ok(Definition::RenameColumn(id, index, to))
 }
 
@@ -202,12 +281,20 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
         let gone = || format!("a relation that \"{}\" reads has just been dropped", relation.name);
         let needed = catalog.get(id).ok_or_else(|| SqlState::UNDEFINED_RELATION.error(gone()))?;
         let mut references = relation.sql().into_iter().flat_map(|sql| &sql.references);
-        if references.any(|it| it.relation == id && it.heading != needed.heading()) {
-            return Err(SqlState::CONFLICT.error(format!("a column of \"{}\" has just been renamed", needed.name)));
+        let has_other_columns =
+            |index: &Index| index.columns().iter().zip(&relation.columns).any(|(&at, own)| needed.columns[at] != *own);
+        if references.any(|it| it.relation == id && it.version != needed.evolution.version)
+            || relation.index().is_some_and(has_other_columns)
+        {
+            return Err(SqlState::CONFLICT.error(format!("the columns of \"{}\" have just been altered", needed.name)));
         }
-        if let Some((_, new)) = successor(catalog, id) {
-            let advice = format!("wait until \"{}\" is ready, or drop that", new.name);
-            return Err(OBJECT_IN_USE.error(format!("\"{}\" is being replaced; {advice}", needed.name)));
+        check_not_being_replaced(catalog, id)?;
+        if needed.is_staging {
+            return Err(OBJECT_IN_USE.error(format!("\"{}\" belongs to a load that is under way", needed.name)));
+        }
+        // Its id ends when it takes over the other's.
+        if needed.view().is_some_and(|view| view.inherited_key.is_some()) {
+            check_settled(needed)?;
         }
     }
     let id = catalog.next_id();
@@ -273,7 +360,7 @@ fn remove(
         }
     }
     // A view comes after all that it reads, so one pass finds views on views too.
-    for (id, view) in catalog.iter() {
+    for (id, view) in catalog.in_dependency_order() {
         let owner = view.view().and_then(|view| view.replaces).or(view.index().map(|index| index.on));
         if owner.is_some_and(|owner| doomed.contains(&owner)) {
             doomed.insert(id);

@@ -84,8 +84,10 @@ pub(crate) fn measure(id: RelationId, view: &View, parts: &[&BuildProgress]) -> 
 pub fn settle(catalog: &Catalog, in_background: &BTreeSet<RelationId>) -> Vec<Definition> {
     let (mut indexes, mut moves, mut offer) = (ready(catalog), Vec::new(), None);
     indexes.retain(|(id, _)| !in_background.contains(id));
-    let may_move =
-        |(id, view): &(RelationId, &View)| matches!(view.state, ViewState::Ready { .. }) && !in_background.contains(id);
+    let may_move = |(id, view): &(RelationId, &View)| {
+        matches!(view.state, ViewState::Ready { .. })
+            && view.built_as.iter().chain([id]).all(|id| !in_background.contains(id))
+    };
     for (id, view) in catalog.views().filter(may_move) {
         for (place, want) in view.wants.iter().enumerate().filter(|(_, want)| want.supply != Supply::Private) {
             match best(&indexes, &want.index).map(Supply::Shared) {

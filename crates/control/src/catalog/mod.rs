@@ -1,4 +1,5 @@
 //! How the catalog changes: by clients' `commands`, and as views come to share `indexes`.
 
+mod alter;
 pub mod commands;
 pub mod indexes;

@@ -108,7 +108,7 @@ pub(crate) struct LiveGeneration {
 impl LiveGeneration {
     pub(crate) fn new(terms: Start, links: Vec<LinkId>, catalog: Catalog, settings: Settings, now: Duration) -> Self {
         let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
-        Self {
+        let mut generation = Self {
             governor: Governor::new(&settings, now),
             last_ran_at: now,
             is_building,
@@ -129,7 +129,9 @@ impl LiveGeneration {
             congested: false,
             sources_down: BTreeMap::new(),
             objects_named: 0,
-        }
+        };
+        generation.define(commands::abandon_loads(&generation.catalog));
+        generation
     }
 
     /// Whether there will be another barrier.

@@ -17,7 +17,7 @@ fn with_table() -> Story {
         default: None,
     };
     let kind = Kind::Table { key: Vec::new() };
-    let relation = Relation { name: "t".into(), columns: vec![column; 3], kind, source: None };
+    let relation = Relation::new("t".into(), vec![column; 3], kind);
     story
         .command(Command::Create { relation, if_not_exists: false })
         .finish_stages("a", 2)
@@ -36,7 +36,7 @@ impl Story {
             fraction: None,
         }];
         let view = View { wants, ..View::new(Default::default(), Plan::Scan { relation: TABLE, columns: Vec::new() }) };
-        let relation = Relation { name: name.into(), columns: Vec::new(), kind: Kind::View(view), source: None };
+        let relation = Relation::new(name.into(), Vec::new(), Kind::View(view));
         self.command(Command::Create { relation, if_not_exists: false })
     }
 }

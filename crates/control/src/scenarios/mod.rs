@@ -137,7 +137,7 @@ impl Story {
 
     fn create_as(&mut self, name: &str, plan: Option<Plan>) -> &mut Self {
         let kind = plan.map_or(Kind::Table { key: Vec::new() }, |plan| Kind::View(View::new(Default::default(), plan)));
-        let relation = Relation { name: name.into(), columns: Vec::new(), kind, source: None };
+        let relation = Relation::new(name.into(), Vec::new(), kind);
         self.command(Command::Create { relation, if_not_exists: false })
     }
 

@@ -3,14 +3,18 @@
 //! The coordinator decides each [`Definition`] and sends it with a barrier. Every node applies the same ones in the
 //! same order, so all agree on the catalog of every epoch.
 
+mod alter;
+mod evolution;
 mod relation;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::alter::ColumnChange;
+pub use self::evolution::{Constant, Evolution};
 pub use self::relation::{Column, Kind, Noun, Relation};
 pub use self::view::{Placement, Reference, Sql, View, ViewState};
 use crate::RelationId;
@@ -40,6 +44,14 @@ pub enum Definition {
     Rename(RelationId, String),
     /// Gives the column at this index a new name.
     RenameColumn(RelationId, usize, String),
+    /// Gives a table these columns: its own, of which some may be dropped or widened, and any new ones.
+    SetColumns(RelationId, Vec<Column>, Evolution),
+    /// Removes all rows of a table.
+    Truncate(RelationId),
+    /// Moves all rows of the second table into the first, which has the same layout and none of their keys.
+    Load(RelationId, RelationId),
+    /// Gives the first view the query, the columns and the rows of the second, which is ready and is removed.
+    Swap(RelationId, RelationId),
     /// Moves a source on.
     SetSourceState(RelationId, SourceState),
     /// Leaves a source and its slot without an owner. The text is the fingerprint of the store that may adopt them.
@@ -58,6 +70,13 @@ pub enum Definition {
     SetUpstreamTypes(RelationId, UpstreamTypes),
     /// Has newer queries read the column at this index of a followed table as this type.
     Retype(RelationId, usize, String),
+}
+
+impl Definition {
+    /// The relation whose rows it changes, if any.
+    pub fn rewritten(&self) -> Option<RelationId> {
+        if let Self::Truncate(id) | Self::Load(id, _) | Self::Swap(id, _) = *self { Some(id) } else { None }
+    }
 }
 
 /// The users' tables and views at one epoch. The built-in tables are not listed.
@@ -121,7 +140,28 @@ impl Catalog {
         self.iter().filter_map(|(id, relation)| Some((id, relation.view()?)))
     }
 
-    /// All relations, each after its upstream.
+    /// The view that is being built to replace this one.
+    pub fn successor(&self, old: RelationId) -> Option<(RelationId, &Arc<Relation>)> {
+        self.iter().find(|(_, new)| new.view().is_some_and(|new| new.replaces == Some(old)))
+    }
+
+    /// All relations, each after those that it needs and the one that it is to replace.
+    pub fn in_dependency_order(&self) -> Vec<(RelationId, &Arc<Relation>)> {
+        let (mut order, mut opened) = (Vec::new(), BTreeSet::new());
+        let mut stack = Vec::from_iter(self.relations.keys().rev().map(|&id| (id, false)));
+        while let Some((id, is_due)) = stack.pop() {
+            let relation = &self.relations[&id];
+            if is_due {
+                order.push((id, relation));
+            } else if opened.insert(id) {
+                let earlier = relation.needs().chain(relation.view().and_then(|view| view.replaces));
+                stack.extend([(id, true)].into_iter().chain(earlier.map(|id| (id, false))));
+            }
+        }
+        order
+    }
+
+    /// All relations, oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (RelationId, &Arc<Relation>)> {
         self.relations.iter().map(|(id, relation)| (*id, relation))
     }
@@ -201,7 +241,26 @@ impl Catalog {
                     view.replaces = None;
                 }
             }
-            Definition::RenameColumn(id, index, name) => self.relation_mut(*id).columns[*index].name.clone_from(name),
+            Definition::RenameColumn(id, index, name) => {
+                let relation = self.relation_mut(*id);
+                relation.columns[*index].name.clone_from(name);
+                relation.evolution.version += 1;
+                self.update_indexes(*id);
+            }
+            Definition::SetColumns(id, columns, evolution) => {
+                let table = self.relation_mut(*id);
+                (table.columns, table.evolution) = (columns.clone(), evolution.clone());
+                self.update_indexes(*id);
+            }
+            Definition::Truncate(_) | Definition::Load(..) => {}
+            Definition::Swap(old, new) => {
+                let (name, new_view) = (self.relations[old].name.clone(), self.relations.remove(new));
+                *self.relation_mut(*old) = Relation { name, ..Arc::unwrap_or_clone(new_view.expect("a replacement")) };
+                Arc::make_mut(&mut self.retentions).remove(new);
+                let view = self.view_mut(*old);
+                (view.replaces, view.built_as) = (None, Some(*new));
+                self.update_indexes(*old);
+            }
             Definition::SetSourceState(id, state) => {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").state = state.clone();
             }
@@ -236,6 +295,17 @@ impl Catalog {
                 drop(Arc::make_mut(&mut self.users).insert(name.clone(), user.clone()));
             }
             Definition::SetUser(name, None) => drop(Arc::make_mut(&mut self.users).remove(name)),
+        }
+    }
+
+    /// Gives the indexes on a relation its columns as they are now.
+    fn update_indexes(&mut self, id: RelationId) {
+        let on = self.relations[&id].clone();
+        for relation in self.relations.values_mut() {
+            if let Some(index) = relation.index().filter(|index| index.on == id) {
+                let columns = index.columns().into_iter().map(|column| on.columns[column].clone()).collect();
+                Arc::make_mut(relation).columns = columns;
+            }
         }
     }
 

@@ -4,8 +4,8 @@ use std::fmt;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
+use super::evolution::Evolution;
 use super::view::{Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Index;
@@ -32,12 +32,16 @@ pub struct Column {
 pub struct Relation {
     /// Its name, which no other relation has. An index that is only there for the views that read it has an empty one.
     pub name: String,
-    /// Its columns.
+    /// Its columns as they are stored, dropped ones included. SQL sees the [visible](Self::visible) ones.
     pub columns: Vec<Column>,
     /// Where its rows come from.
     pub kind: Kind,
     /// The system that writes to it, if it is a table and clients don't.
     pub source: Option<Box<Source>>,
+    /// How its columns have changed.
+    pub evolution: Evolution,
+    /// Whether it is a table that gathers the rows of a bulk load. It is dropped when its generation ends.
+    pub is_staging: bool,
 }
 
 /// Where a relation's rows come from.
@@ -79,11 +83,16 @@ impl fmt::Display for Noun {
 }
 
 impl Relation {
+    /// A relation without a source.
+    pub fn new(name: String, columns: Vec<Column>, kind: Kind) -> Self {
+        Self { name, columns, kind, source: None, evolution: Evolution::default(), is_staging: false }
+    }
+
     /// An index on `upstream` that is yet to be built.
     pub fn of_index(name: String, index: Index, upstream: &Self) -> Self {
         let columns = index.columns().into_iter().map(|column| upstream.columns[column].clone()).collect();
         let view = View::new(Sql::default(), Plan::Scan { relation: index.on, columns: index.columns() });
-        Self { name, columns, kind: Kind::View(View { index: Some(index), ..view }), source: None }
+        Self::new(name, columns, Kind::View(View { index: Some(index), ..view }))
     }
 
     /// The table that lists what this table's source can't decode. Its id is [`rejects_of`](crate::source::rejects_of).
@@ -109,12 +118,8 @@ impl Relation {
             not_null: false,
             default: None,
         };
-        Self {
-            name: format!("{}{SUFFIX}", &self.name[..self.name.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())]),
-            columns: columns.into_iter().map(column).collect(),
-            kind: Kind::Table { key },
-            source: None,
-        }
+        let name = format!("{}{SUFFIX}", &self.name[..self.name.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())]);
+        Self::new(name, columns.into_iter().map(column).collect(), Kind::Table { key })
     }
 
     /// The index that it is, if it is one.
@@ -122,10 +127,9 @@ impl Relation {
         self.view()?.index.as_ref()
     }
 
-    /// A digest of its columns' names.
-    pub fn heading(&self) -> u64 {
-        let names = self.columns.iter().fold(Sha256::new(), |all, it| all.chain_update(&it.name).chain_update([0]));
-        u64::from_le_bytes(*names.finalize().first_chunk().expect("32 bytes"))
+    /// The columns of its primary key, if it is a table that has one.
+    pub fn key(&self) -> &[usize] {
+        if let Kind::Table { key } = &self.kind { key } else { &[] }
     }
 
     /// Whether users know of it.

@@ -33,8 +33,12 @@ pub struct Reference {
     pub at: Range<usize>,
     /// Whether the rest of the query calls it something else.
     pub has_alias: bool,
-    /// Its [heading](super::Relation::heading), which can't change once the query is in the catalog, but may on its way there.
-    pub heading: u64,
+    /// Its [version](super::Evolution::version) then.
+    pub version: u32,
+    /// The columns that it showed then, each with its index. The query keeps seeing just those, by those names.
+    pub columns: Vec<(usize, String)>,
+    /// The indices of the columns that the query names. They can't be dropped, renamed or retyped.
+    pub used: BTreeSet<usize>,
 }
 
 /// A materialized view.
@@ -54,6 +58,10 @@ pub struct View {
     pub placement: Placement,
     /// The view whose name it takes, and which is dropped, once a commit has had this one ready and whole.
     pub replaces: Option<RelationId>,
+    /// The key of its stored rows, if it is to have that of a view whose readers it takes over.
+    pub inherited_key: Option<Vec<usize>>,
+    /// The id under which it was built, if it has taken over the id and the readers of another view.
+    pub built_as: Option<RelationId>,
     /// Its shape, if it is an index.
     pub index: Option<Index>,
     /// The indexes that it could use, as the engine numbers them. The worker that passes on its creation lists them.
@@ -74,6 +82,8 @@ impl View {
             rate_limit: None,
             placement,
             replaces: None,
+            inherited_key: None,
+            built_as: None,
             index: None,
             wants: Vec::new(),
             shares_indexes: true,

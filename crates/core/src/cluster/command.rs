@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Noun, Relation};
+use crate::catalog::{ColumnChange, Noun, Relation};
 use crate::source::{Secret, Slot, SourceState, UpstreamTypes};
 use crate::subscription::Retention;
 use crate::user::{Role, UserChange};
@@ -43,8 +43,9 @@ pub enum Command {
     Fenced(Generation, Box<Command>),
     /// Removes a slot that no table follows.
     ForgetSlot(String),
-    /// Adds a view, in place of any of the same name and kind, which nothing may depend on. A materialized one has a
-    /// name of its own until it is ready; only then does the old one go.
+    /// Adds a view, in place of any of the same name and kind. A materialized one has a name of its own until it is
+    /// ready; only then does the old one go. If its columns are the next [version](crate::catalog::Evolution) of the old
+    /// one's, it takes over that one's readers. Otherwise there must be none.
     Replace(Relation),
     /// Renames a relation, or a column of one that no view names.
     Rename {
@@ -59,6 +60,26 @@ pub enum Command {
         /// The new name.
         to: String,
     },
+    /// Adds, drops or widens a column of a table.
+    AlterTable {
+        /// The table's name.
+        name: String,
+        /// Whether an unknown name is skipped instead of being an error.
+        if_exists: bool,
+        /// What to do.
+        change: ColumnChange,
+    },
+    /// Removes all rows of the table with this name.
+    Truncate(String),
+    /// Adds a staging table that is like this one, under a name of its own.
+    Stage(Box<Relation>),
+    /// Moves the rows of a staging table into the table with this name, which has no key, and drops it.
+    Load {
+        /// The staging table.
+        staging: RelationId,
+        /// The table's name.
+        table: String,
+    },
     /// Carries out commands in order, all or none.
     Together(Vec<Command>),
     /// Removes relations, all or none.
@@ -72,7 +93,7 @@ pub enum Command {
         /// Whether the views that read them go too.
         cascade: bool,
     },
-    /// Removes a relation that is not yet ready, with the views queued behind it. One that is ready or gone is skipped.
+    /// Removes a staging table or a relation that is not yet ready, with the views queued behind it. Any other is skipped.
     Cancel(RelationId),
     /// Builds a failed view again, with the failed views that it reads. Any other is skipped.
     Refresh(RelationId),
@@ -102,8 +123,9 @@ impl Command {
             Self::Drop { .. } | Self::Rename { .. } | Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => {
                 Role::Writer
             }
-            Self::Refresh(_) => Role::Writer,
+            Self::Refresh(_) | Self::Truncate(_) | Self::Stage(_) | Self::Load { .. } => Role::Writer,
             Self::Create { .. }
+            | Self::AlterTable { .. }
             | Self::HoldCommits(_)
             | Self::DetachSource(..)
             | Self::AdoptSources

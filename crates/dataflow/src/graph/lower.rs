@@ -36,7 +36,7 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
     };
 
     let rows = lowering.lower(&view.plan);
-    let key = rows.key.clone().unwrap_or_else(|| (0..rows.types.len()).collect());
+    let key = view.inherited_key.clone().or(rows.key.clone()).unwrap_or_else(|| (0..rows.types.len()).collect());
     lowering.layouts[0] = Arc::new(match &view.index {
         Some(index) => rows.layout_for(index),
         None => Layout::new(rows.types.clone(), &key, &[]),

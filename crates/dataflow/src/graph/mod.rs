@@ -116,6 +116,13 @@ impl Flow {
     }
 }
 
+/// Gives a view that is to take over the readers of the one with this `name` the key that they read it by. If that one has gone,
+/// the replacement will be refused anyway.
+pub fn inherit_key(catalog: &Catalog, name: &str, view: &mut View) {
+    let old = catalog.find(name).filter(|(_, old)| old.view().is_some());
+    view.inherited_key = old.map(|(id, _)| Graphs::default().get(catalog, id).layout().key_columns());
+}
+
 /// Lists the wants of a view that is about to be created. If its upstream has gone, that will be refused anyway.
 pub fn list_wants(catalog: &Catalog, view: &mut View) {
     if view.plan.upstream().into_iter().all(|upstream| catalog.get(upstream).is_some()) {
@@ -141,7 +148,7 @@ impl Graphs {
             _ => {
                 let relation = catalog.get(id).expect("a relation of this catalog");
                 let types = relation.columns.iter().map(|column| column.data_type.clone());
-                match &relation.kind {
+                let mut graph = match &relation.kind {
                     _ if relation.is_bag() => {
                         Graph::of_table(types.collect(), &Vec::from_iter(0..relation.columns.len()))
                     }
@@ -151,7 +158,11 @@ impl Graphs {
                     Kind::Table { key } => Graph::of_table(types.collect(), key),
                     Kind::PlainView(_) => unreachable!("no plan reads a plain view"),
                     Kind::View(view) => self.lower(catalog, id, view),
-                }
+                };
+                let rows =
+                    Layout::clone(graph.layout()).with_added(relation.columns.len(), &relation.evolution.missing);
+                graph.layouts[0] = Arc::new(rows);
+                graph
             }
         });
         self.0.entry(id).or_insert(graph).clone()

@@ -104,7 +104,7 @@ pub async fn try_put(
     if graph.layout().types().len() > table.columns.len() {
         return Ok(());
     }
-    let keys = Changes::of(&put.rows, 1).project(&graph.layout().key_columns());
+    let keys = Changes::of(&table.upgrade(put.rows.clone()), 1).project(&graph.layout().key_columns());
     let selector = Selector::default().among(Some(keys), graph.layout(), commit.ownership.partition_count());
     let read = |owner: usize| {
         let member = &commit.members[owner];

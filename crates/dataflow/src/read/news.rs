@@ -13,7 +13,7 @@ use seamline_core::subscription::News;
 use seamline_core::{Catalog, Commit, Epoch, Member, RelationId, Result, SqlState};
 use seamline_store::{ArrangementId, History};
 
-use crate::graph::rows_of;
+use crate::graph::{Graphs, rows_of};
 use crate::read::Reader;
 use crate::request::{Ask, Reply};
 use crate::selection::{HistoryRead, PageRead, Selector};
@@ -60,10 +60,16 @@ pub async fn news(
     };
 
     let columns = Vec::from_iter(0..subject.columns.len());
+    let layout = (subject.evolution.version > 0).then(|| Graphs::default().get(catalog, relation).layout().clone());
     let tell = move |Span { after, epoch, changed }| {
         let pages = changed.into_iter().map(|owner| {
             let all = PageRead::first(&owners[owner], arrangement, Selector::default(), columns.clone());
-            reader.pages(&owners[owner], PageRead { between: after.map(|after| (after, epoch)), ..all }).boxed()
+            reader
+                .pages(
+                    &owners[owner],
+                    PageRead { between: after.map(|after| (after, epoch)), layout: layout.clone(), ..all },
+                )
+                .boxed()
         });
         // A page's room is leased until the next is asked for.
         let changes = stream::select_all(pages)

@@ -1,7 +1,7 @@
 //! What each change to the catalog does to a worker's arrangements and views.
 
-use seamline_core::RelationId;
 use seamline_core::catalog::{Definition, Kind, ViewState};
+use seamline_core::{Epoch, RelationId};
 use seamline_store::ArrangementId;
 
 use super::Dataflow;
@@ -10,13 +10,24 @@ use crate::backfill::RateLimiter;
 use crate::graph::rows_of;
 
 impl Dataflow {
-    pub(super) fn define(&mut self, definition: &Definition) {
+    pub(super) fn define(&mut self, definition: &Definition, epoch: Epoch) {
+        if let &Definition::Swap(old, new) = definition {
+            self.end_history_if_narrower(old, new);
+        }
         self.catalog.apply(definition);
         match *definition {
             // A subscriber resumes by name, and must not be given the changes of what was another relation then.
             Definition::Rename(id, _) => self.state.end_history(rows_of(id)),
             Definition::RenameColumn(..) | Definition::Measure(..) | Definition::Retain(..) => {}
             Definition::Create(id, _) | Definition::SetState(id, _) => self.follow_catalog(id),
+            Definition::SetColumns(id, ..) => {
+                // Its older changes are stored in the old layout.
+                self.state.end_history(rows_of(id));
+                self.evolve(id);
+            }
+            Definition::Truncate(id) => self.state.truncate(rows_of(id), epoch),
+            Definition::Load(table, staging) => self.state.move_rows(rows_of(staging), rows_of(table), epoch),
+            Definition::Swap(old, new) => self.swap(old, new, epoch),
             Definition::Drop(id) => self.remove(id),
             Definition::Supply(view, want, _) => self.resupply(view, want, None),
             Definition::Publish(view, want) => {

@@ -9,6 +9,7 @@ pub mod witness;
 
 mod checkpoint;
 mod definitions;
+mod evolve;
 mod round;
 mod scheduler;
 mod shared_lookups;
@@ -130,8 +131,9 @@ impl Dataflow {
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         let was_flushed = self.state.unflushed_bytes() == 0;
-        barrier.definitions.iter().for_each(|definition| self.define(definition));
+        barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
+        self.detach_readers(barrier);
 
         let (changes, outcomes) = self.apply_writes(barrier, writes).await?;
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());

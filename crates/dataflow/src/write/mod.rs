@@ -263,6 +263,9 @@ impl Writer<'_> {
                     outcomes.push(Ok(rows.len() as u64));
                     puts.entry(table).or_default().parts.push(rows);
                 }
+                Write::Edit(edit) if self.catalog.get(table).is_some_and(|it| it.evolution.version != edit.version) => {
+                    outcomes.push(Err(SqlState::CONFLICT.error("the table has just been altered; try again")));
+                }
                 Write::Edit(edit) => {
                     edit_places.push(outcomes.len());
                     outcomes.push(Ok(0));
@@ -333,7 +336,8 @@ impl Writer<'_> {
 
     /// A put's rows as the table stores them, at +1 to write and -1 to delete.
     fn rows_of(&self, put: Put, rows_before: usize) -> Changes {
-        let mut rows = Changes::of(&put.rows, 1);
+        let upgraded = self.catalog.get(put.table).map(|table| table.upgrade(put.rows.clone()));
+        let mut rows = Changes::of(&upgraded.unwrap_or(put.rows), 1);
         if !put.deletes.is_empty() {
             rows.weights = put.deletes.iter().map(|&delete| if delete { -1 } else { 1 }).collect();
         }

@@ -289,10 +289,7 @@ impl Cluster {
             not_null: false,
             default: None,
         };
-        self.define(Definition::Create(
-            id,
-            Relation { name: format!("r{}", id.0), columns: vec![column; width], kind, source: None },
-        ));
+        self.define(Definition::Create(id, Relation::new(format!("r{}", id.0), vec![column; width], kind)));
         id
     }
 

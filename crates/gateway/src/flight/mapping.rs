@@ -16,21 +16,24 @@ const DELETE: &str = "_delete";
 pub struct Mapping {
     target: Target,
     pub schema: SchemaRef,
-    /// For each of the table's columns, where the stream has it, and its type.
+    /// For each of the target's columns, where the stream has it, and its type.
     sources: Vec<(usize, Type)>,
     delete: Option<usize>,
 }
 
 impl Mapping {
+    /// A producer may lag behind `ALTER TABLE`: it may lack a column that was added, and have one that was dropped.
     pub fn new(target: Target, schema: SchemaRef) -> Result<Self> {
-        let table = &target.relation;
-        let (mut sources, mut delete) = (vec![None; table.columns.len()], None);
+        let table = target.relation.clone();
+        let target = target.without_added(|column| schema.index_of(&table.columns[column].name).is_err());
+        let (mut sources, mut delete) = (vec![None; target.columns.len()], None);
         for (source, field) in schema.fields().iter().enumerate() {
             let name = field.name();
-            let slot = match table.columns.iter().position(|column| column.name == *name) {
+            let slot = match target.columns.iter().position(|&column| table.columns[column].name == *name) {
                 Some(column) => &mut sources[column],
                 None if name == DELETE && *field.data_type() == DataType::Boolean => &mut delete,
                 None if name == DELETE => return Err(invalid(format!("column \"{DELETE}\" must be boolean"))),
+                None if table.evolution.dropped_names.contains(name) => continue,
                 None => return Err(invalid(format!("table \"{}\" has no column \"{name}\"", table.name))),
             };
             if slot.replace(source).is_some() {
@@ -38,7 +41,7 @@ impl Mapping {
             }
         }
         if let Some(missing) = sources.iter().position(Option::is_none) {
-            let column = &table.columns[missing].name;
+            let column = &table.columns[target.columns[missing]].name;
             return Err(invalid(format!("column \"{column}\" of table \"{}\" is missing", table.name)));
         }
         let sources = sources.into_iter().flatten().zip(target.types()).collect();
@@ -63,14 +66,18 @@ impl Mapping {
             return Err(too_large());
         }
         let columns = self.sources.iter().enumerate().map(|(column, &(source, _))| {
-            self.accept(column, batch.column(source), deletes.as_ref().filter(|_| !key.contains(&column)))
+            self.accept(
+                column,
+                batch.column(source),
+                deletes.as_ref().filter(|_| !key.contains(&self.target.columns[column])),
+            )
         });
         let columns = columns.collect::<Result<_>>()?;
         let deletes = deletes.map(|deletes| deletes.values().iter().collect()).unwrap_or_default();
         self.target.put(columns, deletes).map_err(|(row, error)| invalid(format!("row {row}: {}", error.message)))
     }
 
-    /// `values` as the table's `column` stores them, with NULL in the `ignored` rows whatever was there.
+    /// `values` as the target's `column` stores them, with NULL in the `ignored` rows whatever was there.
     fn accept(&self, column: usize, values: &ArrayRef, ignored: Option<&BooleanArray>) -> Result<ArrayRef> {
         let mut values = values.clone();
         if values.as_any_dictionary_opt().is_some_and(|dictionary| *dictionary.values().data_type() == DataType::Utf8) {
@@ -79,7 +86,7 @@ impl Mapping {
         if let Some(ignored) = ignored {
             values = nullif(&values, ignored)?;
         }
-        let name = &self.target.relation.columns[column].name;
+        let name = &self.target.relation.columns[self.target.columns[column]].name;
         self.sources[column].1.accept(&values).map_err(|error| invalid(format!("column \"{name}\": {}", error.message)))
     }
 }

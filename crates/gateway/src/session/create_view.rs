@@ -90,7 +90,8 @@ impl Session {
 
     async fn committed_state(&self, view: RelationId) -> Result<(Arc<dyn Snapshot>, Option<ViewState>)> {
         let snapshot = persist(|| self.cluster.snapshot()).await?;
-        let state = snapshot.catalog().get(view).and_then(|relation| Some(relation.view()?.state.clone()));
+        let found = snapshot.catalog().views().find(|(id, it)| *id == view || it.built_as == Some(view));
+        let state = found.map(|(_, view)| view.state.clone());
         Ok((snapshot, state))
     }
 

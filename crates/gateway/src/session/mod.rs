@@ -10,6 +10,7 @@ mod cursors;
 mod effects;
 mod held;
 mod interrupt;
+mod load;
 mod rows;
 mod settings;
 mod subscribe;
@@ -49,6 +50,9 @@ use crate::registry::Registration;
 const SUCCESS: SqlState = SqlState::new("00000");
 pub const WARNING: SqlState = SqlState::new("01000");
 const IN_FAILED_TRANSACTION: SqlState = SqlState::new("25P02");
+
+/// How often a statement is planned again before its client is told of the conflict. Each time takes another `ALTER`.
+const MAX_REPLANS: usize = 16;
 
 /// The value of a statement's parameter, as an array of one row.
 pub type Parameter = (Type, ArrayRef);
@@ -166,7 +170,24 @@ impl Session {
         self.in_context(snapshot.catalog().clone(), &*snapshot, move |context| parsed.describe(context, &given)).await
     }
 
+    /// Runs a statement. One that fails because DDL overtook it has done nothing, and is planned again.
     pub async fn execute(
+        &mut self,
+        parsed: &Parsed,
+        parameters: Vec<Parameter>,
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
+        let may_retry = parsed.control().is_none() && !self.is_atomic();
+        for _ in 0..MAX_REPLANS {
+            match self.execute_once(parsed, parameters.clone(), interrupt).await {
+                Err(error) if may_retry && error.state == SqlState::CONFLICT => {}
+                outcome => return outcome,
+            }
+        }
+        self.execute_once(parsed, parameters, interrupt).await
+    }
+
+    async fn execute_once(
         &mut self,
         parsed: &Parsed,
         parameters: Vec<Parameter>,
@@ -203,6 +224,11 @@ impl Session {
             Statement::CopyIn(copy) => return Ok(Response::CopyIn(copy)),
             Statement::CreateSource { .. } if self.is_atomic() => {
                 return Err(refusal("create a table with a connector"));
+            }
+            Statement::CreateTableAs(..) if self.is_atomic() => return Err(refusal("create a table from a query")),
+            Statement::CreateTableAs(table, query) => {
+                let rows = self.create_table_as(table, query, snapshot, interrupt).await?;
+                return Ok(Response::Done(counted("SELECT", rows)));
             }
             Statement::RefreshTable(_) if self.is_atomic() => return Err(refusal("refresh a table")),
             Statement::RefreshTable(table) => {

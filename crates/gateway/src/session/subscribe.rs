@@ -9,6 +9,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::subscription::{News, Retention};
 use seamline_core::user::Role;
@@ -28,21 +29,22 @@ struct Subscriber {
     cluster: Arc<dyn Cluster>,
     login: Login,
     relation: RelationId,
-    name: String,
+    /// The relation as it was when the client was told its columns.
+    bound: Arc<Relation>,
     retention: Duration,
 }
 
 impl Session {
     /// It starts from the latest commit, whichever its transaction reads: it is to pass that one anyway.
     pub(super) async fn subscribe(&self, subscription: Subscription, bound_at: Arc<dyn Snapshot>) -> Result<Rows> {
-        let Subscription { relation, since, fields } = subscription;
-        let name = bound_at.catalog().get(relation).expect("it was bound there").name.clone();
+        let Subscription { relation, columns: indices, since, fields } = subscription;
+        let bound = bound_at.catalog().get(relation).expect("it was bound there").clone();
         let retention = self.settings.subscribe_retention();
         if retention.is_zero() || retention > MOST_RETENTION {
             return Err(SqlState::INVALID_ARGUMENT.error("subscribe_retention must be above 0, and a day at most"));
         }
         let subscriber =
-            Subscriber { cluster: self.cluster.clone(), login: self.login.clone(), relation, name, retention };
+            Subscriber { cluster: self.cluster.clone(), login: self.login.clone(), relation, bound, retention };
         let (first, epoch) = subscriber.catch_up(since).await?;
         let later = stream::try_unfold((subscriber, epoch), async |(subscriber, since)| {
             let _ = timeout(QUIET, subscriber.cluster.commit_after(since)).await;
@@ -50,7 +52,7 @@ impl Session {
             Result::<_>::Ok(Some((news, (subscriber, epoch))))
         });
         let columns = fields[2..].to_vec();
-        let batches = first.chain(later.try_flatten()).map_ok(move |news| batch_of(news, &columns));
+        let batches = first.chain(later.try_flatten()).map_ok(move |news| batch_of(news, &indices, &columns));
         Ok(Rows::new(fields, batches.boxed(), None).live(true))
     }
 }
@@ -88,20 +90,28 @@ impl Subscriber {
     fn check(&self, snapshot: &dyn Snapshot) -> Result<Option<Retention>> {
         let catalog = snapshot.catalog();
         self.login.require(catalog, Role::Reader)?;
-        let Some(relation) = catalog.get(self.relation).filter(|relation| relation.name == self.name) else {
+        let Some(relation) = catalog.get(self.relation).filter(|relation| relation.name == self.bound.name) else {
             let message =
-                format!("\"{}\" has been dropped, replaced or renamed, which ends its subscriptions", self.name);
+                format!("\"{}\" has been dropped, replaced or renamed, which ends its subscriptions", self.bound.name);
             return Err(SqlState::UNDEFINED_RELATION.error(message));
         };
+        // A view's subscriber may be sent fewer columns than it now has. A table's changes are not kept across `ALTER TABLE`.
+        let is_kept = |&index: &usize| relation.columns[index] == self.bound.columns[index];
+        if relation.evolution != self.bound.evolution
+            && (relation.view().is_none() || !self.bound.visible().iter().all(is_kept))
+        {
+            let message = format!("the columns of \"{}\" have changed, which ends its subscriptions", relation.name);
+            return Err(SqlState::UNDEFINED_RELATION.error(message));
+        }
         let renewal = Retention::renewal(catalog.retentions().get(&self.relation), self.retention, snapshot.time());
         Ok(renewal.filter(|_| relation.is_ready()))
     }
 }
 
 /// Progress is a row of NULLs with the weight 0, so a client that only adds up needn't know it from a change.
-fn batch_of(news: News, columns: &[Field]) -> RecordBatch {
+fn batch_of(news: News, indices: &[usize], columns: &[Field]) -> RecordBatch {
     let (epoch, changes) = match news {
-        News::Changes(epoch, changes) => (epoch, changes),
+        News::Changes(epoch, changes) => (epoch, changes.project(indices)),
         News::Progress(epoch) => {
             let nulls = columns.iter().map(|column| new_null_array(&column.ty.data_type(), 1));
             (epoch, Changes { columns: nulls.collect(), weights: vec![0].into() })

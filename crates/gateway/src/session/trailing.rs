@@ -55,6 +55,7 @@ impl Session {
                 && statement.only_reads()
                 && relations.len() == 1
                 && let Some(whole) = snapshot.last_whole(view).await?
+                && whole.catalog().get(view).map(|it| &it.columns) == catalog.get(view).map(|it| &it.columns)
             {
                 return Ok((self.in_context(catalog.clone(), &*whole, planning(None)).await?, whole));
             }

@@ -251,7 +251,11 @@ impl Shared {
         if let Command::Create { relation, .. } | Command::Replace(relation) = &mut command
             && let Kind::View(view) = &mut relation.kind
         {
-            seamline_dataflow::list_wants(&self.snapshots.latest().await?.catalog, view);
+            let latest = self.snapshots.latest().await?;
+            seamline_dataflow::list_wants(&latest.catalog, view);
+            if relation.evolution.version > 0 {
+                seamline_dataflow::inherit_key(&latest.catalog, &relation.name, view);
+            }
         }
         let can_be_repeated =
             matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_) | Command::Retain(..));

@@ -93,8 +93,7 @@ impl Rig {
             not_null: false,
             default: None,
         };
-        let relation =
-            Relation { name: "t".into(), columns: vec![column], kind: Kind::Table { key: Vec::new() }, source: None };
+        let relation = Relation::new("t".into(), vec![column], Kind::Table { key: Vec::new() });
         a.command(Command::Create { relation, if_not_exists: false }).await.unwrap();
         (rig, a, b)
     }

@@ -18,7 +18,7 @@ async fn copy_slowly(worker: &Worker) -> RelationId {
     let columns = worker.snapshot().await.unwrap().catalog().get(TABLE).unwrap().columns.clone();
     let view = View::new(Default::default(), Plan::Scan { relation: TABLE, columns: vec![0] });
     let kind = Kind::View(View { rate_limit: Some(10), ..view });
-    let relation = Relation { name: "copy".into(), columns, kind, source: None };
+    let relation = Relation::new("copy".into(), columns, kind);
     worker.command(Command::Create { relation, if_not_exists: false }).await.unwrap().relations[0]
 }
 

@@ -228,5 +228,5 @@ fn relation(name: String, kind: Kind) -> Relation {
         not_null: false,
         default: None,
     };
-    Relation { name, columns: vec![column; 3], kind, source: None }
+    Relation::new(name, vec![column; 3], kind)
 }

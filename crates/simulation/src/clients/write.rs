@@ -94,7 +94,12 @@ impl Session {
         self.world.audit().ledger.increments_possible += 1;
         let row = vec![Expr::Column(0), Op::Add.of(&[1, 2]), Expr::Column(2)];
         let outcome = self
-            .write(Write::Edit(Edit { table, promised: None, action: Action::Update(Selection::default(), row) }))
+            .write(Write::Edit(Edit {
+                table,
+                version: 0,
+                promised: None,
+                action: Action::Update(Selection::default(), row),
+            }))
             .await;
 
         let ledger = &mut self.world.audit().ledger;

@@ -127,8 +127,12 @@ pub struct Binder<'a> {
     scopes: Vec<Scope>,
     ctes: Vec<Cte>,
     depth: usize,
-    /// The relations named so far, if a view is being defined.
-    references: Option<Vec<Reference>>,
+    /// The relations named so far, each with its stored columns, if a view is being defined.
+    references: Option<Vec<(Reference, Vec<Var>)>>,
+    /// The columns that expressions have named so far.
+    mentioned: BTreeSet<Id>,
+    /// The references of the stored query that is being bound again, which say what columns its relations showed it.
+    stored_references: Vec<Reference>,
     /// The types of the followed tables that the statement reads, as far as it is bound.
     followed: Vec<&'a UpstreamTypes>,
     /// The enum literals met so far.
@@ -199,6 +203,8 @@ impl<'a> Binder<'a> {
             ctes,
             depth: 0,
             references: None,
+            mentioned: BTreeSet::new(),
+            stored_references: Vec::new(),
             followed: Vec::new(),
             enum_labels: BTreeSet::new(),
             statistics: None,
@@ -240,7 +246,7 @@ impl<'a> Binder<'a> {
             Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {
                 let relation = if columns.is_empty() && constraints.is_empty() && !source.is_empty() {
                     let kind = Kind::Table { key: Vec::new() };
-                    Relation { name: self.own_name(name)?, columns: Vec::new(), kind, source: None }
+                    Relation::new(self.own_name(name)?, Vec::new(), kind)
                 } else {
                     self.create_table(name, columns, constraints)?
                 };
@@ -249,6 +255,13 @@ impl<'a> Binder<'a> {
                         Statement::Command(Command::Create { relation, if_not_exists })
                     }
                     (if_not_exists, options) => Statement::CreateSource { relation, options, if_not_exists },
+                }
+            }
+            Syntax::CreateTableAs { name, if_not_exists, columns, query, has_data } => {
+                let (relation, query) = self.create_table_as(name, columns, query)?;
+                match *has_data && self.context.catalog.find(&relation.name).is_none() {
+                    true => Statement::CreateTableAs(relation, query),
+                    false => Statement::Command(Command::Create { relation, if_not_exists: *if_not_exists }),
                 }
             }
             Syntax::CreateView(view) => self.create_view(view)?,
@@ -281,6 +294,13 @@ impl<'a> Binder<'a> {
                     to,
                 })
             }
+            Syntax::AlterTable { name, if_exists, alterations } => {
+                Statement::Command(self.alter_table(name, *if_exists, alterations)?)
+            }
+            Syntax::Truncate(names) => {
+                let commands = names.iter().map(|name| self.own_name(name).map(Command::Truncate));
+                Statement::Command(Command::Together(commands.collect::<Result<_>>()?))
+            }
             Syntax::Drop { names, noun, if_exists, cascade } => {
                 let names = names.iter().map(|name| self.own_name(name)).collect::<Result<_>>()?;
                 Statement::Command(Command::Drop { names, noun: *noun, if_exists: *if_exists, cascade: *cascade })
@@ -309,6 +329,13 @@ impl<'a> Binder<'a> {
         let planner = JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts };
         let rel = table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars, &planner);
         Query { rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel }, fields, effects: Vec::new() }
+    }
+
+    /// Notes that the statement names a value's columns.
+    fn mention(&mut self, value: &Scalar) {
+        if self.references.is_some() {
+            self.mentioned.extend(value.columns());
+        }
     }
 
     fn scope(&mut self) -> &mut Scope {
@@ -399,4 +426,9 @@ fn bounded(rel: Rel) -> Result<Rel> {
 /// The same expression, unless it has grown too large, as those that repeat an operand can.
 fn bounded_value(value: Value) -> Result<Value> {
     if matches!(&value, Value::Typed(scalar) if scalar.size() > MAX_CALLS) { Err(too_complex()) } else { Ok(value) }
+}
+
+/// The columns of a relation that a new query sees, each with its index.
+fn shown_columns(relation: &Relation) -> Vec<(usize, String)> {
+    relation.visible().into_iter().map(|index| (index, relation.columns[index].name.clone())).collect()
 }

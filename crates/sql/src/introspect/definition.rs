@@ -26,8 +26,8 @@ pub fn query(sql: &Sql, catalog: &Catalog) -> String {
 pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
     let start = format!("CREATE {} {}", relation.noun().to_string().to_uppercase(), quote(&relation.name));
     if let Some((index, on)) = relation.index().and_then(|index| Some((index, catalog.get(index.on)?))) {
-        let rest = Vec::from_iter(index.order().map(|by| by.column));
-        let has_all = (0..on.columns.len()).all(|column| index.place(column).is_some());
+        let rest = Vec::from_iter(index.order().map(|by| by.column).filter(|column| on.visible().contains(column)));
+        let has_all = on.visible().into_iter().all(|column| index.place(column).is_some());
         // An index of its key alone says so by including that.
         let included = columns(on, if rest.is_empty() { index.key.clone() } else { rest });
         let include = if has_all { String::new() } else { format!(" INCLUDE ({included})") };
@@ -39,9 +39,10 @@ pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
     }
     let Kind::Table { key } = &relation.kind else {
         let sql = query(relation.sql().expect("a view"), catalog);
-        return format!("{start} ({}) AS\n{sql}", columns(relation, 0..relation.columns.len()));
+        return format!("{start} ({}) AS\n{sql}", columns(relation, relation.visible()));
     };
-    let lines = relation.columns.iter().enumerate().map(|(index, column)| {
+    let lines = relation.visible().into_iter().map(|index| {
+        let column = &relation.columns[index];
         let default = column.default.as_ref().map(|default| format!(" DEFAULT {default}")).unwrap_or_default();
         format!(
             "{} {}{default}{}",

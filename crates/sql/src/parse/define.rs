@@ -8,13 +8,22 @@ use seamline_core::catalog::Noun;
 use seamline_core::source::Secret;
 use seamline_core::{Result, SqlState};
 
-use super::{NewIndex, NewView, Reader, Syntax, fold, offset};
+use super::{Alteration, NewIndex, NewView, Reader, Syntax, fold, offset};
 use crate::error::unsupported;
 
 impl Reader<'_> {
     pub(super) fn create_table(&mut self) -> Result<Syntax> {
         let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
-        if self.parser.peek_token_ref().token != Token::LParen && self.word(0).as_deref() != Some("with") {
+        let has_bare_names = matches!(self.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen);
+        if self.word(0).as_deref() == Some("as")
+            || self.parser.peek_token_ref().token == Token::LParen && has_bare_names
+        {
+            let columns = self.column_list()?;
+            self.with(|parser| parser.expect_keyword(Keyword::AS))?;
+            let query = self.with(Parser::parse_query)?;
+            let has_data = self.eat("with data") || !self.eat("with no data");
+            return Ok(Syntax::CreateTableAs { name, if_not_exists, columns, query, has_data });
+        } else if self.parser.peek_token_ref().token != Token::LParen && self.word(0).as_deref() != Some("with") {
             self.no_more("CREATE TABLE")?;
             return Err(self.unexpected());
         }
@@ -99,9 +108,49 @@ impl Reader<'_> {
         Ok(Syntax::Drop { names, noun, if_exists, cascade: !self.eat("restrict") && self.eat("cascade") })
     }
 
+    /// No table has a sequence or a foreign key, so the options change nothing.
+    pub(super) fn truncate(&mut self) -> Result<Syntax> {
+        let _ = (self.eat("table"), self.eat("only"));
+        let names = self.with(|parser| parser.parse_comma_separated(|parser| parser.parse_object_name(false)))?;
+        let _ = (
+            self.eat("restart identity") || self.eat("continue identity"),
+            self.eat("cascade") || self.eat("restrict"),
+        );
+        Ok(Syntax::Truncate(names))
+    }
+
+    fn alteration(&mut self) -> Result<Alteration> {
+        if matches!(
+            self.word(1).as_deref(),
+            Some("constraint" | "primary" | "unique" | "foreign" | "check" | "exclude")
+        ) {
+            return Err(unsupported("ALTER TABLE with a constraint"));
+        } else if self.eat("add column") || self.eat("add") {
+            let if_not_exists = self.eat("if not exists");
+            return Ok(Alteration::Add { column: self.with(Parser::parse_column_def)?, if_not_exists });
+        } else if self.eat("drop column") || self.eat("drop") {
+            let (if_exists, name) = (self.eat("if exists"), self.identifier()?);
+            return Ok(Alteration::Drop { name, if_exists, cascade: !self.eat("restrict") && self.eat("cascade") });
+        } else if self.eat("alter column") || self.eat("alter") {
+            let name = self.identifier()?;
+            if self.eat("type") || self.eat("set data type") {
+                return Ok(Alteration::Type { name, to: self.with(Parser::parse_data_type)? });
+            }
+        }
+        self.no_more("ALTER TABLE")?;
+        Err(self.unexpected())
+    }
+
     pub(super) fn alter(&mut self, noun: Noun) -> Result<Syntax> {
-        let (if_exists, name) = (self.eat("if exists"), self.name()?);
-        if self.eat("rename to") {
+        let (if_exists, _, name) = (self.eat("if exists"), self.eat("only"), self.name()?);
+        if noun == Noun::Table && matches!(self.word(0).as_deref(), Some("add" | "drop" | "alter")) {
+            let mut alterations = vec![self.alteration()?];
+            while self.parser.consume_token(&Token::Comma) {
+                alterations.push(self.alteration()?);
+            }
+            self.no_more("ALTER TABLE")?;
+            return Ok(Syntax::AlterTable { name, if_exists, alterations });
+        } else if self.eat("rename to") {
             return Ok(Syntax::Rename { name, noun, if_exists, column: None, to: self.identifier()? });
         } else if self.word(1).as_deref() != Some("constraint") && (self.eat("rename column") || self.eat("rename")) {
             let column = Some(self.identifier()?);

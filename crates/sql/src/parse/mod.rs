@@ -66,6 +66,13 @@ pub enum Syntax {
         rows: Box<Syntax>,
     },
     Verify(ObjectName),
+    CreateTableAs {
+        name: ObjectName,
+        if_not_exists: bool,
+        columns: Vec<Ident>,
+        query: Box<ast::Query>,
+        has_data: bool,
+    },
     CreateView(NewView),
     CreateIndex(NewIndex),
     /// Of a query, or of the creation of a view or an index.
@@ -78,6 +85,12 @@ pub enum Syntax {
         column: Option<String>,
         to: String,
     },
+    AlterTable {
+        name: ObjectName,
+        if_exists: bool,
+        alterations: Vec<Alteration>,
+    },
+    Truncate(Vec<ObjectName>),
     Refresh(ObjectName),
     RefreshTable(ObjectName),
     ShowCreate(ObjectName),
@@ -88,6 +101,13 @@ pub enum Syntax {
         cascade: bool,
     },
     SetRateLimit(ObjectName, Option<u64>),
+}
+
+/// One action of an `ALTER TABLE`.
+pub enum Alteration {
+    Add { column: ColumnDef, if_not_exists: bool },
+    Drop { name: String, if_exists: bool, cascade: bool },
+    Type { name: String, to: ast::DataType },
 }
 
 pub struct NewView {
@@ -184,7 +204,10 @@ impl<'a> Reader<'a> {
             _ if self.eat("close") => ("CLOSE CURSOR", Syntax::Control(Control::Close(Some(self.identifier()?)))),
             _ if self.eat("verify materialized view") => ("VERIFY", Syntax::Verify(self.name()?)),
             _ if self.eat("flush") => ("FLUSH", Syntax::Command(Box::new(Command::Flush))),
-            _ if self.eat("create table") => ("CREATE TABLE", self.create_table()?),
+            _ if self.eat("create table") => match self.create_table()? {
+                syntax @ Syntax::CreateTableAs { .. } => ("CREATE TABLE AS", syntax),
+                syntax => ("CREATE TABLE", syntax),
+            },
             _ if let Some(replace) = self.eat_create("materialized view") => {
                 ("CREATE MATERIALIZED VIEW", self.create_view(Noun::MaterializedView, replace)?)
             }
@@ -202,6 +225,7 @@ impl<'a> Reader<'a> {
             _ if self.eat("drop view") => ("DROP VIEW", self.drop(Noun::PlainView)?),
             _ if self.eat("drop materialized view") => ("DROP MATERIALIZED VIEW", self.drop(Noun::MaterializedView)?),
             _ if self.eat("alter table") => ("ALTER TABLE", self.alter(Noun::Table)?),
+            _ if self.eat("truncate") => ("TRUNCATE TABLE", self.truncate()?),
             _ if self.eat("alter view") => ("ALTER VIEW", self.alter(Noun::PlainView)?),
             _ if self.eat("alter materialized view") => {
                 ("ALTER MATERIALIZED VIEW", self.alter(Noun::MaterializedView)?)

@@ -43,6 +43,7 @@ pub use self::strings::Strings;
 pub use self::sums::Sums;
 pub use self::templates::Templates;
 pub use self::window::{Fold, Frame, Unit, WindowFunction};
+use crate::error::UNDEFINED_FUNCTION;
 use crate::value::Type;
 
 /// A column's identity within one statement. It keeps it however operators are moved about.
@@ -295,6 +296,15 @@ impl Scalar {
                 Self::call(Function::Key, vec![self], Type::Bytea)
             }
             _ => self,
+        }
+    }
+
+    /// The [key](Self::key) by which a query groups or sorts a value. Fails if its type has no equality.
+    pub fn equality_key(self) -> Result<Self> {
+        match self.ty.element().unwrap_or(self.ty) {
+            Type::Json => Err(UNDEFINED_FUNCTION.error("could not identify an equality operator for type json")),
+            Type::Foreign(foreign) if !foreign.has_equality() => Err(foreign.refusal("comparing values")),
+            _ => Ok(self.key()),
         }
     }
 

@@ -24,6 +24,8 @@ use crate::rel::{Rel, Source};
 pub struct Subscription {
     /// A table or a materialized view.
     pub relation: RelationId,
+    /// The indices of its columns that the client is sent.
+    pub columns: Vec<usize>,
     /// The epoch at which the client has it, if at any.
     pub since: Option<Epoch>,
     /// An epoch and a weight, then the relation's columns.
@@ -64,6 +66,8 @@ pub enum Statement {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
+    /// Create this table, with the rows of this query.
+    CreateTableAs(Relation, Query),
     /// Copy a table again from the database that it follows.
     RefreshTable(RelationId),
     /// Read how something is run.
@@ -76,7 +80,9 @@ impl Statement {
     /// The tables and views whose stored rows it reads at its snapshot.
     pub fn relations(&self) -> BTreeSet<RelationId> {
         let query = match self {
-            Self::Query(query) | Self::Mutation(Mutation(Change::Insert(_, query, _))) => query,
+            Self::Query(query)
+            | Self::CreateTableAs(_, query)
+            | Self::Mutation(Mutation(Change::Insert(_, query, _))) => query,
             Self::Verify(verification) => &verification.differences,
             Self::CopyOut(rows, _) | Self::Declare { rows, .. } => return rows.relations(),
             _ => return BTreeSet::new(),
@@ -106,7 +112,7 @@ impl Statement {
             Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => Role::Reader,
             Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => Role::Reader,
             Self::Mutation(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
-            Self::CreateSource { .. } | Self::RefreshTable(_) => Role::Admin,
+            Self::CreateSource { .. } | Self::CreateTableAs(..) | Self::RefreshTable(_) => Role::Admin,
             Self::Command(command) => command.role(user),
         }
     }

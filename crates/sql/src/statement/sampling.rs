@@ -33,7 +33,9 @@ impl Reads {
             | Statement::Explain(Explain::View(relation, _)) => {
                 relation.view().iter().for_each(|it| reads.add_plan(&it.plan))
             }
-            Statement::Query(query) | Statement::Explain(Explain::Query(query)) => reads.add_rel(&query.rel),
+            Statement::Query(query)
+            | Statement::CreateTableAs(_, query)
+            | Statement::Explain(Explain::Query(query)) => reads.add_rel(&query.rel),
             Statement::Verify(verification) => reads.add_rel(&verification.query.rel),
             Statement::CopyOut(rows, _) | Statement::Declare { rows, .. } => return Self::of(rows),
             _ => {}

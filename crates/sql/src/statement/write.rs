@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, new_empty_array, new_null_array};
-use arrow::compute::concat;
+use arrow::compute::{cast, concat};
 use futures::TryStreamExt;
-use seamline_core::catalog::{Kind, Relation};
+use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, ConflictUpdate, Edit, Put, Write};
@@ -48,7 +48,19 @@ impl Target {
 
     /// All columns of a table.
     pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
-        Self { table, columns: (0..relation.columns.len()).collect(), relation, defaults: Vec::new() }
+        Self { table, columns: relation.visible(), relation, defaults: Vec::new() }
+    }
+
+    /// The same table, for a writer that lacks some of the columns that were added to it. They get their missing values.
+    pub fn without_added(mut self, is_lacking: impl Fn(usize) -> bool) -> Self {
+        let (relation, missing) = (&self.relation, &self.relation.evolution.missing);
+        for index in self.columns.extract_if(.., |index| relation.was_added(*index) && is_lacking(*index)) {
+            let (ty, value) =
+                (Type::of(&relation.columns[index]), &missing[index + missing.len() - relation.columns.len()]);
+            let value = cast(&value.repeat(1), &ty.data_type()).expect("the same type, or a wider one");
+            self.defaults.push((index, Scalar::of_value(ty, &value)));
+        }
+        self
     }
 
     /// The type of each of `columns`.
@@ -84,10 +96,7 @@ impl Target {
 
     /// The columns of the table's primary key.
     pub fn key(&self) -> &[usize] {
-        match &self.relation.kind {
-            Kind::Table { key } => key,
-            _ => &[],
-        }
+        self.relation.key()
     }
 
     pub(crate) fn null_message(&self, column: usize) -> String {
@@ -137,6 +146,7 @@ impl Mutation {
         Ok((
             Write::Edit(Edit {
                 table: put.table,
+                version: target.relation.evolution.version,
                 promised: None,
                 action: Action::Insert { rows: put.rows, on_conflict },
             }),

@@ -8,6 +8,7 @@
 //! ```
 
 mod check;
+mod padding;
 mod unpack;
 
 use std::fmt;
@@ -22,6 +23,7 @@ use seamline_core::plan::SortKey;
 use seamline_core::{Partition, Result, SqlState};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::padding::Padding;
 pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted};
 use crate::order::{Column, Columns, Values};
 use crate::packed::{Dictionary, Integers, Plane, SMALL_DICTIONARY, StringPlanes};
@@ -32,7 +34,7 @@ const TOTAL_EVERY: usize = 128;
 
 /// [`Sorted`] rows, packed. Copies share their bytes.
 #[derive(Clone)]
-pub struct Block(Arc<Contents>);
+pub struct Block(Arc<Contents>, Option<Arc<Padding>>);
 
 struct Contents {
     bytes: Bytes,
@@ -122,6 +124,12 @@ impl Block {
         unpack_sorted(layout, &blocks.iter().filter_map(pick).collect::<Vec<_>>(), None)
     }
 
+    /// The same rows with the opposite weights.
+    pub(crate) fn negated(self, layout: &Layout) -> Self {
+        let rows = Self::merge(layout, &[self.padded(layout)]);
+        Self::pack(&Sorted::trusted(rows.partitions().to_vec(), rows.changes().negated()))
+    }
+
     /// The number of rows.
     pub fn rows(&self) -> usize {
         self.0.footer.size.rows as usize
@@ -185,15 +193,21 @@ impl Block {
     /// The same, by one column.
     #[inline]
     pub(crate) fn column(&self, by: SortKey) -> Column<'_> {
-        let (packed, nulls) = (&self.0.footer.columns[by.column], self.0.nulls[by.column].as_ref());
-        Column::of(self.values(by.column), &packed.data_type, nulls, by)
+        Column::of(self.values(by.column), self.data_type(by.column), self.nulls(by.column), by)
+    }
+
+    /// The type in which a column was written. Its arrangement may have a wider one by now.
+    #[inline]
+    fn data_type(&self, column: usize) -> &DataType {
+        let (contents, column) = self.source(column);
+        &contents.footer.columns[column].data_type
     }
 
     /// Whether a column may have a value between a floor and a ceiling. Only packed integers can say no.
     pub(crate) fn may_overlap(&self, column: usize, ends: &[Option<ArrayRef>; 2]) -> bool {
         let Values::Packed(values) = self.values(column) else { return true };
         let is_comparable =
-            |end: &&ArrayRef| *end.data_type() == self.0.footer.columns[column].data_type && end.is_valid(0);
+            |end: &&ArrayRef| end.data_type() == self.data_type(column) && end.is_valid(0);
         let integer = |end| Column::new(std::slice::from_ref(end), SortKey::ascending(0)).values.integer(0);
         let ([floor, ceiling], (least, most)) =
             (ends.each_ref().map(|end| end.as_ref().filter(is_comparable).map(integer)), values.bounds());
@@ -231,12 +245,17 @@ impl Block {
         let rows = footer.size.rows as usize;
         let nulls_at = |start: usize| NullBuffer::new(BooleanBuffer::new(bytes.slice(start..).into(), 0, rows));
         let nulls = footer.columns.iter().map(|column| column.validity.map(nulls_at)).collect();
-        Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new() }))
+        Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new() }), None)
+    }
+
+    fn nulls(&self, column: usize) -> Option<&NullBuffer> {
+        let (contents, column) = self.source(column);
+        contents.nulls[column].as_ref()
     }
 
     fn values(&self, column: usize) -> Values<'_> {
-        let bytes = &self.0.bytes;
-        match self.0.footer.columns[column].encoding {
+        let (Contents { bytes, footer, .. }, column) = self.source(column);
+        match footer.columns[column].encoding {
             Encoding::Integers(plane) => Values::Packed(plane.of(bytes)),
             Encoding::Halves { high, low } => Values::PackedHalves(high.of(bytes), low.of(bytes)),
             Encoding::Strings(planes) => Values::PackedStrings(planes.of(bytes)),
@@ -267,6 +286,13 @@ impl PackedColumn {
             }
         };
         Self { data_type: columns[index].data_type().clone(), validity, encoding }
+    }
+}
+
+impl Size {
+    /// That of the same rows with the opposite weights.
+    pub fn negated(self) -> Self {
+        Self { net_rows: self.net_rows.wrapping_neg(), retractions: self.rows.saturating_sub(self.retractions), ..self }
     }
 }
 

@@ -108,10 +108,10 @@ impl<'a> Picked<'a> {
     }
 
     fn nulls(&self, column: usize) -> Option<NullBuffer> {
-        self.blocks.iter().find(|(block, _)| block.0.nulls[column].is_some())?;
+        self.blocks.iter().find(|(block, _)| block.nulls(column).is_some())?;
         let mut builder = BooleanBufferBuilder::new(self.len);
         for (block, places) in &self.blocks {
-            match (&block.0.nulls[column], places) {
+            match (block.nulls(column), places) {
                 (None, _) => builder.append_n(places.len(), true),
                 (Some(nulls), Places::Rows(rows)) => {
                     rows.iter().for_each(|&row| builder.append(nulls.is_valid(row as usize)))

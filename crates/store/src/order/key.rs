@@ -112,7 +112,7 @@ impl Key {
 
     /// Its value of the first column, if it has one, and that column is of plain rising integers.
     pub(super) fn first_integer(&self, column: &Column) -> Option<i128> {
-        let width = column.width.filter(|_| column.nulls.is_none() && !column.descending)?;
+        let width = column.width.map(encoded_width).filter(|_| column.nulls.is_none() && !column.descending)?;
         let [VALUE, bytes @ ..] = self.0.get(2..3 + width)? else { return None };
         Some(integer_of(bytes.iter().copied()))
     }
@@ -128,7 +128,7 @@ impl Key {
         }
         self.0.push(VALUE);
         let start = self.0.len();
-        if let Some(width) = column.width {
+        if let Some(width) = column.width.map(encoded_width) {
             self.0.extend((column.values.integer(row) << (8 * (16 - width))).to_be_bytes());
             self.0.truncate(start + width);
             self.0[start] ^= 0x80;
@@ -161,6 +161,11 @@ impl Key {
     }
 }
 
+/// The bytes that a key has for a value of `width` bytes. All integer types take as many, so a column can be widened.
+fn encoded_width(width: usize) -> usize {
+    if matches!(width, 2 | 4) { size_of::<i64>() } else { width }
+}
+
 fn integer_of(mut bytes: impl Iterator<Item = u8>) -> i128 {
     let sign = i128::from((bytes.next().unwrap_or_default() ^ 0x80) as i8);
     bytes.fold(sign, |integer, byte| integer << 8 | i128::from(byte))
@@ -171,7 +176,7 @@ fn describe_value(bytes: &mut impl Iterator<Item = u8>, data_type: &DataType) ->
         let unescaped = || bytes.next().filter(|&byte| byte != 0 || bytes.next() == Some(ESCAPE));
         return String::from_utf8_lossy(&std::iter::from_fn(unescaped).collect::<Vec<_>>()).escape_debug().to_string();
     };
-    let integer = integer_of(bytes.take(width));
+    let integer = integer_of(bytes.take(encoded_width(width)));
     match data_type {
         DataType::Float32 => f32::from_bits((float_order((integer as i64) << 32) >> 32) as u32).to_string(),
         DataType::Float64 => f64::from_bits(float_order(integer as i64) as u64).to_string(),

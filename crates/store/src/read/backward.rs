@@ -56,6 +56,7 @@ impl Trace {
     fn count_back(&self, block: &Block, range: &mut Range<Key>, lacking: &mut usize) {
         let partition = range.start.partition();
         let Some((_, rows)) = block.partitions_from(partition).next().filter(|own| own.0 == partition) else { return };
+        let block = block.clone().padded(&self.layout);
         let columns = block.columns(self.layout.order());
         let start = columns.first_from(partition, rows.clone(), &range.start);
         let end = columns.first_from(partition, start..rows.end, &range.end);

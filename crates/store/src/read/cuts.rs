@@ -10,7 +10,7 @@ impl Located {
     pub(super) async fn read_gaps_across(&mut self, cuts: &Cuts) -> Result<()> {
         let is_across =
             |gap: &Gap| cuts.get(&gap.key).is_some_and(|cut| gap.bounds.start < *cut && *cut < gap.bounds.end);
-        while self.gaps.read(&mut self.picks, is_across).await? {}
+        while self.gaps.read(&self.layout, &mut self.picks, is_across).await? {}
         Ok(())
     }
 

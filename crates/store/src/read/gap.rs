@@ -12,7 +12,7 @@ use seamline_core::Result;
 use crate::block::{Pick, Size};
 use crate::segment::{Address, Index, Part};
 use crate::trace::run::Entry;
-use crate::{Key, Store};
+use crate::{Key, Layout, Store};
 
 /// The gaps of some keys, in no order.
 #[derive(Clone, Default)]
@@ -46,7 +46,7 @@ impl Gaps {
         entry: &Entry,
         block: Option<(&Index, usize)>,
     ) -> bool {
-        let Some(segment) = entry.segment() else { return false };
+        let Some(segment) = entry.segment().filter(|_| !entry.is_negated) else { return false };
         let (bounds, size, address) = match block {
             Some((index, at)) => (index.bounds(&entry.bounds, at), index.size(at), index.address(segment, at)),
             None => (&entry.bounds.start..&entry.bounds.end, entry.size, segment.root()),
@@ -89,13 +89,20 @@ impl Gaps {
 
     /// Reads the gaps that are wanted, all together, and says whether there were any. The rows of a block join `picks`,
     /// and a segment is replaced by a gap for each of its blocks.
-    pub async fn read(&mut self, picks: &mut Vec<Pick<u32>>, is_wanted: impl Fn(&Gap) -> bool) -> Result<bool> {
+    pub async fn read(
+        &mut self,
+        layout: &Layout,
+        picks: &mut Vec<Pick<u32>>,
+        is_wanted: impl Fn(&Gap) -> bool,
+    ) -> Result<bool> {
         let Self { list, store: Some(store) } = self else { return Ok(false) };
         let wanted = Vec::from_iter(list.extract_if(.., |gap| is_wanted(gap)));
         let parts = store.parts(&Vec::from_iter(wanted.iter().map(|gap| gap.address))).await?;
         for (gap, part) in wanted.iter().zip(parts) {
             match part {
-                Part::Block(block) => picks.push(Pick { ranges: vec![(gap.key, 0..block.rows() as u32)], block }),
+                Part::Block(block) => {
+                    picks.push(Pick { ranges: vec![(gap.key, 0..block.rows() as u32)], block: block.padded(layout) })
+                }
                 Part::Index(index) => list.extend((0..index.len()).map(|block| {
                     let (Range { start, end }, size) = (index.bounds(&gap.bounds, block), index.size(block));
                     let (bounds, address) = (start.clone()..end.clone(), index.address(gap.address.segment, block));

@@ -162,7 +162,9 @@ impl Located {
             // The lowest may have enough rows to leave all others out of the way.
             let lasts = self.gaps.nth_start(is_in_the_way, |count| count.min(gaps_at_once) - 1);
             self.gaps
-                .read(&mut self.picks, |gap| lasts.get(&gap.key).is_some_and(|last| gap.bounds.start <= *last))
+                .read(&self.layout, &mut self.picks, |gap| {
+                    lasts.get(&gap.key).is_some_and(|last| gap.bounds.start <= *last)
+                })
                 .await?;
             (open, gaps_at_once) = (lasts.into_keys().collect(), gaps_at_once * 2);
         }

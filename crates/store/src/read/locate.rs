@@ -105,7 +105,9 @@ impl<'a> Search<'a> {
 
     fn visit_part(&mut self, part: Part, run: &'a Run, entry: &'a Entry, wanted: Range<usize>) {
         match part {
-            Part::Block(block) => self.located.search(block, Some(entry), &self.probes, wanted),
+            Part::Block(block) => {
+                self.located.search(entry.view(&self.located.layout, block), Some(entry), &self.probes, wanted)
+            }
             Part::Index(index) => {
                 let hashes = self.hashes.get_or_init(|| self.located.layout.of_key().key_hashes(self.keys.changes()));
                 let segment = entry.segment().expect("only a stored segment has an index");

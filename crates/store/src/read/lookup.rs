@@ -166,7 +166,7 @@ impl Located {
             return Ok(Cow::Borrowed(&self.picks));
         }
         let mut whole = self.clone();
-        while whole.gaps.read(&mut whole.picks, |_| true).await? {}
+        while whole.gaps.read(&whole.layout, &mut whole.picks, |_| true).await? {}
         Ok(Cow::Owned(whole.picks))
     }
 

@@ -235,7 +235,7 @@ impl Page {
 
     fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
         let mut page = Self::new(layout, range, Cut::Anywhere);
-        page.add(block.clone(), &BTreeSet::new(), &mut { usize::MAX });
+        page.add(block.clone().padded(layout), &BTreeSet::new(), &mut { usize::MAX });
         page
     }
 
@@ -260,7 +260,7 @@ impl Page {
         let (index, segment) = match root {
             Part::Index(index) => (index, entry.segment().expect("only a stored segment has an index")),
             Part::Block(block) => {
-                self.add(block, &entry.gone, allowed);
+                self.add(entry.view(&self.layout, block), &entry.gone, allowed);
                 return Ok(());
             }
         };
@@ -285,7 +285,7 @@ impl Page {
             }
             for part in if is_bulk { store.bulk_parts(&batch).await? } else { store.parts(&batch).await? } {
                 let Part::Block(block) = part else { unreachable!("an index leads only to blocks") };
-                self.add(block, &entry.gone, allowed);
+                self.add(entry.view(&self.layout, block), &entry.gone, allowed);
             }
         }
     }

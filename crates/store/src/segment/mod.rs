@@ -83,7 +83,7 @@ impl Segment {
 
     /// A segment of one block that is packed already.
     pub fn of_block(layout: &Layout, block: Block) -> Option<Self> {
-        Self::new(layout, Vec::from_iter((block.rows() > 0).then(|| with_checksum(block))), None)
+        Self::new(layout, Vec::from_iter((block.rows() > 0).then(|| with_checksum(block.padded(layout)))), None)
     }
 
     /// Appends it to the bytes of an object. Returns where it then lies, and its parts.

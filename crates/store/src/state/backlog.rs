@@ -16,11 +16,16 @@ use crate::{Layout, Trace};
 /// One epoch's changes. A flush swaps its runs for stored ones.
 pub(super) type Slot = Arc<Mutex<Trace>>;
 
-/// What a slot is stored as. Each large block stays as it is: merging it would double what a live change costs a flush.
+/// The runs of a slot that are in the bucket already.
+pub(super) fn stored(slot: &Slot) -> Vec<Arc<Run>> {
+    slot.lock().runs.iter().filter(|run| run.is_stored()).cloned().collect()
+}
+
+/// What its other runs are stored as. Each large block stays as it is: merging it would double what a live change costs a flush.
 pub(super) fn parts(slot: &Slot, block_bytes: usize) -> Vec<Trace> {
     let Trace { layout, runs, .. } = slot.lock().clone();
     let (large, small) =
-        runs.into_iter().partition::<Vec<_>, _>(|run| run.size.unpacked_bytes >= block_bytes as u64 / 4);
+        runs.into_iter().filter(|run| !run.is_stored()).partition::<Vec<_>, _>(|run| run.size.unpacked_bytes >= block_bytes as u64 / 4);
     let parts = large.into_iter().map(|run| vec![run]).chain([small]);
     parts.map(|runs| Trace::new(layout.clone(), runs)).collect()
 }
@@ -36,6 +41,13 @@ pub(super) struct Backlog {
 impl Backlog {
     pub fn new(layout: Arc<Layout>) -> Self {
         Self { layout, epochs: BTreeMap::new(), flushed: Epoch::default() }
+    }
+
+    /// Has its changes read in a later layout from now on.
+    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        let unflushed = self.epochs.range(self.flushed.next()..);
+        unflushed.for_each(|(_, slot)| slot.lock().layout = layout.clone());
+        self.layout = layout;
     }
 
     pub fn push(&mut self, epoch: Epoch, run: Arc<Run>) {
@@ -69,7 +81,7 @@ impl Backlog {
 
     /// Those that the next flush is to store.
     pub fn freeze(&mut self) -> Vec<Slot> {
-        let is_ingested = |slot: &Slot| slot.lock().runs.iter().all(|run| !run.objects.is_empty());
+        let is_ingested = |slot: &Slot| slot.lock().runs.iter().all(|run| run.is_stored());
         let fresh = self.epochs.range(self.flushed.next()..).map(|(_, slot)| slot.clone());
         let fresh = fresh.filter(|slot| !is_ingested(slot)).collect();
         self.flushed = self.epochs.last_key_value().map_or(self.flushed, |(&last, _)| last);

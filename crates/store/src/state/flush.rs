@@ -123,8 +123,11 @@ impl Written {
         let traces = traces.chain(parts.iter().flatten().cloned()).map(|trace| (trace, Key::everything())).collect();
         let mut runs = writer.write(&shared.objects.store, traces).await?.into_iter().map(|run| run.map(Arc::new));
         let stored = runs.by_ref().take(flushed.len()).collect();
-        let of_slots = parts.iter().map(|parts| runs.by_ref().take(parts.len()).flatten().collect());
-        Ok(Self { backlogs: backlogs.into_iter().zip(of_slots).collect(), flushed, stored })
+        let of_slots = backlogs.into_iter().zip(&parts).map(|(slot, parts)| {
+            let all = backlog::stored(&slot).into_iter().chain(runs.by_ref().take(parts.len()).flatten()).collect();
+            (slot, all)
+        });
+        Ok(Self { backlogs: of_slots.collect(), flushed, stored })
     }
 
     /// The manifest of these runs and of those that are stored; and its traces again, holding no objects.

@@ -38,7 +38,7 @@ impl State {
         RunWriter(self.shared.clone())
     }
 
-    /// Adds stored runs to an arrangement, as changes of `epoch`. Nothing else may be appended to it in that epoch.
+    /// Adds stored runs to an arrangement, as changes of `epoch`.
     pub fn ingest(&mut self, id: ArrangementId, epoch: Epoch, stored: Trace) {
         if let Some(backlog) = self.backlogs.get_mut(&id) {
             stored.runs.iter().for_each(|run| backlog.push(epoch, run.clone()));

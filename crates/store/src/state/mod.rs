@@ -9,6 +9,7 @@ mod compaction;
 mod flush;
 mod fuel;
 mod ingest;
+mod replace;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -63,7 +63,7 @@ mod tests {
         let mut written = Vec::new();
         for sequence in 0..900 {
             let (name, kind) = (format!("t{sequence:099}"), Kind::Table { key: vec![] });
-            let table = Relation { name, columns: vec![], kind, source: None };
+            let table = Relation::new(name, vec![], kind);
             catalog.apply(&match sequence % 5 {
                 4 => Definition::Drop(RelationId(sequence as u32 / 2)),
                 _ => Definition::Create(catalog.next_id(), table),

@@ -69,8 +69,18 @@ impl Trace {
         entries.filter(|entry| !entry.gone.contains(&range.start.partition())).map(|entry| {
             let is_within = range.start <= entry.bounds.start && entry.bounds.end <= range.end;
             let run = Run { entries: vec![entry.clone()], size: entry.size, ..Run::default() };
-            (entry.extent().filter(|_| is_within), Self::new(self.layout.clone(), vec![Arc::new(run)]))
+            (entry.extent().filter(|_| is_within && !entry.is_negated), Self::new(self.layout.clone(), vec![Arc::new(run)]))
         })
+    }
+
+    /// The same rows in a later layout of their arrangement.
+    pub fn in_layout(self, layout: Arc<Layout>) -> Self {
+        Self { layout, ..self }
+    }
+
+    /// The same rows with the opposite weights.
+    pub(crate) fn negated(&self) -> Self {
+        Self { runs: self.runs.iter().map(|run| Arc::new(run.negated(&self.layout))).collect(), ..self.blank() }
     }
 
     /// A trace of the same layout, without runs.

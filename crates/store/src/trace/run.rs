@@ -95,6 +95,8 @@ pub(crate) struct Entry {
     pub size: Size,
     /// Its rows in these partitions have gone to other workers, and are no part of this run.
     pub gone: BTreeSet<Partition>,
+    /// Whether its rows count with the opposite of their stored weights. Only a backlog has such segments.
+    pub is_negated: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +106,12 @@ pub(crate) enum Place {
 }
 
 impl Entry {
+    /// One of its blocks, as a reader of `layout` is to see it.
+    #[inline]
+    pub fn view(&self, layout: &Layout, block: Block) -> Block {
+        if self.is_negated { block.negated(layout) } else { block.padded(layout) }
+    }
+
     pub fn segment(&self) -> Option<Stored> {
         match self.place {
             Place::Memory(_) => None,
@@ -120,7 +128,7 @@ impl Run {
     pub fn in_memory(block: Block) -> Self {
         let (size, partitions) = (block.size(), block.span());
         let bounds = Key::start_of(partitions.start)..Key::start_of(partitions.end);
-        let entry = Entry { bounds, place: Place::Memory(block), size, gone: BTreeSet::new() };
+        let entry = Entry { bounds, place: Place::Memory(block), size, gone: BTreeSet::new(), is_negated: false };
         Self { entries: vec![entry], size, ..Self::default() }
     }
 
@@ -133,7 +141,13 @@ impl Run {
             let len = its_last.bytes_to_tell_from(&first).max(MIN_BOUND_BYTES);
             (before.bounds.end, bounds.start) = (its_last.upper_bound(len), first.lower_bound(len));
         }
-        self.entries.push(Entry { bounds, place: Place::Stored(stored), size, gone: BTreeSet::new() });
+        self.entries.push(Entry {
+            bounds,
+            place: Place::Stored(stored),
+            size,
+            gone: BTreeSet::new(),
+            is_negated: false,
+        });
         self.size += size;
         self.highest = self.highest.take().max(highest);
         self.last_row = Some(last);
@@ -151,6 +165,22 @@ impl Run {
             ..Self::default()
         };
         self.unheld.get_or_init(|| Arc::new(copy())).clone()
+    }
+
+    /// The same rows with the opposite weights. No stored rows are read.
+    pub fn negated(&self, layout: &Layout) -> Self {
+        if let [Entry { place: Place::Memory(block), .. }] = &self.entries[..] {
+            return Self::in_memory(block.clone().negated(layout));
+        }
+        let negate =
+            |entry: &Entry| Entry { size: entry.size.negated(), is_negated: !entry.is_negated, ..entry.clone() };
+        let (entries, size) = (self.entries.iter().map(negate).collect(), self.size.negated());
+        Self { entries, size, holds: self.holds.clone(), objects: self.objects.clone(), ..Self::default() }
+    }
+
+    /// Whether it is in the bucket.
+    pub fn is_stored(&self) -> bool {
+        !self.objects.is_empty()
     }
 
     /// The layer of a stored run.

@@ -209,6 +209,11 @@ impl Binder<'_> {
             return Err(GROUPING_ERROR.error(format!("aggregate functions are not allowed in {clause}")));
         }
         let operands = self.within(Clause::Row("the arguments of an aggregate"), |binder| binder.operands(call))?;
+        operands
+            .values
+            .iter()
+            .filter(|_| call.distinct)
+            .try_for_each(|value| value.clone().equality_key().map(drop))?;
         let (scope, outer) = self.scopes.split_last_mut().expect("the statement's own scope");
         let read: Vec<_> = operands.values.iter().flat_map(Scalar::columns).collect();
         let is_outer = |id| outer.iter().flat_map(|scope| &scope.names).any(|name| name.value.columns().contains(id));

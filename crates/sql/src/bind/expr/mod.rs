@@ -119,9 +119,9 @@ impl Binder<'_> {
 
     fn compound(&mut self, expr: &Expr) -> Result<Scalar> {
         match expr {
-            Expr::Identifier(column) => self.column(None, column),
+            Expr::Identifier(column) => self.column(None, column).inspect(|it| self.mention(it)),
             Expr::CompoundIdentifier(parts) if let [.., table, column] = parts.as_slice() => {
-                self.column(Some(table), column)
+                self.column(Some(table), column).inspect(|it| self.mention(it))
             }
             Expr::Function(call) => self.function(call),
             Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.connective(expr, op),

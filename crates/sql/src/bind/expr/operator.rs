@@ -159,7 +159,7 @@ impl Binder<'_> {
         let known = left.ty().or(right.ty()).filter(|ty| !matches!(ty, Type::Varchar(_)));
         let known = known.map_or(Type::Text, Type::unbounded);
         // Arrays are compared only with their own kind. The catalog's have text where PostgreSQL's have names.
-        let is_mixed = matches!((left.ty(), right.ty()), (Some(Type::Array(a)), Some(Type::Array(b))) if a != b && !a.ty().is_text());
+        let is_mixed = matches!((left.ty(), right.ty()), (Some(Type::Array(a)), Some(Type::Array(b))) if a != b && ![a, b].iter().any(|it| it.ty() == Type::Name));
         let Some(ty) = meeting(left.ty().unwrap_or(known), right.ty().unwrap_or(known))
             .filter(|&ty| ty != Type::Json && !is_mixed)
         else {

@@ -138,7 +138,7 @@ impl Binder<'_> {
             return Err(WINDOWING_ERROR.error("cannot override the PARTITION BY or ORDER BY of a window"));
         }
         for key in &spec.partition_by {
-            window.partition.push(self.scalar(key)?.key());
+            window.partition.push(self.scalar(key)?.equality_key()?);
         }
         for item in &spec.order_by {
             window.order.push(self.sort(item)?);

@@ -10,7 +10,7 @@ use seamline_core::{Result, SqlState};
 use super::{Output, Table};
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
-use crate::bind::{Binder, Clause, Name, bounded};
+use crate::bind::{Binder, Clause, Name, bounded, shown_columns};
 use crate::error::{AMBIGUOUS_COLUMN, DUPLICATE_ALIAS, refuse, unsupported};
 use crate::introspect::pg_catalog::{self, CatalogTable};
 use crate::introspect::system::SystemView;
@@ -113,6 +113,7 @@ impl Binder<'_> {
             let mut values = self.unify(sides.clone(), "JOIN/USING")?;
             let comparison = if ordered.as_ref() == Some(&column) { Comparison::AtLeast } else { Comparison::Equal };
             tests.push(self.compare(comparison, sides[0].clone(), sides[1].clone())?);
+            values.iter().for_each(|value| self.mention(value));
             let ty = values[0].ty;
             let mut value = if kind == JoinKind::Full {
                 Scalar::call(Function::Coalesce, values, ty)
@@ -179,6 +180,7 @@ impl Binder<'_> {
                 if alias.is_none() {
                     return Ok(Joined { rel, names });
                 }
+                names.iter().for_each(|name| self.mention(&name.value));
                 let columns =
                     names.into_iter().filter(|name| !name.merged).map(|name| (name.column, name.value.into()));
                 (self.table(rel, columns.collect())?, None, alias)
@@ -225,21 +227,25 @@ impl Binder<'_> {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
             }
             (None, Some((id, relation))) => {
-                self.refer(id, relation, written, has_alias);
                 self.note_followed(relation)?;
-                if let Kind::PlainView(sql) = &relation.kind {
-                    return self.expand(relation, sql);
-                }
-                let columns = relation.columns.iter().map(|column| (column.name.as_str(), Type::of(column)));
-                let table = self.scan(Source::Relation(id, relation.clone()), columns);
-                let table = self.retyped(table, relation)?;
+                let table = if let Kind::PlainView(sql) = &relation.kind {
+                    self.expand(relation, sql)?
+                } else {
+                    let columns = relation.columns.iter().map(|column| (column.name.as_str(), Type::of(column)));
+                    let table = self.scan(Source::Relation(id, relation.clone()), columns);
+                    self.retyped(table, relation)?
+                };
+                self.refer(id, relation, written, has_alias, table.vars());
                 if let Kind::Table { key } = &relation.kind
                     && !key.is_empty()
                 {
                     let vars = table.vars();
                     self.scope().keys.push((key.iter().map(|&index| vars[index].id).collect(), vars));
                 }
-                Ok(table)
+                let stored = self.stored_references.iter().find(|it| it.relation == id);
+                let shown = stored.map_or_else(|| shown_columns(relation), |it| it.columns.clone());
+                let columns = shown.into_iter().map(|(index, name)| Output { name, ..table.columns[index].clone() });
+                Ok(Table { columns: columns.collect(), rel: table.rel })
             }
             (None | Some("pg_catalog"), _) if let Some(table) = CatalogTable::named(&name) => {
                 Ok(self.scan(Source::Catalog(table), table.columns.iter().copied()))

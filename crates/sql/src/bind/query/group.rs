@@ -99,7 +99,7 @@ impl Binder<'_> {
         if later.chain(scope.windows.iter().map(|own| own.0)).any(|var| read.contains(&var.id)) {
             return Err(GROUPING_ERROR.error("aggregate and window functions are not allowed in GROUP BY"));
         }
-        Ok(key)
+        key.clone().equality_key().map(|_| key)
     }
 
     /// `GROUPING(...)`: a bit for each argument, which is set if a row's set lacks it.

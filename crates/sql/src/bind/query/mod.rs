@@ -22,6 +22,11 @@ use crate::rel::{Aggregate, Rel, Sort, Window, keep};
 use crate::scalar::{Comparison, Fold, Scalar, Var};
 use crate::value::Type;
 
+/// Fails unless rows of these columns can be tested for equality.
+fn check_comparable(columns: &[Var]) -> Result<()> {
+    columns.iter().try_for_each(|&column| Scalar::from(column).equality_key().map(drop))
+}
+
 pub fn sorted_by(value: Scalar, item: &OrderByExpr) -> Result<Sort> {
     refuse([(
         matches!(item.options.sort, Some(OrderBySort::Using(_))) || item.with_fill.is_some(),
@@ -29,7 +34,7 @@ pub fn sorted_by(value: Scalar, item: &OrderByExpr) -> Result<Sort> {
     )])?;
     value.ty.refuse_foreign("ORDER BY")?;
     let descending = item.options.sort == Some(OrderBySort::Desc);
-    Ok(Sort { key: value.key(), descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
+    Ok(Sort { key: value.equality_key()?, descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
 }
 
 impl Binder<'_> {
@@ -213,6 +218,9 @@ impl Binder<'_> {
             columns.push(Output { name: left.name.clone(), var, untyped: None });
         }
         let vars: Vec<_> = columns.iter().map(|column| column.var).collect();
+        if !all || *operator != SetOperator::Union {
+            check_comparable(&vars)?;
+        }
         let [left, right] = [left, right].map(|side| -> Result<Rel> {
             let values = side.columns.iter().zip(&vars).map(|(own, var)| self.convert(own.value(), var.ty));
             let values: Vec<_> = values.collect::<Result<_>>()?;

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
-use super::{Table, sorted_by};
+use super::{Table, check_comparable, sorted_by};
 use crate::bind::expr::array::array_of;
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
@@ -49,6 +49,7 @@ impl Binder<'_> {
                 self.select_item(item, &mut outputs, &mut series)?;
             }
         }
+        outputs.iter().for_each(|(_, value)| self.mention(&value.clone().settle()));
         let having = select
             .having
             .as_ref()
@@ -57,7 +58,8 @@ impl Binder<'_> {
         let order = order.iter().map(|item| sorted_by(self.output_or_expr(&item.expr, &outputs, "ORDER BY")?, item));
         let mut order: Vec<_> = order.collect::<Result<_>>()?;
         let distinct_on = if let Some(Distinct::On(keys)) = &select.distinct { keys.as_slice() } else { &[] };
-        let distinct_on = distinct_on.iter().map(|key| Ok(self.output_or_expr(key, &outputs, "DISTINCT ON")?.key()));
+        let distinct_on =
+            distinct_on.iter().map(|key| self.output_or_expr(key, &outputs, "DISTINCT ON")?.equality_key());
         let mut distinct_on: Vec<_> = distinct_on.collect::<Result<_>>()?;
 
         let (grouping, scope) = (self.grouping(&select.group_by, &outputs)?, self.scope());
@@ -141,6 +143,7 @@ impl Binder<'_> {
         }
         table.columns.truncate(width);
         if is_distinct {
+            check_comparable(&vars)?;
             table.rel = table.rel.group(&mut self.ids, keep(vars), Vec::new());
         } else if !distinct_on.is_empty() {
             table.rel = self.first_of_each(table.rel, distinct_on, &order);

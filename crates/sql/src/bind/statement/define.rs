@@ -1,5 +1,6 @@
 //! Tables and views, as they are defined and shown. A constraint that would not be enforced is refused.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
@@ -12,13 +13,13 @@ use seamline_core::{RelationId, Result, SqlState};
 
 use crate::bind::Table;
 use crate::bind::expr::sql_type;
-use crate::bind::{Binder, MAX_COLUMNS};
+use crate::bind::{Binder, MAX_COLUMNS, Output, shown_columns};
 use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::introspect::definition;
 use crate::parse::{NewIndex, NewView, fold, offset, reparse};
 use crate::read::Query;
 use crate::rel::Rel;
-use crate::scalar::Scalar;
+use crate::scalar::{Scalar, Var};
 use crate::statement::Statement;
 use crate::value::Type;
 
@@ -111,7 +112,32 @@ impl<'a> Binder<'a> {
             ])?;
             columns[index].not_null = true;
         }
-        Ok(Relation { name, columns, kind: Kind::Table { key }, source: None })
+        Ok(Relation::new(name, columns, Kind::Table { key }))
+    }
+
+    /// The table of a `CREATE TABLE ... AS`, and the query for its rows.
+    pub(in crate::bind) fn create_table_as(
+        &mut self,
+        name: &ObjectName,
+        names: &[ast::Ident],
+        query: &ast::Query,
+    ) -> Result<(Relation, Query)> {
+        let table = self.query(query)?.renamed(names);
+        let table = table.map_err(|_| SqlState::SYNTAX_ERROR.error("too many column names were specified"))?;
+        let mut values = Vec::new();
+        for column in &table.columns {
+            column.var.ty.refuse_foreign("a column of a table that follows no database")?;
+            // Bounds that were only inferred must not constrain later rows.
+            let ty = if let ty @ Type::Decimal { declared: false, .. } = column.var.ty {
+                ty.unbounded()
+            } else {
+                column.var.ty
+            };
+            values.push((column.name.clone(), Scalar::from(column.var).cast(ty).into()));
+        }
+        let table = self.table(table.rel, values)?;
+        let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
+        Ok((Relation::new(self.own_name(name)?, columns, Kind::Table { key: Vec::new() }), self.finish(table)))
     }
 
     pub(in crate::bind) fn create_view(&mut self, view: &NewView) -> Result<Statement> {
@@ -120,18 +146,39 @@ impl<'a> Binder<'a> {
         let table = table
             .renamed(&view.columns)
             .map_err(|_| SqlState::SYNTAX_ERROR.error("too many column names were specified"))?;
-        let (query, mut references) = (self.finish(table), self.references.take().unwrap_or_default());
+        let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
+        let (table, in_place) = match self.replaced_under_readers(&name).filter(|_| view.replace && self.in_view) {
+            Some(old) => self.in_place_of(old, table).map(|(table, relation)| (table, Some(relation)))?,
+            None => (table, None),
+        };
+        let (query, references) = (self.finish(table), self.references.take().unwrap_or_default());
+        let with_used = |(reference, vars): (Reference, Vec<Var>)| Reference {
+            used: (0..vars.len()).filter(|&index| self.mentioned.contains(&vars[index].id)).collect(),
+            ..reference
+        };
+        let mut references = Vec::from_iter(references.into_iter().map(with_used));
         references.iter_mut().for_each(|it| it.at = it.at.start - view.at.start..it.at.end - view.at.start);
         // Some expressions are bound twice.
         references.sort_by_key(|reference| reference.at.start);
-        references.dedup();
+        references.dedup_by_key(|reference| reference.at.start);
         let sql = Sql { text: self.text[view.at.clone()].into(), references, enum_labels: self.enum_labels.clone() };
         let kind = if self.in_view { Kind::View(query.rel.to_view(sql)?) } else { Kind::PlainView(sql) };
-        let columns = columns(query.fields.into_iter().map(|field| (field.name, field.ty)))?;
-        let (relation, if_not_exists) = (Relation { name, columns, kind, source: None }, view.if_not_exists);
+        let relation = match in_place {
+            Some(evolved) => Relation { kind, ..evolved },
+            None => Relation::new(name, columns, kind),
+        };
+        let if_not_exists = view.if_not_exists;
         let command =
             if view.replace { Command::Replace(relation) } else { Command::Create { relation, if_not_exists } };
         Ok(if self.in_view { Statement::CreateView(command) } else { Statement::Command(command) })
+    }
+
+    /// The materialized view with this name, if it has readers or subscribers that its replacement must take over.
+    fn replaced_under_readers(&self, name: &str) -> Option<&'a Relation> {
+        let catalog = self.context.catalog;
+        let (id, old) = catalog.find(name).filter(|(_, old)| old.noun() == Noun::MaterializedView)?;
+        let is_read = catalog.iter().any(|(_, other)| other.is_named() && other.needs().any(|needed| needed == id));
+        (is_read || catalog.retentions().contains_key(&id)).then_some(old)
     }
 
     /// Notes that the view being defined, if any, names a relation here.
@@ -141,23 +188,33 @@ impl<'a> Binder<'a> {
         relation: &Relation,
         written: &ObjectName,
         has_alias: bool,
+        vars: Vec<Var>,
     ) {
         let parts = Vec::from_iter(written.0.iter().filter_map(|part| part.as_ident()));
         if let Some((references, (first, last))) = self.references.as_mut().zip(parts.first().zip(parts.last())) {
             let at = offset(self.text, first.span.start)..offset(self.text, last.span.end);
-            references.push(Reference { relation: id, name: fold(last), at, has_alias, heading: relation.heading() });
+            let (version, columns, used) = (relation.evolution.version, shown_columns(relation), BTreeSet::new());
+            references
+                .push((Reference { relation: id, name: fold(last), at, has_alias, version, columns, used }, vars));
         }
     }
 
-    /// The query of a plain view, with the view's names for its columns.
+    /// The query of a view, with one output for each of the view's stored columns.
     pub(in crate::bind) fn expand(&mut self, view: &Relation, sql: &Sql) -> Result<Table> {
         let text = definition::query(sql, self.context.catalog);
         let query = reparse(&text, |parser| parser.parse_query())?;
-        let mut table = self.apart(&text, |binder| binder.query(&query))?;
-        for (output, column) in table.columns.iter_mut().zip(&view.columns) {
-            (output.name, output.untyped) = (column.name.clone(), None);
+        let table = self.apart(&text, |binder| {
+            binder.stored_references.clone_from(&sql.references);
+            binder.query(&query)
+        })?;
+        let columns = Vec::from_iter(table.columns.iter().map(|it| Output { untyped: None, ..it.clone() }));
+        if view.evolution.version == 0 {
+            return Ok(Table { columns, ..table });
         }
-        Ok(table)
+        let mut values =
+            Vec::from_iter(view.columns.iter().map(|it| (String::new(), Scalar::null(Type::of(it)).into())));
+        view.visible().into_iter().zip(&columns).for_each(|(index, output)| values[index].1 = output.value());
+        self.table(table.rel, values)
     }
 
     pub(in crate::bind) fn create_index(&mut self, new: &NewIndex) -> Result<Statement> {
@@ -166,11 +223,11 @@ impl<'a> Binder<'a> {
             return Err(SqlState::WRONG_KIND.error(format!("cannot create index on relation \"{}\"", on.name)));
         }
         let column = |name: &String| {
-            let place = on.columns.iter().position(|column| column.name == *name);
+            let place = on.position(name);
             place.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
         };
         let columns = |names: &Vec<String>| names.iter().map(column).collect::<Result<Vec<_>>>();
-        let rest = new.include.as_ref().map_or_else(|| Ok((0..on.columns.len()).collect()), columns)?;
+        let rest = new.include.as_ref().map_or_else(|| Ok(on.visible()), columns)?;
         let index = Index::new(id, columns(&new.key)?, &[], rest);
 
         let stem = format!("{}_{}", on.name, new.key.join("_"));

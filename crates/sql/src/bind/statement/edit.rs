@@ -63,7 +63,7 @@ impl Binder<'_> {
                 SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" of relation \"{table}\" does not exist")),
             )
         };
-        target.relation.columns.iter().position(|own| own.name == name).ok_or_else(missing)
+        target.relation.position(&name).ok_or_else(missing)
     }
 
     /// A value as the column holds it.
@@ -232,7 +232,12 @@ impl Binder<'_> {
             self.selection(update.selection.as_ref(), &row)?,
             self.new_row(&target, &update.assignments, &row)?,
         );
-        Ok(Mutation(Change::Edit(Edit { table: target.table, promised: None, action })))
+        Ok(Mutation(Change::Edit(Edit {
+            table: target.table,
+            version: target.relation.evolution.version,
+            promised: None,
+            action,
+        })))
     }
 
     pub(in crate::bind) fn delete(&mut self, delete: &ast::Delete) -> Result<Mutation> {
@@ -247,7 +252,12 @@ impl Binder<'_> {
         ])?;
         let (target, row) = self.edited(&tables[0])?;
         let action = Action::Delete(self.selection(delete.selection.as_ref(), &row)?);
-        Ok(Mutation(Change::Edit(Edit { table: target.table, promised: None, action })))
+        Ok(Mutation(Change::Edit(Edit {
+            table: target.table,
+            version: target.relation.evolution.version,
+            promised: None,
+            action,
+        })))
     }
 
     fn of_one_row<T>(&mut self, clause: &'static str, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

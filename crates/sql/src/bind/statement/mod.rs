@@ -1,5 +1,6 @@
 //! The statements that are not queries.
 
+pub mod alter;
 pub mod copy;
 pub mod define;
 pub mod edit;

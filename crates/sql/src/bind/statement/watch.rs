@@ -1,7 +1,7 @@
 //! `SUBSCRIBE` and `VERIFY`, which each look at one stored relation as a whole.
 
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
-use seamline_core::catalog::{Noun, Relation};
+use seamline_core::catalog::{Noun, Relation, Sql};
 use seamline_core::{Epoch, Result, SqlState};
 
 use crate::bind::{Binder, Clause};
@@ -17,7 +17,11 @@ use crate::value::{Foreign, Type};
 
 /// These, and then the relation's columns.
 fn fields<const N: usize>(first: [(&str, Type); N], relation: &Relation) -> Vec<Field> {
-    let own = relation.columns.iter().map(|column| (&*column.name, Type::of(column)));
+    let own = relation
+        .visible()
+        .into_iter()
+        .map(|index| &relation.columns[index])
+        .map(|column| (&*column.name, Type::of(column)));
     first.into_iter().chain(own).map(|(name, ty)| Field { name: name.into(), ty }).collect()
 }
 
@@ -31,7 +35,7 @@ impl Binder<'_> {
         }
         self.note_followed(relation)?;
         let fields = fields([("_epoch", Type::BigInt), ("_weight", Type::BigInt)], relation);
-        Ok(Subscription { relation: id, since, fields })
+        Ok(Subscription { relation: id, columns: relation.visible(), since, fields })
     }
 
     fn epoch(&mut self, expr: &Expr) -> Result<Epoch> {
@@ -50,10 +54,11 @@ impl Binder<'_> {
         };
         self.rebound = Some(id);
         let query = definition::query(sql, self.context.catalog);
-        let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..view.columns.len()).map(item)).join(", ");
+        let visible = view.visible();
+        let list = |item: &dyn Fn(usize) -> String| Vec::from_iter((0..visible.len()).map(item)).join(", ");
         let names = list(&|at| format!("c{at}"));
         // These types have no equality but that of their text.
-        let ty = |at: usize| Type::of(&view.columns[at]);
+        let ty = |at: usize| Type::of(&view.columns[visible[at]]);
         let keys = list(&|at| match ty(at) {
             Type::Json | Type::Foreign(Foreign::Inet | Foreign::Other(_)) => format!("c{at}::text"),
             Type::Foreign(Foreign::Nondeterministic) => format!("c{at} COLLATE \"C\""),
@@ -67,14 +72,17 @@ impl Binder<'_> {
             quote(&view.name)
         );
         let fields = fields([("_in_view", Type::BigInt), ("_in_query", Type::BigInt), ("_error", Type::Text)], &view);
-        let differences = Query { fields, ..self.read_of(&differences)? };
-        Ok(Verification { view: id, query: self.read_of(&query)?, differences })
+        let differences = Query { fields, ..self.read_of(&differences, sql)? };
+        Ok(Verification { view: id, query: self.read_of(&query, sql)?, differences })
     }
 
-    fn read_of(&mut self, text: &str) -> Result<Query> {
+    fn read_of(&mut self, text: &str, view: &Sql) -> Result<Query> {
         self.now = self.context.epoch_time;
         let query = reparse(text, |parser| parser.parse_query())?;
-        let table = self.apart(text, |binder| binder.query(&query))?;
+        let table = self.apart(text, |binder| {
+            binder.stored_references.clone_from(&view.references);
+            binder.query(&query)
+        })?;
         Ok(self.finish_with(table, Ties::Everywhere))
     }
 }

@@ -87,7 +87,7 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
             Kind::View(_) => 'm',
             Kind::PlainView(_) => 'v',
         };
-        let (name, columns) = (relation.name.clone(), columns(relation, 0..relation.columns.len()));
+        let (name, columns) = (relation.name.clone(), columns(relation, relation.visible().into_iter()));
         Class { oid, schema: PUBLIC, name, kind, columns, relation: Some(relation) }
     });
     let indexes = indexes(catalog).map(|Index { oid, name, table, key, .. }| Class {

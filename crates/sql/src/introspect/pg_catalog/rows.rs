@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::iter::repeat;
 
 use arrow::array::ArrayRef;
+use seamline_core::catalog::Relation;
 use seamline_core::{Catalog, Result};
 
 use super::CatalogTable;
@@ -45,7 +46,9 @@ fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
         }
         "pg_attribute" => classes(catalog).iter().flat_map(attributes).collect(),
         "pg_attrdef" => {
-            let columns = relations(catalog).flat_map(|(oid, it)| repeat(oid).zip(it.columns.iter().zip(1..)));
+            let columns = relations(catalog).flat_map(|(oid, it)| {
+                repeat(oid).zip(it.visible().into_iter().map(|index| &it.columns[index]).zip(1..))
+            });
             Vec::from_iter(
                 columns.filter_map(|(oid, (it, number))| {
                     Some(row![adrelid: oid, adnum: number, adbin: it.default.as_ref()?])
@@ -59,7 +62,8 @@ fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
         "pg_index" => indexes(catalog).map(index).collect(),
         "pg_constraint" => {
             let constraint = |Index { oid, name, table, key, .. }| {
-                let key = array::join(key.iter().map(|index| Some((index + 1).to_string()))).expect("a short array");
+                let key = array::join(key.iter().map(|index| Some(attribute_number(table.1, *index).to_string())))
+                    .expect("a short array");
                 row![oid: oid + 1, conname: name, conrelid: table.0, conindid: oid, conkey: key]
             };
             indexes(catalog).filter(|index| index.is_primary).map(constraint).collect()
@@ -97,9 +101,14 @@ fn class(class: &Class, indexed: &BTreeSet<u32>) -> Row {
     ]
 }
 
+/// `attnum` counts the columns that SQL sees, from 1.
+fn attribute_number(relation: &Relation, column: usize) -> usize {
+    relation.visible().iter().position(|&index| index == column).map_or(0, |place| place + 1)
+}
+
 fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
     class.columns.iter().enumerate().map(|(index, &(name, ty))| {
-        let column = class.relation.map(|relation| &relation.columns[index]);
+        let column = class.relation.and_then(|relation| Some(&relation.columns[relation.position(name)?]));
         row![
             attrelid: class.oid,
             attname: name,
@@ -147,7 +156,7 @@ fn index(index: Index) -> Row {
         indisunique: index.is_primary,
         indisprimary: index.is_primary,
         indisvalid: index.is_ready,
-        indkey: String::from_iter(index.key.iter().map(|column| format!("{} ", column + 1))),
+        indkey: String::from_iter(index.key.iter().map(|column| format!("{} ", attribute_number(index.table.1, *column)))),
         indcollation: zeros,
         indclass: zeros,
         indoption: zeros,

@@ -1,0 +1,131 @@
+//! What changing a table's columns, or replacing a view that has readers, does to the catalog.
+//!
+//! Readers are never rebuilt. So a change is refused, naming them, if it touches a column that they use.
+
+use std::collections::BTreeSet;
+
+use seamline_core::catalog::{ColumnChange, Definition, Relation};
+use seamline_core::{Catalog, RelationId, Result, SqlState};
+
+/// As many as PostgreSQL allows, which also counts those that have been dropped.
+const MAX_COLUMNS: usize = 1600;
+const TOO_MANY_COLUMNS: SqlState = SqlState::new("54011");
+const INVALID_DEFINITION: SqlState = SqlState::new("42P17");
+
+/// The views whose queries name this column of a relation.
+pub(super) fn users(catalog: &Catalog, id: RelationId, column: usize) -> BTreeSet<RelationId> {
+    let uses = |view: &Relation| {
+        let mut references = view.sql().into_iter().flat_map(|sql| &sql.references);
+        references.any(|it| it.relation == id && it.used.contains(&column))
+    };
+    catalog.iter().filter(|(_, view)| uses(view)).map(|(id, _)| id).collect()
+}
+
+/// The named indexes that have this column of a relation in their key.
+fn indexes_by(catalog: &Catalog, id: RelationId, column: usize) -> BTreeSet<RelationId> {
+    let is_by = |it: &Relation| it.is_named() && it.index().is_some_and(|it| it.on == id && it.key.contains(&column));
+    catalog.iter().filter(|(_, index)| is_by(index)).map(|(id, _)| id).collect()
+}
+
+/// Refuses a `change` if there are any `views` that it would break.
+pub(super) fn check_unused(catalog: &Catalog, views: BTreeSet<RelationId>, change: &str) -> Result<()> {
+    let names = Vec::from_iter(views.iter().filter_map(|&id| catalog.get(id)).map(|view| &*view.name));
+    let message = format!("cannot {change} because these views depend on it: {}", names.join(", "));
+    if names.is_empty() { Ok(()) } else { Err(SqlState::HAS_DEPENDENTS.error(message)) }
+}
+
+/// The index of the column with this name.
+pub(super) fn column_of(relation: &Relation, name: &str) -> Result<usize> {
+    let missing = || format!("column \"{name}\" of relation \"{}\" does not exist", relation.name);
+    relation.position(name).ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))
+}
+
+/// Fails if the relation has a column with this name.
+pub(super) fn check_free(relation: &Relation, name: &str) -> Result<()> {
+    let taken = format!("column \"{name}\" of relation \"{}\" already exists", relation.name);
+    relation.position(name).map_or(Ok(()), |_| Err(SqlState::DUPLICATE_COLUMN.error(taken)))
+}
+
+/// The definitions that make one change to a table. With `CASCADE`, the caller drops the column's [`users`] first.
+pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChange) -> Result<Vec<Definition>> {
+    let (mut table, mut definitions) = (Relation::clone(catalog.get(id).expect("just found")), Vec::new());
+    let name = table.name.clone();
+    match change {
+        ColumnChange::Add { column, missing, .. } => {
+            check_free(&table, &column.name)?;
+            table.add_column(column, missing);
+            check_width(&table)?;
+        }
+        ColumnChange::Drop { name: column, cascade, .. } => {
+            let index = column_of(&table, &column)?;
+            if table.key().contains(&index) || table.visible() == [index] {
+                let message = format!("cannot drop column {column}: it is in the key of {name}, or is its only column");
+                return Err(SqlState::NOT_SUPPORTED.error(message));
+            } else if !cascade {
+                check_unused(catalog, users(catalog, id, index), &format!("drop column {column} of table {name}"))?;
+            }
+            // Without a name, an index stays for just as long as views read it.
+            definitions
+                .extend(indexes_by(catalog, id, index).into_iter().map(|it| Definition::Rename(it, String::new())));
+            table.drop_column(index);
+        }
+        ColumnChange::Widen { from, to } => {
+            let index = column_of(&table, &to.name)?;
+            if table.columns[index].sql_type != from {
+                return Err(SqlState::CONFLICT.error(format!("column \"{}\" has just been altered", to.name)));
+            }
+            let change = format!("alter the type of column {} of table {name}", to.name);
+            check_unused(catalog, users(catalog, id, index), &change)?;
+            table.widen_column(index, to);
+        }
+    }
+    definitions.push(Definition::SetColumns(id, table.columns, table.evolution));
+    Ok(definitions)
+}
+
+fn check_width(relation: &Relation) -> Result<()> {
+    let message = format!("relations can have at most {MAX_COLUMNS} columns, counting dropped ones");
+    if relation.columns.len() > MAX_COLUMNS { Err(TOO_MANY_COLUMNS.error(message)) } else { Ok(()) }
+}
+
+/// Fails unless the readers of the view `id` can go on with `new` in its place.
+pub(super) fn check_replacement(catalog: &Catalog, id: RelationId, new: &Relation) -> Result<()> {
+    let (old, name) = (catalog.get(id).expect("just found"), &new.name);
+    if new.evolution.version != old.evolution.version + 1
+        || !new.columns.iter().zip(&old.columns).all(|(a, b)| a.data_type == b.data_type)
+    {
+        return Err(SqlState::CONFLICT.error(format!("\"{name}\" has just been altered")));
+    } else if reaches(catalog, new, id) {
+        return Err(INVALID_DEFINITION.error(format!("the new query of \"{name}\" reads that view, or a view on it")));
+    }
+    check_width(new)?;
+    for index in old.visible().into_iter().filter(|index| !new.visible().contains(index)) {
+        let change = format!("drop or retype column {} of materialized view {name}", old.columns[index].name);
+        check_unused(catalog, &users(catalog, id, index) | &indexes_by(catalog, id, index), &change)?;
+    }
+    // A reader's plan may rely on a unique key that it uses, as when it leaves out a join that can't change its rows.
+    let keys = |relation: &Relation| relation.view().map(|view| view.unique_keys.clone()).unwrap_or_default();
+    let is_kept = |key: &Vec<usize>| keys(new).iter().any(|own| own.iter().all(|column| key.contains(column)));
+    for key in keys(old).into_iter().filter(|key| !is_kept(key)) {
+        let relies = |view: &Relation| {
+            let mut references = view.sql().into_iter().flat_map(|sql| &sql.references);
+            references.any(|it| it.relation == id && key.iter().all(|column| it.used.contains(column)))
+        };
+        let columns = Vec::from_iter(key.iter().map(|&index| &*old.columns[index].name)).join(", ");
+        let readers = catalog.iter().filter(|(_, view)| relies(view)).map(|(id, _)| id).collect();
+        check_unused(catalog, readers, &format!("give up the unique key ({columns}) of materialized view {name}"))?;
+    }
+    Ok(())
+}
+
+/// Whether a view needs `goal`, however indirectly, now or once the replacements that are being built are in place.
+fn reaches(catalog: &Catalog, view: &Relation, goal: RelationId) -> bool {
+    let (mut open, mut seen) = (Vec::from_iter(view.needs()), BTreeSet::new());
+    while let Some(id) = open.pop() {
+        if seen.insert(id) {
+            let versions = catalog.get(id).into_iter().chain(catalog.successor(id).map(|(_, new)| new));
+            open.extend(versions.flat_map(|relation| relation.needs()));
+        }
+    }
+    seen.contains(&goal)
+}

@@ -1,0 +1,97 @@
+//! The changes that can be made to a relation's columns. [`evolution`](super::evolution) says why none rewrites a row.
+
+use arrow::array::RecordBatch;
+use arrow::compute::cast;
+use serde::{Deserialize, Serialize};
+
+use super::evolution::Constant;
+use super::relation::{Column, Relation};
+use crate::ipc;
+
+/// One action of an `ALTER TABLE`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ColumnChange {
+    /// `ADD COLUMN`.
+    Add {
+        /// The new column.
+        column: Column,
+        /// Its value in the rows that exist, and in those of writers that don't know it yet.
+        missing: Constant,
+        /// Whether a name in use is skipped instead of being an error.
+        if_not_exists: bool,
+    },
+    /// `DROP COLUMN`.
+    Drop {
+        /// The column's name.
+        name: String,
+        /// Whether an unknown name is skipped instead of being an error.
+        if_exists: bool,
+        /// Whether the views that use it are dropped too.
+        cascade: bool,
+    },
+    /// `ALTER COLUMN ... TYPE`, to a type that has all values of the old one and stores them alike.
+    Widen {
+        /// The SQL type for which that was checked.
+        from: String,
+        /// The column's name and its new type.
+        to: Column,
+    },
+}
+
+impl Relation {
+    /// The indices of the columns that SQL sees, in its order.
+    pub fn visible(&self) -> Vec<usize> {
+        self.evolution.visible.clone().unwrap_or_else(|| (0..self.columns.len()).collect())
+    }
+
+    /// The index of the column with this name.
+    pub fn position(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name).filter(|_| !name.is_empty())
+    }
+
+    /// Whether the column at this index was added after the relation was created.
+    pub fn was_added(&self, column: usize) -> bool {
+        column + self.evolution.missing.len() >= self.columns.len()
+    }
+
+    /// Appends a column, and returns its index.
+    pub fn add_column(&mut self, column: Column, missing: Constant) -> usize {
+        let index = self.columns.len();
+        self.set_visible([self.visible(), vec![index]].concat());
+        self.columns.push(column);
+        self.evolution.missing.push(missing);
+        index
+    }
+
+    /// Hides a column. It is left without a name, and new rows have NULL in it.
+    pub fn drop_column(&mut self, index: usize) {
+        self.set_visible(self.visible().into_iter().filter(|&other| other != index).collect());
+        let column = &mut self.columns[index];
+        self.evolution.dropped_names.push(std::mem::take(&mut column.name));
+        (column.not_null, column.default) = (false, None);
+    }
+
+    /// Gives a column the type of `wider`.
+    pub fn widen_column(&mut self, index: usize, wider: Column) {
+        self.set_visible(self.visible());
+        (self.columns[index].data_type, self.columns[index].sql_type) = (wider.data_type, wider.sql_type);
+    }
+
+    /// Has SQL see these columns, in this order.
+    pub fn set_visible(&mut self, columns: Vec<usize>) {
+        self.evolution.visible = Some(columns);
+        self.evolution.version += 1;
+    }
+
+    /// Rows that were made for this or an earlier version of the relation, with its present columns and types.
+    pub fn upgrade(&self, rows: RecordBatch) -> RecordBatch {
+        if self.evolution.version == 0 {
+            return rows;
+        }
+        let missing = &self.evolution.missing;
+        let lacking = &missing[missing.len() - self.columns.len().saturating_sub(rows.num_columns())..];
+        let all = rows.columns().iter().cloned().chain(lacking.iter().map(|value| value.repeat(rows.num_rows())));
+        let widened = all.zip(&self.columns).map(|(values, it)| cast(&values, &it.data_type).expect("a wider type"));
+        ipc::batch_of(widened.collect(), rows.num_rows())
+    }
+}

@@ -1,0 +1,102 @@
+//! `ALTER TABLE`'s changes of columns, and the columns of a view that replaces one with readers.
+
+use arrow::array::new_null_array;
+use datafusion::sql::sqlparser::ast::{ColumnDef, DataType, ObjectName};
+use seamline_core::catalog::{ColumnChange, Constant, Kind, Relation};
+use seamline_core::cluster::Command;
+use seamline_core::{Result, SqlState};
+
+use crate::bind::expr::sql_type;
+use crate::bind::{Binder, Table};
+use crate::error::{refuse, unsupported};
+use crate::parse::{Alteration, reparse};
+use crate::scalar::Scalar;
+use crate::value::Type;
+
+impl Binder<'_> {
+    pub(in crate::bind) fn alter_table(
+        &mut self,
+        table: &ObjectName,
+        if_exists: bool,
+        alterations: &[Alteration],
+    ) -> Result<Command> {
+        let (name, mut commands) = (self.own_name(table)?, Vec::new());
+        for alteration in alterations {
+            let change = match alteration {
+                Alteration::Add { column, if_not_exists } => self.added_column(table, column, *if_not_exists)?,
+                &Alteration::Drop { ref name, if_exists, cascade } => {
+                    ColumnChange::Drop { name: name.clone(), if_exists, cascade }
+                }
+                Alteration::Type { .. } if if_exists && self.existing(table).is_err() => continue,
+                Alteration::Type { name, to } => widened_column(self.existing(table)?.1, name, to)?,
+            };
+            commands.push(Command::AlterTable { name: name.clone(), if_exists, change });
+        }
+        Ok(Command::Together(commands))
+    }
+
+    /// The default must be a constant, as it also stands in for the column in the batches of streams that are open.
+    fn added_column(&mut self, table: &ObjectName, written: &ColumnDef, if_not_exists: bool) -> Result<ColumnChange> {
+        let mut alone = self.create_table(table, std::slice::from_ref(written), &[])?;
+        let column = alone.columns.remove(0);
+        let has_key = matches!(&alone.kind, Kind::Table { key } if !key.is_empty());
+        refuse([(has_key, "adding a primary key")])?;
+        let default = self.default(&column)?;
+        if let Some(text) = &column.default {
+            // A view's expressions must be immutable, but for the time, which is a column there.
+            let expr = reparse(text, |parser| parser.parse_expr())?;
+            let in_view = self.apart(text, |binder| {
+                binder.in_view = true;
+                binder.scalar(&expr)
+            });
+            let is_constant = !default.is_volatile() && in_view.is_ok_and(|it| it.columns().is_empty());
+            refuse([(!is_constant, "ADD COLUMN with a DEFAULT that is not a constant")])?;
+        }
+        let missing = default.evaluate(&[], 1)?;
+        refuse([(column.not_null && missing.is_null(0), "ADD COLUMN ... NOT NULL without a DEFAULT")])?;
+        Ok(ColumnChange::Add { column, missing: Constant::new(missing), if_not_exists })
+    }
+
+    /// Fits the query of a view to the stored columns of the `old` one that it replaces, so that the old one's readers can go
+    /// on. Columns are matched by name and type; the others are dropped or added. Returns the query, and the relation so changed.
+    pub(in crate::bind) fn in_place_of(&mut self, old: &Relation, query: Table) -> Result<(Table, Relation)> {
+        let mut new = old.clone();
+        let mut values = Vec::from_iter(old.columns.iter().map(|column| Scalar::null(Type::of(column))));
+        let mut visible = Vec::new();
+        for output in &query.columns {
+            let (column, value) = (output.var.ty.column_named(output.name.clone()), Scalar::from(output.var));
+            let same = old.position(&column.name).filter(|&index| Type::of(&old.columns[index]) == output.var.ty);
+            let index = same.unwrap_or_else(|| {
+                values.push(value.clone());
+                let missing = Constant::new(new_null_array(&column.data_type, 1));
+                new.add_column(column, missing)
+            });
+            values[index] = value;
+            visible.push(index);
+        }
+        old.visible().into_iter().filter(|index| !visible.contains(index)).for_each(|index| new.drop_column(index));
+        new.set_visible(visible);
+        new.evolution.version = old.evolution.version + 1;
+        Ok((self.table(query.rel, values.into_iter().map(|value| (String::new(), value.into())).collect())?, new))
+    }
+}
+
+fn widened_column(table: &Relation, name: &str, to: &DataType) -> Result<ColumnChange> {
+    let missing = || format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+    let column = &table.columns[table.position(name).ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(missing()))?];
+    let (from, to) = (Type::of(column), sql_type(to)?);
+    let is_wider = match (from, to) {
+        (Type::SmallInt, Type::Int | Type::BigInt) | (Type::Int, Type::BigInt) => true,
+        (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
+        (Type::Varchar(Some(from)), Type::Varchar(Some(to))) => from <= to,
+        (Type::Timestamp, Type::TimestampTz) => true,
+        (Type::Decimal { precision, scale, .. }, Type::Decimal { precision: new, scale: same, .. }) => {
+            precision <= new && scale == same
+        }
+        _ => from == to,
+    };
+    if !is_wider {
+        return Err(unsupported(format!("changing a column from type {from} to {to}, which would rewrite its table,")));
+    }
+    Ok(ColumnChange::Widen { from: column.sql_type.clone(), to: to.column_named(name.into()) })
+}

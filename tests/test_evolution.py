@@ -1,0 +1,224 @@
+"""ALTER TABLE, TRUNCATE and the replacement of a view that has readers: while streams flow, and through crashes."""
+
+from collections import Counter
+from contextlib import closing
+
+import pyarrow as pa
+import pytest
+
+from harness import Oracle, Table, in_background, patiently, refused, until
+from harness.producer import Stream, churn, recover
+
+ROWS = 30_000
+
+
+def restart(cluster):
+    cluster.kill()
+    cluster.wipe_node_folders()
+    cluster.start()
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_columns_are_added_dropped_renamed_and_widened_as_in_postgresql(cluster, oracle, key):
+    views = {
+        "totals": "SELECT g, count(*), min(id) FROM t GROUP BY g",
+        "joined": "SELECT l.id, r.g FROM t l JOIN t r ON l.g = r.id",
+    }
+    oracle.run(f"CREATE TABLE t (id int {key}, g int, n smallint, s varchar(5), old text)", "CREATE INDEX ON t (n)")
+    oracle.run(f"INSERT INTO t SELECT i, i % 7, i % 100, 's' || i % 9, 'x' FROM generate_series(1, {ROWS}) i")
+    oracle.create_views(views)
+    cluster.await_ready(*views)
+    steps = [
+        "ALTER TABLE t ADD a text DEFAULT 'was' NOT NULL, ADD COLUMN b numeric(6, 2)",
+        "UPDATE t SET a = 'is', b = 1.5 WHERE id % 3 = 0",
+        "ALTER TABLE t DROP old, ALTER n TYPE bigint, ALTER s TYPE text, ALTER b TYPE numeric(20, 2)",
+        "INSERT INTO t VALUES (-1, 3, 9000000000, 'no longer short', DEFAULT, 1234567890.12)",
+        "ALTER TABLE t RENAME s TO label",
+        "ALTER TABLE t ADD old int DEFAULT 2 + 5",
+        "DELETE FROM t WHERE n < 10 AND a = 'was'",
+        "ALTER TABLE t ADD IF NOT EXISTS old date, DROP IF EXISTS nothing",
+    ]
+    for number, step in enumerate(steps):
+        oracle.run(step)
+        if number in (1, 5):
+            restart(cluster)
+        patiently(oracle.check, "t", *views)
+        oracle.run("SELECT id, g FROM t WHERE n = 42", "SELECT * FROM t WHERE id IN (-1, 3, 4)")
+    oracle.run("SELECT column_name::text, data_type::text FROM information_schema.columns WHERE table_name = 't' AND table_schema = current_schema()")
+    oracle.create_views({"new": "SELECT a, old, sum(n) AS n, max(b) FROM t GROUP BY a, old"})
+    oracle.check_at_rest()
+    assert [cluster.sql(f"VERIFY MATERIALIZED VIEW {view}") for view in oracle.views] == [[]] * 3
+
+
+def test_a_change_that_would_break_a_view_is_refused_and_names_it(cluster, oracle):
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "INSERT INTO t VALUES (1, 2, 3)")
+    oracle.run("CREATE VIEW every AS SELECT * FROM t")
+    oracle.create_views({"v": "SELECT sum(a) FROM t"})
+    oracle.run("ALTER TABLE t ADD c int DEFAULT 4", "SELECT * FROM every", "DROP VIEW every")
+    for change in ["DROP a", "ALTER a TYPE bigint", "RENAME a TO z", "DROP b, DROP a"]:
+        with refused("2BP01", "depend on it: v"):
+            cluster.sql(f"ALTER TABLE t {change}")
+    for change in ["DROP id", "ALTER b TYPE smallint", "ADD d int NOT NULL", "ADD d date DEFAULT now()", "ADD d float8 DEFAULT random()"]:
+        with refused("0A000"):
+            cluster.sql(f"ALTER TABLE t {change}")
+    for change in ["ADD b int", "DROP nothing", "ALTER nothing TYPE int", "ADD d int DEFAULT 'x'", "DROP a CASCADE"]:
+        oracle.same(f"ALTER TABLE t {change}")
+    oracle.same("SELECT * FROM v")
+    oracle.run("ALTER TABLE t ALTER id TYPE bigint", "INSERT INTO t VALUES (5000000000)", "SELECT * FROM t WHERE id = 1")
+
+
+def test_streams_and_updates_go_on_while_columns_change(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int, gone text, hits int)", "INSERT INTO t VALUES (0, 0, '', 0)")
+    schema = pa.schema({"id": pa.int32(), "n": pa.int32(), "gone": pa.utf8(), "hits": pa.int32()})
+    stream = Stream(cluster, "t", schema)
+    changes = ["ADD a int DEFAULT 7", "ALTER n TYPE bigint", "DROP gone", "ALTER hits TYPE bigint", "ALTER id TYPE bigint"]
+    altering, sent = in_background(cluster.sql, *(f"ALTER TABLE t {change}" for change in changes)), 0
+    while not altering.done():
+        sent += 1
+        stream.send(sent, [(sent, sent, "x", 0)])
+        cluster.sql("UPDATE t SET hits = hits + 1 WHERE id = 0", worker=sent)
+    altering.result()
+    stream.await_offset(sent)
+    # A producer that connects with its old schema is served too.
+    again = Stream(cluster, "t", schema)
+    again.send(sent + 1, [(sent + 1, sent + 1, "x", 0)])
+    again.await_offset(sent + 1)
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == [(0, 0, sent, 7), *((n, n, 0, 7) for n in range(1, sent + 2))]
+
+
+def test_create_table_as_takes_more_rows_than_a_write_may_and_is_all_or_nothing(launch, postgres):
+    cluster = launch(workers=2, memory="128MiB")
+    wide = "SELECT i, repeat('x', 200) AS pad FROM generate_series(1, 100000) i"
+    with Oracle(cluster, postgres) as oracle:
+        oracle.run(f"CREATE TABLE wide AS {wide}", "UPDATE wide SET pad = '' WHERE i = 5")
+        oracle.run("CREATE TABLE t (k, n) AS SELECT i % 3, sum(length(pad)) * 1.5, NULL AS nothing FROM wide GROUP BY 1")
+        oracle.run("INSERT INTO t VALUES (1, 0.12345)", "CREATE TABLE IF NOT EXISTS t AS SELECT 1", "SELECT * FROM t")
+        oracle.run("CREATE TABLE bare AS SELECT * FROM t WITH NO DATA", "SELECT * FROM bare")
+        for statement in ["CREATE TABLE t AS SELECT 1", "CREATE TABLE u AS SELECT pad, 1 / (i - 99999) FROM wide"]:
+            oracle.same(statement)
+    tables = lambda: patiently(cluster.value, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'")  # noqa: E731
+    until(lambda: tables() == 3, "the load that failed has left nothing")
+    loading = in_background(cluster.sql, "CREATE TABLE u AS SELECT pad FROM wide, generate_series(1, 1000)")
+    until(lambda: tables() == 4, "the load has begun")
+    restart(cluster)
+    assert loading.exception()
+    until(lambda: tables() == 3, "the load that was interrupted has left nothing")
+
+
+class Subscriber:
+    """Adds up a relation's changes, and goes on from its last epoch each time that it is asked."""
+
+    def __init__(self, cluster, name):
+        self.cluster, self.name, self.rows, self.epoch = cluster, name, Counter(), None
+        self.catch_up()
+
+    def catch_up(self):
+        """Returns the changes of each epoch that has any."""
+        now, epochs = self.cluster.value("SELECT current_epoch()"), {}
+        statement = f"SUBSCRIBE {self.name}" + (f" SINCE {self.epoch}" if self.epoch else "")
+        with self.cluster.connect() as connection, closing(connection.cursor().stream(statement)) as rows:
+            for epoch, weight, *row in rows:
+                if weight:
+                    epochs.setdefault(epoch, Counter())[tuple(row)] += weight
+                    self.rows[tuple(row)] += weight
+                elif epoch >= now:
+                    self.epoch = epoch
+                    return list(epochs.values())
+
+    def agrees(self):
+        self.catch_up()
+        assert +self.rows == Counter(map(tuple, self.cluster.sql(f"SELECT * FROM {self.name}"))) and not -self.rows
+
+
+def test_truncate_empties_a_table_under_its_views_and_subscribers(cluster, oracle):
+    oracle.run("CREATE TABLE t (id int PRIMARY KEY, g int)", "CREATE TABLE u (g int)", "CREATE INDEX ON t (g)")
+    fill = [f"INSERT INTO t SELECT i, i % 50 FROM generate_series(1, {ROWS}) i", "INSERT INTO u VALUES (1), (2), (2)"]
+    oracle.run(*fill)
+    oracle.create_views({"pairs": "SELECT id, g FROM t JOIN u USING (g)", "low": "SELECT g, min(id) FROM t GROUP BY g"})
+    oracle.create_views({"above": "SELECT count(*), sum(id) FROM pairs"})
+    oracle.create_views({"slow": "SELECT sum(id) FROM t"}, rate=ROWS // 20)
+    cluster.await_ready("pairs", "low", "above")
+    subscribers = [Subscriber(cluster, name) for name in ["t", "low"]]
+    oracle.run("UPDATE t SET g = 1 WHERE id < 99", "TRUNCATE t")
+    restart(cluster)
+    patiently(oracle.run, "INSERT INTO t VALUES (7, 2)")
+    cluster.set_rate("DEFAULT", "slow")
+    for step in [[], ["TRUNCATE t, u", *fill], ["TRUNCATE u"]]:
+        oracle.run(*step)
+        oracle.check_at_rest()
+        oracle.run("SELECT * FROM t WHERE g = 2")
+        for subscriber in subscribers:
+            subscriber.agrees()
+
+
+def orders():
+    row = lambda random, number: (number, random.randrange(40), random.randrange(1000))  # noqa: E731
+    return Table("orders", {"id": "bigint", "shop": "bigint", "cents": "bigint"}, ["id"], size=ROWS // 10, row=row)
+
+
+READERS = {
+    "by_shop": "SELECT shop, sum(cents) AS cents, max(cents) AS most FROM priced GROUP BY shop",
+    "beside": "SELECT o.id, p.cents - o.cents AS extra FROM orders o JOIN priced p ON p.id = o.id",
+    "total": "SELECT sum(cents) AS cents FROM by_shop",
+}
+
+
+def test_a_view_is_replaced_under_its_readers_while_writes_flow_and_through_crashes(cluster, oracle):
+    [feed] = oracle.load(orders())
+    oracle.create_views({"priced": "SELECT id, shop, cents, 'unused' AS note FROM orders"})
+    for name, query in READERS.items():
+        oracle.create_views({name: query})
+    cluster.await_ready("priced", *READERS)
+    cluster.sql("CREATE INDEX ON priced (shop)")
+    scanned = [cluster.view(name).rows_scanned for name in READERS]
+    subscriber = Subscriber(cluster, "by_shop")
+    # The last reads a view that is younger than its readers.
+    oracle.create_views({"rates": "SELECT shop, count(*) AS rate FROM orders GROUP BY shop"})
+    queries = [
+        "SELECT id, shop, cents * 2 AS cents, 5 AS note FROM orders WHERE id % 5 > 0",
+        "SELECT cents > 9 AS is_dear, shop, id, cents + rate AS cents FROM orders JOIN rates USING (shop)",
+    ]
+    for number, query in enumerate(queries):
+        oracle.postgres.execute("DROP VIEW priced CASCADE")
+        for name, text in {"priced": query, **READERS}.items():
+            oracle.postgres.execute(f"CREATE VIEW {name} AS {text}")
+        with churn(feed):
+            replacing = in_background(cluster.sql, f"CREATE OR REPLACE MATERIALIZED VIEW priced AS {query}")
+            while not replacing.done():
+                assert cluster.value("SELECT (SELECT sum(cents) FROM priced) = (SELECT cents FROM total)")
+            replacing.result()
+        if number == 0:
+            restart(cluster)
+            recover(feed)
+        with churn(feed):
+            oracle.check_as_writes_flow(epochs=2)
+        feed.settle()
+        oracle.check()
+        oracle.run("SELECT id, cents FROM priced WHERE shop = 3")
+        subscriber.agrees()
+    assert [cluster.view(name).rows_scanned for name in READERS] == scanned, "a reader was rebuilt"
+    assert [cluster.sql(f"VERIFY MATERIALIZED VIEW {view}") for view in oracle.views] == [[]] * 5
+    cluster.sql("DROP MATERIALIZED VIEW rates CASCADE")
+    assert cluster.sql("SELECT name FROM seamline.views") == []
+
+
+def test_a_subscriber_gets_only_the_difference_and_a_replacement_that_would_break_a_reader_is_refused(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", f"INSERT INTO t SELECT i, i FROM generate_series(1, {ROWS}) i")
+    replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS {}".format
+    cluster.sql(replace("SELECT id, n FROM t"))
+    subscriber = Subscriber(cluster, "v")
+    cluster.sql(replace("SELECT id, CASE id WHEN 2 THEN 0 ELSE n END AS n FROM t WHERE id <> 3"))
+    assert subscriber.catch_up() == [{(2, 2): -1, (2, 0): 1, (3, 3): -1}]
+
+    cluster.sql("CREATE MATERIALIZED VIEW w AS SELECT id, n FROM v WHERE n < 2")
+    for query in ["SELECT id FROM t", "SELECT id, n::bigint FROM t", "SELECT id / 2 AS id, n FROM t"]:
+        with refused("2BP01", "depend on it: w"):
+            cluster.sql(replace(query))
+    with refused("42P17"):
+        cluster.sql(replace("SELECT id, n FROM w"))
+    cluster.sql(replace("SELECT id, n / (id - 1) AS n FROM t"))
+    with refused("22012"):
+        cluster.sql("SELECT * FROM w")
+    cluster.sql(replace("SELECT id, n FROM t"))
+    assert cluster.sql("SELECT * FROM w") == [(1, 1)]
+    subscriber.agrees()
