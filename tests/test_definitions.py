@@ -111,7 +111,7 @@ def test_show_create_gives_statements_that_make_the_same_again(cluster):
         "CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM cheap",
         'ALTER TABLE old RENAME TO "Order"',
     )
-    with refused("2BP01", "cheap, counted"):
+    with refused("2BP01", "depend on it: cheap"):
         cluster.sql('ALTER TABLE "Order" RENAME price TO cost')
     show = lambda: [cluster.value(f"SHOW CREATE {noun} {name}") for noun, name in names.items()]  # noqa: E731
     before = show()
@@ -160,7 +160,7 @@ def test_a_replacement_that_is_cancelled_or_refused_keeps_the_old_view(cluster, 
             replacing.result()
     cluster.sql("CREATE VIEW plain AS SELECT * FROM v", "CREATE MATERIALIZED VIEW kept AS SELECT * FROM v")
     with refused("2BP01", "plain, kept"):
-        cluster.sql(replaced)
+        cluster.sql(replaced.replace(" AS n ", " AS total "))
     with refused("42809"):
         cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW t AS SELECT 1")
     assert cluster.value("SELECT n FROM v") == 1000

@@ -286,7 +286,8 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
         if references.any(|it| it.relation == id && it.version != needed.evolution.version)
             || relation.index().is_some_and(has_other_columns)
         {
-            return Err(SqlState::CONFLICT.error(format!("the columns of \"{}\" have just been altered", needed.name)));
+            return Err(SqlState::CONFLICT
+                .error(format!("the columns of \"{}\" have just been altered or renamed", needed.name)));
         }
         check_not_being_replaced(catalog, id)?;
         if needed.is_staging {

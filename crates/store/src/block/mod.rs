@@ -206,8 +206,7 @@ impl Block {
     /// Whether a column may have a value between a floor and a ceiling. Only packed integers can say no.
     pub(crate) fn may_overlap(&self, column: usize, ends: &[Option<ArrayRef>; 2]) -> bool {
         let Values::Packed(values) = self.values(column) else { return true };
-        let is_comparable =
-            |end: &&ArrayRef| end.data_type() == self.data_type(column) && end.is_valid(0);
+        let is_comparable = |end: &&ArrayRef| end.data_type() == self.data_type(column) && end.is_valid(0);
         let integer = |end| Column::new(std::slice::from_ref(end), SortKey::ascending(0)).values.integer(0);
         let ([floor, ceiling], (least, most)) =
             (ends.each_ref().map(|end| end.as_ref().filter(is_comparable).map(integer)), values.bounds());

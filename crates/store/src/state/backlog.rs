@@ -24,8 +24,10 @@ pub(super) fn stored(slot: &Slot) -> Vec<Arc<Run>> {
 /// What its other runs are stored as. Each large block stays as it is: merging it would double what a live change costs a flush.
 pub(super) fn parts(slot: &Slot, block_bytes: usize) -> Vec<Trace> {
     let Trace { layout, runs, .. } = slot.lock().clone();
-    let (large, small) =
-        runs.into_iter().filter(|run| !run.is_stored()).partition::<Vec<_>, _>(|run| run.size.unpacked_bytes >= block_bytes as u64 / 4);
+    let (large, small) = runs
+        .into_iter()
+        .filter(|run| !run.is_stored())
+        .partition::<Vec<_>, _>(|run| run.size.unpacked_bytes >= block_bytes as u64 / 4);
     let parts = large.into_iter().map(|run| vec![run]).chain([small]);
     parts.map(|runs| Trace::new(layout.clone(), runs)).collect()
 }

@@ -69,7 +69,10 @@ impl Trace {
         entries.filter(|entry| !entry.gone.contains(&range.start.partition())).map(|entry| {
             let is_within = range.start <= entry.bounds.start && entry.bounds.end <= range.end;
             let run = Run { entries: vec![entry.clone()], size: entry.size, ..Run::default() };
-            (entry.extent().filter(|_| is_within && !entry.is_negated), Self::new(self.layout.clone(), vec![Arc::new(run)]))
+            (
+                entry.extent().filter(|_| is_within && !entry.is_negated),
+                Self::new(self.layout.clone(), vec![Arc::new(run)]),
+            )
         })
     }
 
