@@ -19,8 +19,8 @@ from psycopg import pq
 from .values import Values
 
 REFUSALS = {"0A000", "54000", "54001", "53200"}
-#: By design, sums of floats are exact. The rest depend on the clock.
-INCOMPARABLE = re.compile(r"(sum|avg|var\w+|stddev\w*)\(\{float|now\(|transaction_timestamp\(|age\([^,]*$")
+#: By design, sums of floats are exact, and so are the statistics of pairs. The rest depend on the clock.
+INCOMPARABLE = re.compile(r"(sum|avg|var\w+|stddev\w*)\(\{float|corr|covar|regr_(?!count)|now\(|transaction_timestamp\(|age\([^,]*$")
 
 #: Which texts suit which arguments, by position. Other texts are drawn too, and all that are not listed get any.
 HINTS = {
@@ -51,6 +51,13 @@ SYNTAX = """
     round({int4} / {int4}::numeric(12,2), 2); round({int8}::numeric / {int4}, 3); round({int4} * 0.001 / 7.0); round({int8} * 0.005, 2)
     overlay({text} PLACING {text} FROM {int4} FOR {int4}); overlay({text} PLACING {text} FROM {int4})
 """
+#: The ordered-set aggregates, whose arguments are not all between their parentheses.
+ORDERED_SETS = [
+    f"{call} WITHIN GROUP (ORDER BY {{{type}}}{direction})"
+    for call in ["mode()", *(f"percentile_{kind}({it})" for kind in ["cont", "disc"] for it in ["0", "0.3", "0.5", "1", "ARRAY[0.9, NULL, 0.1]"])]
+    for type in ["T", "float8", "interval"]
+    for direction in ["", " DESC"]
+]
 BOUNDED_TYPES = """numeric(5,2); numeric(18,6); numeric(38,10); numeric(3); varchar(3); timestamp(0); timestamptz(2); interval(1);
     interval year; interval day to hour; interval minute to second; interval second(3)""".split(";")
 
@@ -60,7 +67,7 @@ class Form:
     """An expression with a `{type}` in place of each argument."""
 
     text: str
-    #: `f` for one value, `s` for a set, `a` for an aggregate and `w` for a window function.
+    #: `f` for one value, `s` for a set, `a` for an aggregate, `g` for an ordered-set one and `w` for a window function.
     kind: str = "f"
 
 
@@ -110,6 +117,7 @@ class Library:
         self.functions = [own for name, own in forms.items() if name[0].isalpha()]
         self.operators = [own for name, own in forms.items() if not name[0].isalpha()]
         self.syntax = [[Form(text.strip())] for text in re.split(r"[;\n]", SYNTAX) if text.strip()]
+        self.syntax.append([Form(text, "g") for text in ORDERED_SETS])
         self.casts = [[Form(f"CAST({{any}} AS {sql_type(to)})")] for to in self.types]
         self.casts += [[Form(f"CAST({{{re.match('[a-z]+', to.strip())[0]}}} AS {to.strip()})")] for to in BOUNDED_TYPES]
         self.casts += [[Form(f"CAST({{{a}}} AS {sql_type(b)})")] for a, b in theirs.execute(self.CASTS) if a in known and b in known]
@@ -163,7 +171,7 @@ class Calls:
             return all(math.isclose(float(a), float(b), rel_tol=1e-15) for a, b in pairs)
         # Of equal values that look different, such as 1.0 and 1.00, any is the least.
         a, b = (f"{quote(value.decode())}::{sql_type(self.type_names[ours[0][0][1]])}" for value in pairs[0])
-        return query.startswith(("SELECT min(", "SELECT max(")) and ask(self.theirs, f"SELECT {a} = {b}")[1] == [[b"t"]]
+        return query.startswith(("SELECT min(", "SELECT max(", "SELECT mode(", "SELECT percentile_")) and ask(self.theirs, f"SELECT {a} = {b}")[1] == [[b"t"]]
 
     def any_type(self):
         return self.random.choice(self.library.types if self.values.often(0.3) else self.library.scalars)
@@ -205,7 +213,7 @@ class Calls:
         first = [self.argument(type, hint) for type, hint in zip(types, hints)]
         # Equal arguments matter to many functions.
         first = [first[types.index(type)] if values.often(0.1) else own for own, type in zip(first, types)]
-        varies = [values.often(0.6) or form.kind in "aw" and place == 0 for place in range(len(types))]
+        varies = [values.often(0.6) or form.kind in "agw" and place == 0 for place in range(len(types))]
         rows = [first] + [[self.argument(*it[1:3]) if it[3] else it[0] for it in zip(first, types, hints, varies)] for _ in range(2)]
         if form.kind == "s":
             self.compare(f"SELECT * FROM {shape.format(*map(self.as_written, first))} LIMIT 50")
@@ -216,8 +224,8 @@ class Calls:
             call = shape.format(*(f"c{place}" if varies[place] else constant for place, constant in enumerate(first)))
             table = ", ".join(f"({', '.join([str(number), *row])})" for number, row in enumerate(rows))
             columns = ", ".join(["n", *(f"c{place}" for place in range(len(types)))])
-            call = {"f": call, "w": f"{call} OVER (ORDER BY n)", "a": f"{call[:-1]} ORDER BY n)" if types else f"{call[:-1]}*)"}[form.kind]
-            self.compare(f"SELECT {call} FROM (VALUES {table}) v ({columns})" + " ORDER BY n" * (form.kind != "a"))
+            call = {"f": call, "g": call, "w": f"{call} OVER (ORDER BY n)", "a": f"{call[:-1]} ORDER BY n)" if types else f"{call[:-1]}*)"}[form.kind]
+            self.compare(f"SELECT {call} FROM (VALUES {table}) v ({columns})" + " ORDER BY n" * (form.kind not in "ag"))
 
     def constant(self, shape, arguments):
         """Compares a call of constants, and returns whether it has a value."""

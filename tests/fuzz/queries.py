@@ -1,6 +1,7 @@
 """Random queries, built from the kinds of the columns in scope.
 
-A comment `/* pg: ... */` is text for PostgreSQL alone. It gives each query one right answer:
+A comment `/* pg: ... */` is text for PostgreSQL alone. It stands in for the
+Seamline-only syntax between a `/* only: */` and itself, if there is one. And it gives each query one right answer:
 
 - *Ties.* The `WITH` query `tied` has several valid answers. The view shows which one was chosen, as extra rows that give a
   place to each token, and PostgreSQL breaks ties by those places. So the two agree just when the choice was valid, and
@@ -39,6 +40,7 @@ class View:
     def for_postgres(self):
         """It is told the time of the epoch. And it may not merge subqueries: its grouping sets then mix up equal columns."""
         query = self.query.replace("now()", "current_setting('fuzz.now')::timestamptz").replace("/* fence */", "OFFSET 0")
+        query = re.sub(r"/\* only: \*/.*?(?=/\* pg:)", "", query).replace("approx_count_distinct(", "count(DISTINCT ")
         return re.sub(r"/\* pg: (.*?) \*/", r"\1", query)
 
 
@@ -192,7 +194,20 @@ class Queries:
         else:
             name = "tied" if "tied" in self.relations and self.chance(0.6) else self.pick(list(self.relations))
             sql, columns = f"{name} {alias}", self.relations[name]
+            if (times := [it.sql for it in columns if it.kind == "time"]) and self.chance(0.15):
+                sql = f"{self.time_windows(name, self.pick(times))} {alias}"
+                columns = columns + [Column("window_start", "time"), Column("window_end", "time")]
         return sql, [Column(f"{alias}.{column.sql}", column.kind) for column in columns]
+
+    def time_windows(self, name, time):
+        """`TUMBLE` or `HOP` of a relation. PostgreSQL is given the same by arithmetic on seconds."""
+        slide, count, offset = self.pick([1, 2, 5]), self.pick([None, 1, 3]), self.pick([0, 0, 1])
+        size = slide * (count or 1)
+        lengths = ", ".join(f"interval '{it} s'" for it in [slide] * bool(count) + [size] + [offset] * bool(offset))
+        start = f"(floor((extract(epoch FROM {time}) - {offset}) / {slide}) - back) * {slide} + {offset}"
+        theirs = f"SELECT w.*, to_timestamp({start}) AS window_start, to_timestamp({start} + {size}) AS window_end"
+        theirs += f" FROM {name} w, generate_series(0, {(count or 1) - 1}) back" + f" WHERE {time} IS NOT NULL" * bool(count)
+        return f"/* only: */{'HOP' if count else 'TUMBLE'}({name}, {time}, {lengths})/* pg: ({theirs}) */"
 
     def source(self, depth, outer):
         sql, scope = self.relation(depth, outer * self.chance(0.3))
@@ -251,6 +266,8 @@ class Queries:
         return f" GROUP BY {self.pick(forms)}", above + [Column(f"GROUPING({listed(keys)})", "int")] * self.chance(0.5)
 
     def aggregate(self, scope, over=""):
+        if self.chance(0.12):
+            return self.statistic(scope, over)
         value = self.of_a_row(scope)
         distinct = "DISTINCT " * (not over and self.chance(0.2))
         order = "" if over else f" ORDER BY {value.sql} DESC" if distinct else f" ORDER BY {self.order(scope, True)}"
@@ -275,6 +292,22 @@ class Queries:
             arguments, form = wide, "round({} % 1000, 2)"
         only = f" FILTER (WHERE {self.test(scope, 0)})" if self.chance(0.2) else ""
         return Column(form.format(f"{name}({arguments}){only}{over}"), kind)
+
+    def statistic(self, scope, over):
+        """An ordered-set aggregate, an approximate count, or a statistic of pairs. Floats are rounded away from any tie."""
+        value, only = self.of_a_row(scope), f" FILTER (WHERE {self.test(scope, 0)})" if self.chance(0.2) else ""
+        integers, rounded = [it.sql for it in scope if it.kind == "int"], "round(({} + 0.000123)::numeric, 2)".format
+        if integers and (over or self.chance(0.4)):
+            name = self.pick("corr covar_pop covar_samp regr_slope regr_intercept regr_r2 regr_avgy regr_sxx regr_count".split())
+            return Column(rounded(f"{name}({self.pick(integers)} % 7, {self.pick(integers)} % 5){only}{over}"), "decimal")
+        if over:
+            return Column(f"count(*){over}", "int")
+        fraction, order = self.pick([0, 0.25, 0.5, 0.9, 1]), f"WITHIN GROUP (ORDER BY {self.order([value])}){only}"
+        exact = f"count(DISTINCT {value.sql}){only}"
+        choices = [Column(f"mode() {order}", value.kind), Column(f"percentile_disc({fraction}) {order}", value.kind)]
+        choices += [Column(f"(abs(approx_count_distinct({value.sql}){only} - {exact}) <= 2 + {exact} / 5)", "bool")]
+        choices += [Column(rounded(f"percentile_cont({fraction}) {order}"), "decimal")] * 2 * (value.kind in NUMBERS)
+        return self.pick(choices)
 
     def frame(self, unit, offsets):
         ends = ["UNBOUNDED PRECEDING", *(f"{offset} PRECEDING" for offset in offsets), "CURRENT ROW"]

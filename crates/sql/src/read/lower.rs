@@ -207,6 +207,7 @@ fn fold(function: Fold, arguments: &[Scalar]) -> (Arc<AggregateUDF>, Vec<Expr>) 
             (sum::sum_udaf(), vec![value(&argument.clone().cast(wide))])
         }
         Fold::Concatenate => (string_agg::string_agg_udaf(), vec![value(argument), lit("")]),
+        Fold::Pick(_) => unreachable!("a window picks"),
     }
 }
 
@@ -225,14 +226,16 @@ fn aggregate(call: &Aggregate) -> Expr {
 /// DataFusion's own functions come first, as they needn't hold all rows at once.
 fn window(call: &Window, ty: Type, size: &Arc<BatchSize>) -> Expr {
     let is_always_empty = call.frame.start.zip(call.frame.end).is_some_and(|(start, end)| start > end);
-    let joins_strings =
-        matches!(call.function, WindowFunction::Fold(Fold::Concatenate) | WindowFunction::Gather { .. });
+    let is_ordered_fold = matches!(
+        call.function,
+        WindowFunction::Fold(Fold::Concatenate) | WindowFunction::Gather { .. } | WindowFunction::Pick(_)
+    );
     // DataFusion would take the keys that break ties to separate peers.
     let needs_peers = match call.function {
         WindowFunction::Rank(Ranking::RowNumber) | WindowFunction::Ntile(_) | WindowFunction::Lag(_) => false,
         _ => call.frame.unit != Unit::Rows || !call.goes_row_by_row(),
     };
-    let is_ours = needs_peers && !call.ties.is_empty() || is_always_empty || joins_strings || !call.ends.is_empty();
+    let is_ours = needs_peers && !call.ties.is_empty() || is_always_empty || is_ordered_fold || !call.ends.is_empty();
     let with = |constant: i64| call.arguments.iter().map(value).chain([lit(constant)]).collect();
     let (function, mut arguments): (WindowFunctionDefinition, Vec<_>) = match call.function {
         _ if is_ours => {
@@ -249,7 +252,7 @@ fn window(call: &Window, ty: Type, size: &Arc<BatchSize>) -> Expr {
         WindowFunction::Lag(rows) => (lead_lag::lead_udwf().into(), with(-rows)),
         WindowFunction::Nth(row) => (nth_value::nth_value_udwf().into(), with(row)),
         WindowFunction::Last => (nth_value::last_value_udwf().into(), vec![value(&call.arguments[0])]),
-        WindowFunction::Gather { .. } => unreachable!("it is ours"),
+        WindowFunction::Gather { .. } | WindowFunction::Pick(_) => unreachable!("it is ours"),
         WindowFunction::Fold(function) => {
             let (function, arguments) = fold(function, &call.arguments);
             (function.into(), arguments)

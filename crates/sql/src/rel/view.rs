@@ -162,7 +162,7 @@ fn aggregate(aggregate: &Aggregate, row: &[Var]) -> plan::Aggregate {
         Fold::Sum => plan::Aggregate::Sum(operand),
         Fold::Min => plan::Aggregate::Min(operand.column),
         Fold::Max => plan::Aggregate::Max(operand.column),
-        Fold::Concatenate => unreachable!("a view gathers strings in a window"),
+        Fold::Concatenate | Fold::Pick(_) => unreachable!("a view computes ordered aggregates in a window"),
     }
 }
 

@@ -48,6 +48,8 @@ pub enum Math {
     Bucket,
     /// `round(a / b, n)` of two decimals, as a decimal of scale `n`.
     RoundedQuotient,
+    /// The double that lies a fraction, which comes last, of the way from one double to another.
+    Interpolate,
 }
 
 macro_rules! integers {
@@ -97,6 +99,9 @@ impl Math {
             (Type::BigInt, _) => integers!(self, rows, i64, 63),
             (Type::Decimal { .. }, _) => rows.map(|a: i128| Ok(if self == Self::Abs { a.abs() } else { -a })),
             (Type::Real, _) => rows.map(|a: f32| Ok(if self == Self::Abs { a.abs() } else { -a })),
+            (_, Self::Interpolate) => {
+                rows.map3(|a: f64, b: f64, part: f64| Ok(if part == 0.0 { a } else { a + part * (b - a) }))
+            }
             (Type::Double, Self::Power) => rows.map2(power),
             (Type::Double, Self::Atan2) => rows.map2(|a: f64, b| Ok(a.atan2(b))),
             (Type::Double, _) => rows.map(|a| self.of_float(a)),

@@ -15,9 +15,11 @@ mod jsonb;
 mod like;
 mod math;
 mod numerics;
+mod ordered_set;
 mod patterns;
 mod position;
 mod regex;
+mod sketch;
 mod strings;
 mod sums;
 mod templates;
@@ -38,6 +40,7 @@ pub use self::calendar::Calendar;
 pub use self::code::SqlCompiler;
 pub use self::documents::Documents;
 pub use self::math::Math;
+pub use self::ordered_set::Pick;
 pub use self::patterns::Patterns;
 pub use self::strings::Strings;
 pub use self::sums::Sums;
@@ -408,7 +411,10 @@ impl Scalar {
                 matches!(arguments[0].as_literal(), Some(Some("day" | "hour" | "minute" | "second")))
             }
             Node::Call(Sums(sums), _) => {
-                matches!(sums, self::Sums::ToTerms | self::Sums::SquareToTerms | self::Sums::Limb { .. })
+                matches!(
+                    sums,
+                    self::Sums::ToTerms | self::Sums::ProductToTerms | self::Sums::ToSketch | self::Sums::Limb { .. }
+                )
             }
             // A quotient or remainder by more than 1 is no larger than its dividend. Only a float's can underflow.
             Node::Call(Arithmetic(self::Arithmetic::Divide | self::Arithmetic::Remainder), operands)

@@ -15,8 +15,9 @@ use seamline_core::terms::{self, Term};
 use serde::{Deserialize, Serialize};
 
 use super::arithmetic::check_float;
+use super::sketch;
 use crate::error::LIMIT_EXCEEDED;
-use crate::value::rows::{Input, Rows, reader, write_bytes};
+use crate::value::rows::{Input, Rows, length, reader, write_bytes};
 use crate::value::{Interval, Numeric, Rounding, Type, power_of_ten};
 
 /// With 53 bits of mantissa, this leaves a bucket room for 2^42 floats.
@@ -48,13 +49,15 @@ pub enum Sums {
     },
     /// The sums of all limbs, from the lowest, as a numeric of this scale.
     FromLimbs(u8),
-    /// The exact square of a double, as terms.
-    SquareToTerms,
-    /// Of a count of doubles, and the terms of their sum and of their squares': the count times the one, less the square
-    /// of the other. It is rounded only after that, so nothing cancels.
+    /// The exact product of two doubles, as terms.
+    ProductToTerms,
+    /// `n Σab - Σa Σb`, of the count `n` and the terms of `Σa`, `Σb` and `Σab`. It is rounded last, so nothing cancels.
     Spread,
     /// The exact square of a numeric, with room to be summed.
     Square,
+    /// A key as a [`sketch`] of itself, in terms; and the estimate of the distinct keys in a sum of those.
+    ToSketch,
+    FromSketch,
 }
 
 impl Sums {
@@ -64,14 +67,22 @@ impl Sums {
             (Self::ToTerms, Type::Double, _) => to_terms(rows, |value, terms| terms.push(float_term(value))),
             (Self::ToTerms, Type::Numeric, _) => to_terms(rows, numeric_terms),
             (Self::ToTerms, ..) => to_terms(rows, |value: Interval, terms| terms.extend((0..).zip(value.parts()))),
-            (Self::SquareToTerms, ..) => to_terms(rows, square_terms),
+            (Self::ProductToTerms, ..) => {
+                let [a, b] = [0, 1].map(|index| reader::<f64>(&rows.0[index]));
+                write_bytes::<BinaryType, _>((0..length(rows.0)).map(|row| Ok(a(row).zip(b(row)))), |(a, b), out| {
+                    terms::encode(&mut product_terms(a, b), out);
+                    Ok(())
+                })
+            }
+            (Self::ToSketch, ..) => sketch::of_each(&rows.0[0]),
+            (Self::FromSketch, ..) => rows.map(|sum| Ok(sketch::estimate(sum))),
             (Self::Square, ..) => {
                 rows.map(|value: Numeric| match value.scale().unwrap_or(0) as usize + value.bytes() {
                     ..=MAX_SQUARED_SIZE => Ok(value.multiply(&value)),
                     _ => Err(LIMIT_EXCEEDED.error("a number has too many digits for its variance to be computed")),
                 })
             }
-            (Self::Spread, ..) => rows.map3(spread),
+            (Self::Spread, ..) => rows.map4(spread),
             (Self::FromTerms, _, Type::Double) => rows.map(float_sum),
             (Self::FromTerms, _, Type::Numeric) => rows.map(|sum| Ok(numeric_sum(sum))),
             (Self::FromTerms, ..) => rows.map(|sum| Interval::checked([0, 1, 2].map(|part| amount(sum, part)))),
@@ -124,12 +135,12 @@ fn binary_term(mantissa: i128, exponent: i32) -> Term {
     (exponent.div_euclid(BUCKET_BITS), mantissa << exponent.rem_euclid(BUCKET_BITS))
 }
 
-/// The square of a mantissa is two mantissas long.
-fn square_terms(value: f64, terms: &mut Vec<Term>) {
+/// The product of two mantissas is two mantissas long. A factor that is not finite shows in its own sum.
+fn product_terms(a: f64, b: f64) -> [Term; 2] {
     const BITS: i32 = f64::MANTISSA_DIGITS as i32;
-    let (mantissa, exponent, _) = value.integer_decode();
-    let (square, exponent) = (i128::from(mantissa).pow(2), 2 * i32::from(exponent));
-    terms.extend([binary_term(square & ((1 << BITS) - 1), exponent), binary_term(square >> BITS, exponent + BITS)]);
+    let [a, b] = [a, b].map(f64::integer_decode);
+    let (product, exponent) = (i128::from(a.0) * i128::from(b.0) * i128::from(a.2 * b.2), i32::from(a.1 + b.1));
+    [binary_term(product & ((1 << BITS) - 1), exponent), binary_term(product >> BITS, exponent + BITS)]
 }
 
 fn numeric_terms(value: Numeric, terms: &mut Vec<Term>) {
@@ -161,14 +172,14 @@ fn float_sum(sum: &[u8]) -> Result<f64> {
     special(sum).map_or_else(|| nearest_float(binary_sum(sum)), Ok)
 }
 
-fn spread(count: i64, sum: &[u8], squares: &[u8]) -> Result<f64> {
-    if special(sum).is_some() {
+fn spread(count: i64, a: &[u8], b: &[u8], products: &[u8]) -> Result<f64> {
+    if special(a).or(special(b)).is_some() {
         return Ok(f64::NAN);
     }
-    let ((sum, sum_exponent), (squares, exponent)) = (binary_sum(sum), binary_sum(squares));
-    let lowest = exponent.min(2 * sum_exponent);
+    let [(a, a_exponent), (b, b_exponent), (products, exponent)] = [a, b, products].map(binary_sum);
+    let lowest = exponent.min(a_exponent + b_exponent);
     let aligned = |value: IBig, exponent: i32| value << (exponent - lowest) as usize;
-    nearest_float((aligned(squares * count, exponent) - aligned(&sum * &sum, 2 * sum_exponent), lowest))
+    nearest_float((aligned(products * count, exponent) - aligned(a * b, a_exponent + b_exponent), lowest))
 }
 
 /// A finite sum of floats, as an integer and the power of two that it counts.

@@ -11,10 +11,11 @@ use seamline_core::plan::Ranking;
 use seamline_core::{Changes, Result, terms};
 use serde::{Deserialize, Serialize};
 
+use super::Pick;
 use crate::value::Type;
 use crate::value::rows::{Output, Rows, check_column, natives};
 
-/// The aggregates from which SQL's are made. All but the last are the engine's own.
+/// The aggregates from which SQL's are made. Those that are not [ordered](Fold::is_ordered) are the engine's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fold {
     /// Of rows, if it has no argument.
@@ -23,6 +24,7 @@ pub enum Fold {
     Min,
     Max,
     Concatenate,
+    Pick(Pick),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub enum WindowFunction {
     Gather {
         distinct: bool,
     },
+    /// For a partition's first row, this one of its values that are not NULL; for the others, NULL.
+    Pick(Pick),
 }
 
 /// The rows that a window function sees. Its ends count from the current row; `None` is unbounded.
@@ -113,6 +117,14 @@ impl WindowFunction {
             Self::Nth(nth) => pick(&arguments[0], frames()?.into_iter().map(|mut frame| frame.nth(nth as usize - 1))),
             Self::Last => pick(&arguments[0], frames()?.into_iter().map(|mut frame| frame.next_back())),
             Self::Fold(fold) => fold.over(&frames()?, arguments.first(), ty),
+            Self::Pick(which) => {
+                let picked = |Place { row, partition, .. }: &Place| {
+                    let values = (*row == partition.start).then(|| partition.clone())?;
+                    let values = Vec::from_iter(values.filter(|&row| arguments[0].is_valid(row)));
+                    which.among(&values, |a, b| places.rows[a].peers == places.rows[b].peers)
+                };
+                pick(&arguments[0], rows.map(picked))
+            }
             Self::Gather { distinct } => {
                 let counted =
                     rows.clone().map(|place| Some(place.row).filter(|&row| !distinct || row == starts[place.peers]));
@@ -189,6 +201,11 @@ impl Places {
 }
 
 impl Fold {
+    /// Whether it needs the rows of a group in order.
+    pub fn is_ordered(self) -> bool {
+        matches!(self, Self::Concatenate | Self::Pick(_))
+    }
+
     fn over(self, frames: &[Range<usize>], values: Option<&ArrayRef>, ty: Type) -> Result<ArrayRef> {
         let Some(values) = values else { return column(ty, frames.iter().map(|frame| Some(frame.len() as i64))) };
         let counts = totals((0..values.len()).map(|row| values.is_valid(row).into()));
@@ -237,6 +254,7 @@ impl Fold {
                     }),
                 )
             }
+            Self::Pick(_) => unreachable!("an ordered-set aggregate takes no OVER"),
             Self::Concatenate => {
                 let parts = values.as_string::<i32>().iter().map(Option::unwrap_or_default);
                 let (all, ends) = (String::from_iter(parts.clone()), totals(parts.map(|part| part.len() as i128)));

@@ -15,7 +15,7 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::{Answer, Memory, execute};
 
-const ALL_VIEWS: [&str; 4] = ["views", "ties", "guards", "ranges"];
+const ALL_VIEWS: [&str; 5] = ["views", "statistics", "ties", "guards", "ranges"];
 
 fn is_query(sql: &str) -> bool {
     ["SELECT", "WITH", "VALUES", "("].iter().any(|start| sql.starts_with(start))
@@ -131,5 +131,6 @@ macro_rules! files {
 }
 
 files!(
-    arrays, functions, sets, json, numbers, strings, times, queries, views, ties, guards, ranges, statements, volatile
+    arrays, functions, sets, json, numbers, strings, times, queries, views, ties, guards, ranges, statements,
+    statistics, volatile
 );

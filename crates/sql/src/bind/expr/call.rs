@@ -1,9 +1,11 @@
 //! The parts of a call, be it of a function, an aggregate or a window function.
 
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, OrderByExpr};
+use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, OrderByExpr, OrderBySort};
 use seamline_core::Result;
 
-use crate::error::unsupported;
+use crate::error::{refuse, unsupported};
+use crate::rel::Sort;
+use crate::scalar::Scalar;
 
 /// A call's parts.
 pub struct Call<'a> {
@@ -21,4 +23,15 @@ pub fn arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
         _ => Err(unsupported("a named argument, or a whole row as one,")),
     });
     arguments.collect()
+}
+
+/// The sort key for an item of `ORDER BY` whose expression has this `value`.
+pub fn sorted_by(value: Scalar, item: &OrderByExpr) -> Result<Sort> {
+    refuse([(
+        matches!(item.options.sort, Some(OrderBySort::Using(_))) || item.with_fill.is_some(),
+        "ORDER BY ... USING",
+    )])?;
+    value.ty.refuse_foreign("ORDER BY")?;
+    let descending = item.options.sort == Some(OrderBySort::Desc);
+    Ok(Sort { key: value.equality_key()?, descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
 }

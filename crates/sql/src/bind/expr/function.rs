@@ -13,6 +13,7 @@ use super::catalog::is_of_catalog;
 use super::coerce::Value;
 use super::library::signatures;
 use super::operator::compute;
+use super::ordered_set::is_ordered_set;
 use super::signature::undefined;
 use super::window::is_window_function;
 use crate::bind::Binder;
@@ -27,8 +28,8 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
     pg_backend_pid random session_user statement_timestamp timeofday transaction_timestamp user version";
 
 /// The better known of PostgreSQL's functions that we lack, and the beginnings of whole families of them.
-const MISSING: &str = "array* bit_* corr cosh covar_* cot current_* factorial has_* json* localtime make_* mode nextval \
-    percentile_* pg_* regexp_* regr_* row row_to_json sha* sinh tanh timeofday to_* txid_*";
+const MISSING: &str = "array* bit_* cosh cot current_* factorial has_* json* localtime make_* nextval \
+    pg_* regexp_* row row_to_json sha* sinh tanh timeofday to_* txid_*";
 
 impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
@@ -51,7 +52,7 @@ impl Binder<'_> {
 
     fn call(&mut self, name: String, function: &ast::Function) -> Result<Scalar> {
         refuse([
-            (!function.within_group.is_empty(), &format!("{name} WITHIN GROUP")),
+            (!function.within_group.is_empty() && !is_ordered_set(&name), &format!("{name} WITHIN GROUP")),
             (function.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
             (!matches!(function.parameters, FunctionArguments::None), "a second list of arguments"),
         ])?;
@@ -79,6 +80,8 @@ impl Binder<'_> {
         }
         let (name, wrong_kind) = (&call.name, seamline_core::SqlState::WRONG_KIND);
         match &function.over {
+            Some(_) if is_ordered_set(name) => Err(unsupported(format!("OVER for the ordered-set aggregate {name}"))),
+            None if is_ordered_set(name) => self.ordered_set(&call, &function.within_group),
             Some(over) if is_aggregate(name) || is_window_function(name) => self.window_function(&call, over),
             None if name == "grouping" => self.grouping_bits(&call),
             None if is_aggregate(name) => self.aggregate(&call),

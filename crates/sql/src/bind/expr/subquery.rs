@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use datafusion::sql::sqlparser::ast::{Expr, Query};
 use seamline_core::{Result, SqlState};
 
-use super::aggregate::{Folds, Operands, expand};
+use super::aggregate::{Operands, expand};
+use super::folds::Folds;
 use super::unnest;
 use crate::bind::{Binder, bounded};
 use crate::error::{refuse, unsupported};
@@ -187,7 +188,7 @@ impl Binder<'_> {
     }
 
     fn summary(&mut self, rel: Rel, keys: Vec<(Var, Scalar)>, aggregates: Vec<(Var, Aggregate)>) -> Rel {
-        match aggregates.iter().any(|(_, call)| call.function == Fold::Concatenate) {
+        match aggregates.iter().any(|(_, call)| call.function.is_ordered()) {
             true => self.group_once(rel, keys, aggregates),
             false => rel.aggregate(keys, aggregates),
         }

@@ -6,9 +6,10 @@ use datafusion::sql::sqlparser::ast::{
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
-use super::aggregate::{Folds, expand, is_aggregate};
+use super::aggregate::{expand, is_aggregate};
 use super::call::Call;
 use super::coerce::{Value, wider};
+use super::folds::Folds;
 use super::signature::undefined;
 use crate::bind::{Binder, Clause};
 use crate::error::{INVALID_FRAME_SIZE, INVALID_NTILE, WINDOWING_ERROR, refuse, unsupported};

@@ -7,6 +7,7 @@ use seamline_core::catalog::{Kind, Relation};
 use seamline_core::user::Role;
 use seamline_core::{Result, SqlState};
 
+use super::time_windows::is_time_window;
 use super::{Output, Table};
 use crate::bind::expr::call::arguments;
 use crate::bind::expr::coerce::Value;
@@ -160,13 +161,18 @@ impl Binder<'_> {
                     (sample.is_some(), "TABLESAMPLE"),
                     (!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table"),
                 ])?;
+                let (_, mut own_name, at) = self.qualified(name)?;
                 let table = match args {
-                    Some(args) => {
-                        self.called(&self.qualified(name)?.1, arguments(&args.args)?, alias, *with_ordinality, earlier)?
+                    Some(args) if is_time_window(&own_name) && !with_ordinality => {
+                        let windowed = self.time_windows(&own_name, &arguments(&args.args)?);
+                        let table;
+                        (table, own_name) = windowed.map_err(|error| self.at(at, error))?;
+                        table
                     }
+                    Some(args) => self.called(&own_name, arguments(&args.args)?, alias, *with_ordinality, earlier)?,
                     None => self.relation(name, alias.is_some())?,
                 };
-                (table, Some(self.qualified(name)?.1), alias)
+                (table, Some(own_name), alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let names = if *lateral { earlier.to_vec() } else { Vec::new() };
@@ -208,7 +214,7 @@ impl Binder<'_> {
         Ok(Joined { rel, names: names.collect() })
     }
 
-    fn relation(&mut self, written: &ObjectName, has_alias: bool) -> Result<Table> {
+    pub(super) fn relation(&mut self, written: &ObjectName, has_alias: bool) -> Result<Table> {
         let (schema, name, at) = self.qualified(written)?;
         if let Some(cte) = self.ctes.iter_mut().rev().find(|cte| written.0.len() == 1 && cte.name == name) {
             // Each reference computes it anew.

@@ -211,7 +211,7 @@ impl Binder<'_> {
         let is_volatile = || rel.clone().aggregate(keys.clone(), aggregates.clone()).is_volatile();
         refuse([(sets.len() > 1 && is_volatile(), "random() below several grouping sets")])?;
         let mut results = keep(aggregates.iter().map(|(var, _)| *var));
-        if aggregates.iter().all(|(_, call)| !call.distinct && call.function != Fold::Concatenate) {
+        if aggregates.iter().all(|(_, call)| !call.distinct && !call.function.is_ordered()) {
             rel = self.group_once(rel, keys.clone(), aggregates.clone());
             keys = keep(keys.iter().map(|key| key.0));
             for ((var, call), (partial, result)) in aggregates.iter_mut().zip(&mut results) {
@@ -251,17 +251,22 @@ impl Binder<'_> {
         mut aggregates: Vec<(Var, Aggregate)>,
     ) -> Rel {
         let mut ordered =
-            Vec::from_iter(aggregates.iter_mut().map(|it| &mut it.1).filter(|it| it.function == Fold::Concatenate));
-        if !self.in_view && ordered.iter().all(|call| !call.distinct && call.order == ordered[0].order) {
+            Vec::from_iter(aggregates.iter_mut().map(|it| &mut it.1).filter(|it| it.function.is_ordered()));
+        let is_plain = |call: &Aggregate| call.function == Fold::Concatenate && !call.distinct;
+        if !self.in_view && ordered.iter().all(|call| is_plain(call) && call.order == ordered[0].order) {
             ordered.clear();
         }
         let mut windows = Vec::new();
         for call in ordered {
             let gathered = self.ids.var(call.ty());
-            let Aggregate { arguments, distinct, order, .. } =
+            let Aggregate { function, arguments, distinct, order } =
                 mem::replace(call, Aggregate::of(Fold::Max, vec![gathered.into()]));
             let over = Window::rank(Ranking::RowNumber, keys.iter().map(|key| key.1.clone().key()).collect(), order);
-            windows.push((gathered, Window { function: WindowFunction::Gather { distinct }, arguments, ..over }));
+            let function = match function {
+                Fold::Pick(pick) => WindowFunction::Pick(pick),
+                _ => WindowFunction::Gather { distinct },
+            };
+            windows.push((gathered, Window { function, arguments, ..over }));
         }
         rel.windows(windows).group(&mut self.ids, keys, aggregates)
     }

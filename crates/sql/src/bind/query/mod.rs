@@ -5,15 +5,17 @@ mod from;
 pub mod group;
 pub mod select;
 pub mod sets;
+mod time_windows;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, LimitClause, OrderByExpr, OrderByKind, OrderBySort, SetExpr, SetOperator, SetQuantifier,
+    self, Expr, LimitClause, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier,
 };
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
+use super::expr::call::sorted_by;
 use super::expr::coerce::{Value, common_type};
 use super::{Binder, Clause, Cte, MAX_COLUMNS, Name, Output, Table, bounded};
 use crate::error::{DUPLICATE_ALIAS, INVALID_LIMIT, INVALID_OFFSET, TOO_MANY_COLUMNS, refuse, unsupported};
@@ -25,16 +27,6 @@ use crate::value::Type;
 /// Fails unless rows of these columns can be tested for equality.
 fn check_comparable(columns: &[Var]) -> Result<()> {
     columns.iter().try_for_each(|&column| Scalar::from(column).equality_key().map(drop))
-}
-
-pub fn sorted_by(value: Scalar, item: &OrderByExpr) -> Result<Sort> {
-    refuse([(
-        matches!(item.options.sort, Some(OrderBySort::Using(_))) || item.with_fill.is_some(),
-        "ORDER BY ... USING",
-    )])?;
-    value.ty.refuse_foreign("ORDER BY")?;
-    let descending = item.options.sort == Some(OrderBySort::Desc);
-    Ok(Sort { key: value.equality_key()?, descending, nulls_first: item.options.nulls_first.unwrap_or(descending) })
 }
 
 impl Binder<'_> {

@@ -10,9 +10,9 @@ use datafusion::sql::sqlparser::ast::{
 use seamline_core::plan::Ranking;
 use seamline_core::{Result, SqlState};
 
-use super::{Table, check_comparable, sorted_by};
+use super::{Table, check_comparable};
 use crate::bind::expr::array::array_of;
-use crate::bind::expr::call::arguments;
+use crate::bind::expr::call::{arguments, sorted_by};
 use crate::bind::expr::coerce::Value;
 use crate::bind::expr::signature::undefined;
 use crate::bind::expr::time::type_name;
