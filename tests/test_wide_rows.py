@@ -70,6 +70,12 @@ def test_a_read_that_meets_a_wide_value_after_it_has_returned_rows_goes_on_or_is
         assert repeated.sqlstate in {None, "53200"}
 
 
+def test_a_small_result_is_not_refused_for_a_wide_value_that_comes_after_its_first_row(cluster):
+    notes = f"SELECT g, repeat('x', g / 200000 * {10 * WIDE}) AS note FROM generate_series(1, 200000) g"
+    late = f"SELECT length(a.note || b) FROM (SELECT max(note) AS note FROM ({notes}) n) a, generate_series(1, 2) b"
+    assert sorted(cluster.sql(f"SELECT 0 UNION ALL {late}")) == [(0,), (10 * WIDE + 1,), (10 * WIDE + 1,)]
+
+
 def test_an_expression_widens_rows(cluster):
     load(cluster, 0)
     query = f"SELECT repeat(chr(97 + id % 2), {WIDE}) AS text, count(*) AS n FROM t GROUP BY 1"

@@ -17,7 +17,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::error::ArrowError;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::DataFusionError;
@@ -54,6 +54,9 @@ const MAX_PARALLEL_OPERATORS: usize = 500;
 /// The most bytes that one read's sorts together set aside for merging spilled runs. Each takes its share even for ten
 /// rows, and a query with nested subqueries can have hundreds.
 const SORT_RESERVE_BYTES: usize = 32 << 20;
+/// How much of its result a read holds back at first. Until it has returned a row it can restart with smaller batches,
+/// so a small result never fails for the memory that large batches of wide values might take.
+const HELD_BACK_BYTES: usize = 64 << 10;
 /// Each takes one of a task's 128 turns on the way down a plan, so too many would never let it reach a leaf.
 const MAX_YIELDING_JOINS: usize = 32;
 
@@ -137,7 +140,7 @@ impl Query {
         let mut batches = query.clone().attempt(sources.clone(), size.clone(), effort.clone()).await?;
         let settled = async move {
             loop {
-                let first = batches.next().await;
+                let first = first_rows(&mut batches).await;
                 let Some(smaller) = size.restart() else { return Ok::<_, Error>(stream::iter(first).chain(batches)) };
                 drop(batches);
                 size = smaller;
@@ -168,6 +171,20 @@ impl Query {
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &session).await.map_err(translate)?;
         Ok(start(plan, &session).map_err(translate)?.map_err(translate).boxed())
     }
+}
+
+/// The batches up to [`HELD_BACK_BYTES`], the end or an error.
+async fn first_rows(batches: &mut Batches) -> Vec<Result<RecordBatch>> {
+    let (mut first, mut bytes) = (Vec::new(), 0);
+    while bytes < HELD_BACK_BYTES
+        && let Some(batch) = batches.next().await
+    {
+        let used = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or(HELD_BACK_BYTES);
+        let of_values = |batch: &RecordBatch| batch.num_rows() + batch.columns().iter().map(used).sum::<usize>();
+        bytes += size_of_val(&batch) + batch.as_ref().map_or(HELD_BACK_BYTES, of_values);
+        first.push(batch);
+    }
+    first
 }
 
 /// The context to run `plan` in, with a share of [`SORT_RESERVE_BYTES`] for each of its sorts.
