@@ -586,3 +586,20 @@
 - **Found by** review. The successor of `CREATE OR REPLACE` could begin to trail in that epoch, and still take the working view's place.
 - **Fix.** The swap is decided between two epochs. The simulation checks each barrier for it, and `trailing_replacement_swapped_in` is planted.
 - **Missed because** the check looked only at commits, and excused any trailing between two of them.
+
+## A read of five rows got `53200`
+
+- **Found by** the SQL fuzzer, on a query with `UNION ALL` and one 30 KB value.
+- **Cause.** A read that meets wide values restarts with smaller batches, but only until it has returned a row. The union's other branch had returned one,
+  so the join reserved room for 16 full batches of that value: 3.9 GB.
+- **Why the checks missed it.** The test of that case accepts `53200`, as its result is large.
+- **Fix.** A read holds back its first 64 KiB. Test: `test_a_small_result_is_not_refused_for_a_wide_value_that_comes_after_its_first_row`.
+
+## Whether a query was too complex didn't follow from its size
+
+- **Found by** the SQL fuzzer, in 3 of 20,000 views (seeds 349766392, 349766439, 349766461 at `961e5b8`): `54001` for a query that was accepted with larger inputs.
+- **Cause.** A guard copied the outer query with *all* earlier subqueries, and gave up its precision once that had 500 operators. So a larger query could get a
+  smaller plan, and with it errors for rows that no evaluation reaches. `VERIFY` also needs a few more operators than its query.
+- **Why the checks missed it.** They allow a rare `54001`, and no test had a long chain of guards.
+- **Fix.** A guard copies only the subqueries that it reads, to a depth of four whatever their sizes. A query leaves room for `VERIFY`.
+  Test: `long_chains_of_guarded_subqueries_stay_within_the_limit_on_operators`.

@@ -38,6 +38,8 @@ use crate::value::Type;
 /// Bounds on what is built, which keep every later pass within its stack and quick.
 const MAX_DEPTH: usize = 200;
 const MAX_OPERATORS: usize = 5000;
+/// The operators that `VERIFY` puts around a view's query, at most. A query leaves room for them.
+const VERIFY_OPERATORS: usize = 20;
 const MAX_CALLS: usize = 50_000;
 const MAX_COLUMNS: usize = 1600;
 
@@ -223,6 +225,7 @@ impl<'a> Binder<'a> {
                 self.now = self.context.epoch_time;
                 self.outermost_select = query.body.as_select().map(|select| select.select_token.0.span.start);
                 let table = self.query(query).and_then(|table| self.with_names(table))?;
+                check_extent(&table.rel, VERIFY_OPERATORS)?;
                 let mut query = Query { effects: std::mem::take(&mut self.effects), ..self.finish(table) };
                 query.effects.iter().for_each(|&(index, effect)| query.fields[index].ty = effect.result_type());
                 Statement::Query(query)
@@ -419,8 +422,13 @@ impl<'a> Binder<'a> {
 
 /// The same query, unless it has grown too large.
 fn bounded(rel: Rel) -> Result<Rel> {
+    check_extent(&rel, 0).map(|()| rel)
+}
+
+/// Fails unless a query has room for this many `more` operators above it.
+fn check_extent(rel: &Rel, more: usize) -> Result<()> {
     let (size, depth) = rel.extent();
-    if size > MAX_OPERATORS || depth > MAX_DEPTH { Err(too_complex()) } else { Ok(rel) }
+    if size + more > MAX_OPERATORS || depth + more > MAX_DEPTH { Err(too_complex()) } else { Ok(()) }
 }
 
 /// The same expression, unless it has grown too large, as those that repeat an operand can.

@@ -221,3 +221,20 @@ async fn the_copies_of_a_subquery_that_can_fail_do_not_guard_each_other() {
     execute(&mut memory, &nest("NOT IN", 6)).await.unwrap();
     execute(&mut memory, &format!("CREATE MATERIALIZED VIEW v AS {}", nest("= ALL", 4))).await.unwrap();
 }
+
+#[tokio::test]
+async fn long_chains_of_guarded_subqueries_stay_within_the_limit_on_operators() {
+    let subquery = |n| format!("(SELECT {n} / c.id FROM customers c WHERE c.id = customer + {n})");
+    let each =
+        |form: &dyn Fn(String) -> String, between| Vec::from_iter((0..12).map(|n| form(subquery(n)))).join(between);
+    let queries = [
+        format!("SELECT CASE {} END FROM orders", each(&|it| format!("WHEN {it} > 0 THEN {it}"), " ")),
+        format!("SELECT ARRAY[{}] FROM orders", each(&|it| format!("CASE WHEN {it} > 0 THEN {it} END"), ", ")),
+        format!("SELECT id FROM orders WHERE {}", each(&|it| format!("id IN {it}"), " AND ")),
+        format!("SELECT id FROM orders WHERE {}", each(&|it| format!("id NOT IN {it}"), " AND ")),
+    ];
+    for query in queries {
+        let mut memory = tables().await;
+        execute(&mut memory, &format!("{query}; CREATE MATERIALIZED VIEW v AS {query}")).await.expect(&query);
+    }
+}

@@ -17,9 +17,9 @@ use crate::rel::{Aggregate, JoinKind, Reach, Rel, Source};
 use crate::scalar::{Arrays, Comparison, Fold, Function, Id, Node, Scalar, Var};
 use crate::value::Type;
 
-/// The largest outer query, in operators, that a guard may copy with its earlier subqueries. Each such copy doubles the
-/// plan, so beyond this a subquery is computed for more rows instead.
-const MAX_GUARD_OPERATORS: usize = 500;
+/// The longest chain of subqueries in which each is guarded by the result of the one before. A guard copies the
+/// subqueries that it reads, so each link at least doubles the plan. Beyond this, a subquery is computed for more rows.
+const MAX_GUARD_DEPTH: usize = 4;
 
 #[derive(Clone)]
 pub struct Subquery {
@@ -39,6 +39,30 @@ impl Subquery {
     pub fn reads(&self) -> BTreeSet<Id> {
         self.tests.iter().flat_map(Scalar::columns).chain(self.rel.free()).collect()
     }
+
+    fn join_to(&self, outer: Rel) -> Rel {
+        outer.join(self.kind, self.rel.clone(), self.tests.clone())
+    }
+}
+
+/// A subquery that is ready to be joined to its outer query.
+struct Decorrelated {
+    subquery: Subquery,
+    /// How deep copies of other subqueries are nested in it, counting itself.
+    depth: usize,
+}
+
+/// `rel` joined to just those `earlier` subqueries that it takes to have the columns `read`, and their greatest depth.
+fn with_those_read(rel: &Rel, earlier: &[Decorrelated], mut read: BTreeSet<Id>) -> (Rel, usize) {
+    let mut needed = Vec::new();
+    for candidate in earlier.iter().rev() {
+        if !candidate.subquery.ids().is_disjoint(&read) {
+            read.extend(candidate.subquery.reads());
+            needed.push(candidate);
+        }
+    }
+    let depth = needed.iter().map(|it| it.depth).max().unwrap_or(0);
+    (needed.iter().rfold(rel.clone(), |outer, it| it.subquery.join_to(outer)), depth)
 }
 
 /// The expressions for which some subqueries are joined.
@@ -345,7 +369,7 @@ impl Binder<'_> {
     }
 
     fn join_subqueries(&mut self, rel: Rel, mut pending: Vec<Subquery>, uses: Uses) -> Result<Rel> {
-        let (present, mut joined) = (rel.ids(), rel.clone());
+        let (mut joined, mut earlier) = (rel.clone(), Vec::<Decorrelated>::new());
         while !pending.is_empty() {
             let mut unknown = BTreeSet::from_iter(pending.iter().flat_map(Subquery::ids));
             // An ELSE is bound before its conditions, but their subqueries have to be joined before its own.
@@ -354,19 +378,18 @@ impl Binder<'_> {
                 pending[index].reads().is_disjoint(&unknown) && guard.unwrap_or_default().is_disjoint(&unknown)
             };
             let next = (0..pending.len()).find(is_due).unwrap_or(0);
-            let earlier = &joined.ids() - &present;
-            if joined.extent().0 > MAX_GUARD_OPERATORS {
-                unknown.extend(&earlier);
-            }
+            unknown.extend(earlier.iter().filter(|it| it.depth >= MAX_GUARD_DEPTH).flat_map(|it| it.subquery.ids()));
             let guard = uses.guard(&pending, next, &unknown);
             let mut subquery = pending.remove(next);
             let reads = subquery.rel.free().into_iter().chain(guard.iter().flat_map(Scalar::columns));
-            let outer = if earlier.is_disjoint(&reads.collect()) { &rel } else { &joined };
+            let (outer, depth) = with_those_read(&rel, &earlier, reads.collect());
             let (own, same) = match guard {
-                Some(guard) => self.decorrelate_guarded(&mut subquery, outer, guard)?,
-                None => self.decorrelate(subquery.rel, outer)?,
+                Some(guard) => self.decorrelate_guarded(&mut subquery, &outer, guard)?,
+                None => self.decorrelate(subquery.rel, &outer)?,
             };
-            joined = bounded(joined.join(subquery.kind, own, [subquery.tests, same].concat()))?;
+            let subquery = Subquery { rel: own, kind: subquery.kind, tests: [subquery.tests, same].concat() };
+            joined = bounded(subquery.join_to(joined))?;
+            earlier.push(Decorrelated { subquery, depth: depth + 1 });
         }
         Ok(joined)
     }
