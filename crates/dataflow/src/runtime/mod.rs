@@ -32,6 +32,7 @@ use seamline_core::{
     Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
+use tokio::time::Instant;
 
 use crate::exchange::{Exchange, ShipmentStatus};
 use crate::graph::{Graphs, errors_of, rows_of};
@@ -130,7 +131,7 @@ impl Dataflow {
 
     /// Runs an epoch, with the writes that this worker has admitted to it. An error ends the generation.
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
-        let was_flushed = self.state.unflushed_bytes() == 0;
+        let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
         barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
         self.detach_readers(barrier);
@@ -139,7 +140,9 @@ impl Dataflow {
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
         let row_count = user_changes.flat_map(|(_, changes)| changes).map(|changes| changes.len() as u64).sum();
 
+        let writes_took = began.elapsed();
         self.run_flows(barrier, changes, row_count).await?;
+        let flows_took = began.elapsed() - writes_took;
         self.scheduler.lags.seal(barrier.epoch, barrier.at);
         self.advance_shipments(barrier).await?;
         if barrier.commit {
@@ -162,6 +165,18 @@ impl Dataflow {
         self.state.check()?;
         // The clock alone can fill an epoch, so streams that waited for a smaller one might wait for ever.
         let report = self.report(row_count, if was_flushed { 0.0 } else { memory_used });
+        tracing::debug!(
+            epoch = barrier.epoch.0,
+            commit = barrier.commit,
+            intake = barrier.intake,
+            changes = row_count,
+            writes_ms = writes_took.as_millis(),
+            flows_ms = flows_took.as_millis(),
+            total_ms = began.elapsed().as_millis(),
+            most_runs = self.state.most_runs(),
+            share = barrier.allowance.share,
+            "ran an epoch"
+        );
         Ok(Sealed { report, outcomes, upload })
     }
 
