@@ -178,7 +178,7 @@ impl Step {
         let (view, meter, catching_up) = (self.flow.view(), Meter::default(), Mutex::default());
         let page_rows = host.tuning.batch_rows.min(self.inputs[0].rows_in(host.tuning.batch_bytes));
         let rows = self.legs.iter().map(|leg| leg.backlogs.iter().map(Trace::stored_rows).sum()).max();
-        let given = Given { rows: rows.unwrap_or(0), bytes: self.backlog_bytes(), is_backlog: true };
+        let given = Given { rows: rows.unwrap_or(0), bytes: self.backlog_bytes() };
         let attempt = persevere(|| {
             meter.release_all();
             self.attempt(host, &meter, page_rows, |_| false, &catching_up)

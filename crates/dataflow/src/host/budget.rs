@@ -3,9 +3,12 @@
 //! Only a view that is at fault may be stopped, so both limits grow with the changes that the epoch brings. A bulk load
 //! raises them, and waiting for a slow store or a busy machine counts toward neither.
 //!
-//! * **Time.** Once the epoch's flows have run for [`Tuning::patience`](crate::Tuning), so that other views are kept
-//!   waiting, a view is stopped if its own processor time exceeds half of that plus [`TIME_PER_CHANGE`] for each change
-//!   that it was given. A join counts its pairs before it forms them, so one with far too many is stopped at once.
+//! * **Time.** A view's *excess* is its processor time beyond [`TIME_PER_CHANGE`] for each of this epoch's changes that it
+//!   was given. Once the epoch's flows have run for [`Tuning::patience`](crate::Tuning), so that other views are kept
+//!   waiting, a view is stopped if its excess is over half of that, less a quarter of the other views' excess. So costly
+//!   views get shrinking parts of one allowance, and together hold an epoch for about twice the patience at most. A view
+//!   that is joining pays for its backlog out of the same allowance, however large that is. A join counts its pairs
+//!   before it forms them, so one with far too many is stopped at once.
 //! * **Memory.** A flow's *surplus* is the output that it holds beyond [`FAN_OUT`] times its input. All flows' surpluses
 //!   may take a quarter of the worker's memory, and beyond that the flows with a real share of it are stopped.
 
@@ -28,7 +31,7 @@ const TIME_PER_CHANGE: Duration = Duration::from_micros(10);
 const MAX_PAIRS: (u64, u64) = (1 << 26, 64);
 /// Changes may always yield this many times their own size.
 pub(crate) const FAN_OUT: u64 = 4;
-/// A flow with less than one part in this many of the surplus is not to blame, even if it is the one to cross the limit.
+/// Work with less than one part in this many of the memory or the patience is not to blame, even if it crosses the limit.
 const BLAMELESS: u64 = 64;
 
 /// A view's work that was finished, or stopped; or an error that ends the generation.
@@ -38,14 +41,22 @@ pub(crate) type Budgeted<T> = Result<Result<T, Overrun>>;
 pub(crate) struct Budget {
     /// From when time is enforced, if it is.
     overdue_at: Option<Instant>,
-    /// The processor time that any view may take.
-    base_time: Duration,
+    patience: Duration,
+    /// How many threads run the epoch. Other views' excess is spread over them.
+    threads: u32,
     /// The changes to this worker's part of the tables. No view is allowed time for more, whatever it makes of them.
     changes: u64,
-    accounts: Mutex<BTreeMap<RelationId, Account>>,
+    accounts: Mutex<Accounts>,
     /// That of all flows, in bytes, and its limit.
     surplus: AtomicU64,
     max_surplus: u64,
+}
+
+#[derive(Default)]
+struct Accounts {
+    by_view: BTreeMap<RelationId, Account>,
+    /// The sum of their excess.
+    excess: Duration,
 }
 
 /// What one view has been given and has taken, in all its flows.
@@ -53,8 +64,7 @@ pub(crate) struct Budget {
 struct Account {
     time: Duration,
     rows: u64,
-    /// Those of the rows that are of earlier epochs, if it is joining.
-    earlier_rows: u64,
+    excess: Duration,
 }
 
 /// The changes that a flow is to work on.
@@ -62,8 +72,6 @@ struct Account {
 pub(crate) struct Given {
     pub rows: u64,
     pub bytes: u64,
-    /// Whether they are of earlier epochs than this one.
-    pub is_backlog: bool,
 }
 
 impl Budget {
@@ -72,7 +80,8 @@ impl Budget {
         let patience = host.tuning.patience;
         Self {
             overdue_at: limits_time.then(|| Instant::now() + patience),
-            base_time: patience / 2,
+            patience,
+            threads: host.threads as u32,
             changes,
             accounts: Mutex::default(),
             surplus: AtomicU64::new(0),
@@ -89,12 +98,12 @@ impl Budget {
         given: Given,
         work: impl Future<Output = Result<T>>,
     ) -> Budgeted<T> {
-        self.credit(view, given);
+        self.spend(view, given.rows, Duration::ZERO);
         let (budget, counted) = (self.clone(), Mutex::new((Duration::ZERO, 0)));
         let overrun = move |Cost { time, bytes, pairs }| {
             let surplus = bytes.saturating_sub(FAN_OUT * given.bytes);
             let before = std::mem::replace(&mut *counted.lock(), (time, surplus));
-            let overrun = budget.hold(before.1, surplus).or_else(|| budget.spend(view, time.saturating_sub(before.0)));
+            let overrun = budget.hold(before.1, surplus).or_else(|| budget.spend(view, 0, time.saturating_sub(before.0)));
             let has_too_many_pairs = budget.overdue_at.is_some() && pairs > MAX_PAIRS.0 + MAX_PAIRS.1 * given.rows;
             overrun
                 .or(has_too_many_pairs.then_some(Overrun::Time))
@@ -118,19 +127,16 @@ impl Budget {
         (all > self.max_surplus && now > self.max_surplus / BLAMELESS).then_some(Overrun::Memory)
     }
 
-    /// Notes that a view has taken this much more processor time.
-    fn spend(&self, view: RelationId, time: Duration) -> Option<Overrun> {
-        let mut accounts = self.accounts.lock();
-        let Account { time: taken, rows, earlier_rows } = accounts.entry(view).or_default();
-        *taken += time;
-        let allowed = self.base_time + TIME_PER_CHANGE.mul_f64((*rows).min(self.changes + *earlier_rows) as f64);
-        (*taken > allowed && self.overdue_at.is_some_and(|at| Instant::now() >= at)).then_some(Overrun::Time)
-    }
-
-    fn credit(&self, view: RelationId, given: Given) {
-        let mut accounts = self.accounts.lock();
-        let account = accounts.entry(view).or_default();
-        account.rows += given.rows;
-        account.earlier_rows += if given.is_backlog { given.rows } else { 0 };
+    /// Notes that a view has been given this many more `rows`, and has taken this much more processor `time`.
+    fn spend(&self, view: RelationId, rows: u64, time: Duration) -> Option<Overrun> {
+        let Accounts { by_view, excess } = &mut *self.accounts.lock();
+        let account = by_view.entry(view).or_default();
+        let of_others = *excess - account.excess;
+        (account.rows, account.time) = (account.rows + rows, account.time + time);
+        account.excess = account.time.saturating_sub(TIME_PER_CHANGE.mul_f64(account.rows.min(self.changes) as f64));
+        *excess = of_others + account.excess;
+        let allowed = (self.patience / 2).saturating_sub(of_others / (4 * self.threads));
+        let is_at_fault = account.excess > allowed.max(self.patience / BLAMELESS as u32);
+        (is_at_fault && self.overdue_at.is_some_and(|at| Instant::now() >= at)).then_some(Overrun::Time)
     }
 }

@@ -211,7 +211,7 @@ impl Rounds<'_> {
         let budget = self.budget.clone();
         run_on(&self.host.foreground, async move {
             let sum = |size: fn(&Sorted) -> usize| update.changes.iter().flatten().map(size).sum::<usize>() as u64;
-            let given = Given { rows: sum(Sorted::len), bytes: sum(Sorted::bytes), is_backlog: false };
+            let given = Given { rows: sum(Sorted::len), bytes: sum(Sorted::bytes) };
             let meter = Meter::default();
             let output = || Output::new(&host, &meter, &flow.sinks, &flow.errors, &ownership);
             let work = async {

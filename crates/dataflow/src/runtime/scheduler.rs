@@ -1,5 +1,6 @@
 //! Which steps run, and where. Views take turns, so a small one doesn't wait behind a large one. In its turn a view
-//! catches up if that is due, and otherwise scans.
+//! catches up if that is due, and otherwise scans. But while it can scan, catching up gets a quarter of its time at most:
+//! some flows pay a high fixed cost for each catch-up, and would do nothing else on a busy worker.
 //!
 //! Steps run at the lowest priority. Two things hold them back: the governor's share, which limits the processor time of
 //! scans; and the output that waits for a [shipment](super::shipment), which is bounded.
@@ -32,6 +33,8 @@ type Views = BTreeMap<RelationId, View>;
 const MAX_WAITING_FLUSHES: u64 = 2;
 /// The most steps that run at once, with scanners. A step buffers up to 1/64 of `--memory`, so together they use a quarter.
 const MAX_CONCURRENT_STEPS: usize = 16;
+/// While a view can scan, it does so for this many times as long as it has spent catching up.
+const SCAN_TIME_PER_CATCH_UP: u32 = 3;
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
 
@@ -120,8 +123,10 @@ impl Scheduler {
             let may_scan = (scanner.is_some() || has_room) && self.processor.allowance() > 0;
             let (had_turn, waiting) = unfinished.split_at(unfinished.partition_point(|&id| id <= self.turn));
             let choose = |id: &RelationId| {
-                let catch_up = has_room.then(|| self.catch_up(&views[id], state)).flatten();
-                Some((*id, catch_up.or_else(|| may_scan.then(|| self.scan(&views[id], state))?)?))
+                let catch_up = || has_room.then(|| self.catch_up(&views[id], state))?;
+                let scan = || may_scan.then(|| self.scan(&views[id], state))?;
+                let owes_scans = !views[id].build.as_ref()?.scan_time_owed.is_zero();
+                Some((*id, if owes_scans { scan().or_else(catch_up) } else { catch_up().or_else(scan) }?))
             };
             let Some((id, choice)) = waiting.iter().chain(had_turn).find_map(choose) else { return };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
@@ -288,6 +293,10 @@ impl Running {
             (Some(backfill), Ok(stepped)) => {
                 let rows: u64 = stepped.reached.iter().map(|(.., rows)| rows).sum();
                 build.limiter.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
+                build.scan_time_owed = match self.is_scan {
+                    true => build.scan_time_owed.saturating_sub(stepped.time),
+                    false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,
+                };
                 backfill.finish(self.ticket, stepped);
             }
         }

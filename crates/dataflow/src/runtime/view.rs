@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use seamline_core::catalog::Placement;
@@ -39,6 +40,8 @@ pub(crate) struct Build {
     pub backfills: BTreeMap<usize, Backfill>,
     pub limiter: RateLimiter,
     pub placement: Placement,
+    /// The processor time that its scans are to get before it next catches up.
+    pub scan_time_owed: Duration,
     /// Why it was last stopped, if it trails.
     pub overrun: Option<Overrun>,
     /// Whether the last report said that the stage is done.
