@@ -101,6 +101,9 @@ pub struct Options {
     /// Exit with a failure if staleness was ever above this
     #[arg(long, value_name = "SECONDS", value_parser = limit)]
     max_staleness: Option<Duration>,
+    /// Exit with a failure if a view waited for over a minute after its scan, or an ETA was off by over a factor of two
+    #[arg(long)]
+    check_progress: bool,
     /// Write staleness and the backfills' progress over time to this file, as CSV
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
@@ -185,6 +188,9 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     ensure!(report.trailed.is_empty(), "these ordinary views trailed: {}", report.trailed.join(", "));
     let (most, limit) = (report.staleness.max, options.max_staleness.unwrap_or(Duration::MAX));
     ensure!(most <= limit, "staleness reached {most:.2?}, which is over the --max-staleness of {limit:?}");
+    if options.check_progress {
+        report.progress.check()?;
+    }
     Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -287,8 +293,8 @@ async fn measure(
             |(view, build): (&View, _)| Line { name: view.name.clone(), build, verdict: verdicts.remove(&view.name) };
         let views = new.chain(sample.iter().map(|&view| (view, None))).map(line).collect();
         let [staleness, staleness_in_checks] = [began, ended].map(|since| run.staleness_during(since..Instant::now()));
-        let trailed = run.staleness.trailed();
-        Ok(Some(Report { views, staleness, staleness_in_checks, trailed, storage, peak_rss_mib: None }))
+        let (trailed, progress) = (run.staleness.trailed(), run.progress.findings());
+        Ok(Some(Report { views, staleness, staleness_in_checks, trailed, progress, storage, peak_rss_mib: None }))
     };
     let report = Run::under_load(cluster.clone(), workload, standing.clone(), options.rate, shard, async |run| {
         tokio::select! {

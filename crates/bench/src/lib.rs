@@ -14,6 +14,7 @@ mod command;
 mod export;
 mod kept;
 mod load;
+mod progress;
 mod report;
 mod run;
 mod scenario;

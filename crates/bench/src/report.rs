@@ -4,6 +4,7 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use crate::oracle::Verdict;
+use crate::progress::Findings;
 use crate::staleness::Ages;
 use crate::storage::Storage;
 
@@ -15,6 +16,8 @@ pub(crate) struct Report {
     pub(crate) staleness_in_checks: Ages,
     /// The ordinary views that trailed at any time.
     pub(crate) trailed: Vec<String>,
+    /// How well the backfills' progress was told.
+    pub(crate) progress: Findings,
     /// Once all views were ready.
     pub(crate) storage: Storage,
     /// None for a cluster whose processes aren't ours to see.
@@ -53,6 +56,7 @@ impl Display for Report {
             "While these were read and checked, staleness was at most {} s.",
             seconds(self.staleness_in_checks.max)
         )?;
+        writeln!(out, "{}", self.progress)?;
         writeln!(out, "{}", self.storage)?;
 
         let times = || self.views.iter().filter_map(|line| Some(line.build?.0));

@@ -15,6 +15,7 @@ use tokio_postgres::error::SqlState;
 use crate::cluster::{Cluster, rows, state, text, until};
 use crate::load::{Load, READ_OFFSETS, send_history};
 use crate::oracle::{Reading, Slice, Verdict, recompute};
+use crate::progress::Progress;
 use crate::shard::{self, Shard};
 use crate::staleness::{Ages, Staleness};
 use crate::workload::{Table, Variant, View, Workload};
@@ -22,6 +23,8 @@ use crate::workload::{Table, Variant, View, Workload};
 /// How many standing views are backfilled at a time, unless there are so many that this would take more turns.
 const STANDING_AT_ONCE: usize = 4;
 const STANDING_TURNS: usize = 12;
+/// How often `seamline.views` is read.
+const LIST_EVERY: Duration = Duration::from_millis(200);
 
 /// A cluster with Quarrymint's history in it.
 pub struct Run {
@@ -30,6 +33,7 @@ pub struct Run {
     pub(crate) workload: Arc<Workload>,
     pub(crate) load: Arc<Load>,
     pub(crate) staleness: Arc<Staleness>,
+    pub(crate) progress: Progress,
     pub(crate) standing: Vec<View>,
 }
 
@@ -116,7 +120,7 @@ impl Run {
         tokio::time::sleep_until(start.into()).await;
         let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(Load::new(workload.clone(), rate, start)));
         load.resume(&load.offsets(&offsets)?);
-        let run = Arc::new(Self { cluster, workload, load, staleness, standing });
+        let run = Arc::new(Self { cluster, workload, load, staleness, progress: Progress::default(), standing });
 
         // Tasks of their own, so that nothing in `work` can make them late.
         let mut tasks = JoinSet::new();
@@ -136,8 +140,18 @@ impl Run {
         }
         tokio::select! {
             Some(ended) = tasks.join_next() => ended?.and_then(|()| bail!("the load stopped")),
-            Err(error) = run.staleness.watch(&run.cluster), if shard.is_first() => Err(error),
+            Err(error) = run.watch_views(), if shard.is_first() => Err(error),
             outcome = work(&run) => outcome,
+        }
+    }
+
+    /// Notes which views trail and how backfills go, for ever.
+    async fn watch_views(&self) -> Result<()> {
+        loop {
+            tokio::time::sleep(LIST_EVERY).await;
+            let views = self.cluster.query("SELECT * FROM seamline.views").await?;
+            self.staleness.note(&views);
+            self.progress.note(Instant::now(), &views)?;
         }
     }
 

@@ -14,14 +14,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use tokio_postgres::SimpleQueryRow;
 use tokio_postgres::error::SqlState;
 
-use crate::cluster::{Cluster, is_passing, rows, state, text, until};
+use crate::cluster::{Cluster, is_passing, rows, state, until};
 use crate::load::{Load, READ_OFFSETS};
 
 const PAUSE: Duration = Duration::from_millis(50);
-/// How often the cluster is asked which views trail.
-const LIST_EVERY: Duration = Duration::from_millis(200);
 const RESOLUTION: Duration = Duration::from_millis(1);
 
 /// Staleness over a stretch of time.
@@ -72,20 +71,13 @@ impl Staleness {
         self.trailing.lock().ever.iter().cloned().collect()
     }
 
-    /// Notes which views trail, for ever.
-    pub(crate) async fn watch(&self, cluster: &Cluster) -> Result<()> {
-        loop {
-            tokio::time::sleep(LIST_EVERY).await;
-            let mut listed = BTreeSet::new();
-            for view in cluster.query("SELECT * FROM seamline.views WHERE state = 'ready'").await? {
-                if matches!(view.try_get("trailing"), Ok(Some("t"))) {
-                    listed.insert(text(&view, 0)?.to_owned());
-                }
-            }
-            let Trailing { now, ever, excused } = &mut *self.trailing.lock();
-            *now = &listed - excused;
-            ever.extend(now.iter().cloned());
-        }
+    /// Notes which of these rows of `seamline.views` trail.
+    pub(crate) fn note(&self, views: &[SimpleQueryRow]) {
+        let trailing = views.iter().filter(|view| matches!(view.try_get("trailing"), Ok(Some("t"))));
+        let listed = BTreeSet::from_iter(trailing.filter_map(|view| view.get("name")).map(String::from));
+        let Trailing { now, ever, excused } = &mut *self.trailing.lock();
+        *now = &listed - excused;
+        ever.extend(now.iter().cloned());
     }
 
     /// Reads the `standing` relations in turn, for ever.

@@ -103,7 +103,8 @@ impl Budget {
         let overrun = move |Cost { time, bytes, pairs }| {
             let surplus = bytes.saturating_sub(FAN_OUT * given.bytes);
             let before = std::mem::replace(&mut *counted.lock(), (time, surplus));
-            let overrun = budget.hold(before.1, surplus).or_else(|| budget.spend(view, 0, time.saturating_sub(before.0)));
+            let overrun =
+                budget.hold(before.1, surplus).or_else(|| budget.spend(view, 0, time.saturating_sub(before.0)));
             let has_too_many_pairs = budget.overdue_at.is_some() && pairs > MAX_PAIRS.0 + MAX_PAIRS.1 * given.rows;
             overrun
                 .or(has_too_many_pairs.then_some(Overrun::Time))
