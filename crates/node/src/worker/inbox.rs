@@ -4,6 +4,9 @@
 //! bounds the epoch, and gives clients backpressure. Much of an epoch's cost is fixed, so it asks for no intake before it
 //! is full, and it grows for as long as it is full: larger epochs are how a cluster that is behind catches up.
 //!
+//! A statement waits for the epoch that is running, though. So under a lasting flood, while there is a backfill or a
+//! trailing view that someone may want to pause or drop, the inbox gives up growth until epochs are short again.
+//!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
 
@@ -34,6 +37,8 @@ const BASE_CAPACITY_BYTES: u64 = 16 << 20;
 const DOUBLING_TIME: Duration = Duration::from_secs(20);
 /// The most that it grows to, as a multiple. A 32nd of the worker's memory bounds it too.
 const MAX_GROWTH: u64 = 4;
+/// The length of an intake after which a statement is still answered within two seconds, with its commit and a margin.
+const SHORT_INTAKE: Duration = Duration::from_secs(1);
 
 /// What a write counts for besides its rows.
 const BYTES_PER_WRITE: usize = 1024;
@@ -70,6 +75,10 @@ struct State {
     /// The bytes by which the capacity has grown, as of the intake at this time.
     grown: usize,
     resized_at: Option<SystemTime>,
+    /// For how long all intakes have found it full.
+    full_for: Duration,
+    /// How long the last intake's epoch took, if a view was backfilling or trailing as it ended.
+    took_beside_backfill: Option<Duration>,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
     running: Vec<Writer>,
     run: Vec<(oneshot::Sender<Receipt>, Result<u64>)>,
@@ -207,15 +216,23 @@ impl Inbox {
     fn resize(&self, state: &mut State, now: SystemTime, was_full: bool, rooms: Vec<Room>) {
         let elapsed = state.resized_at.replace(now).and_then(|then| now.duration_since(then).ok()).unwrap_or_default();
         let (capacity, used) = (self.capacity + state.grown, rooms.iter().map(Room::num_permits).sum::<usize>());
-        let wanted = next_capacity(capacity, used, was_full, elapsed).clamp(self.capacity, self.max_capacity);
+        state.full_for = if was_full { state.full_for + elapsed } else { Duration::ZERO };
+        let took = state.took_beside_backfill.filter(|_| state.full_for > DOUBLING_TIME);
+        let wanted = next_capacity(capacity, used, was_full, elapsed, took).clamp(self.capacity, self.max_capacity);
         drop(rooms);
         self.room.add_permits(wanted.saturating_sub(capacity));
         state.grown = wanted.max(capacity) - self.room.forget_permits(capacity.saturating_sub(wanted)) - self.capacity;
     }
 
-    /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that
-    /// the epoch must not commit.
-    pub(super) fn settle(&self, barrier: &Barrier, outcomes: Vec<Result<u64>>, report: &mut EpochReport) -> Result<()> {
+    /// Takes the outcomes of the writes that were taken last, in an epoch that `took` so long, and completes the report.
+    /// An error means that the epoch must not commit.
+    pub(super) fn settle(
+        &self,
+        barrier: &Barrier,
+        took: Duration,
+        outcomes: Vec<Result<u64>>,
+        report: &mut EpochReport,
+    ) -> Result<()> {
         let mut state = self.state.lock();
         let state = state.as_mut().ok_or_else(recovering)?;
         let mut outcomes = outcomes.into_iter();
@@ -225,6 +242,9 @@ impl Inbox {
         outcomes.try_for_each(|offset_written| offset_written.map(drop))?;
         if barrier.commit {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
+        }
+        if barrier.intake {
+            state.took_beside_backfill = (!report.builds.is_empty()).then_some(took);
         }
         report.pushed_back = state.next.is_hurried;
         self.congested.send_replace(barrier.congested || report.is_congested());
@@ -239,8 +259,9 @@ impl Inbox {
     }
 }
 
-/// The capacity after an intake of `used` bytes, `elapsed` after the one before.
-fn next_capacity(capacity: usize, used: usize, was_full: bool, elapsed: Duration) -> usize {
+/// The capacity after an intake of `used` bytes, `elapsed` after the one before. If intakes must be short, `took` is the
+/// length of the last.
+fn next_capacity(capacity: usize, used: usize, was_full: bool, elapsed: Duration, took: Option<Duration>) -> usize {
     let doublings = elapsed.div_duration_f64(DOUBLING_TIME);
     let exponent = if was_full {
         doublings
@@ -249,7 +270,8 @@ fn next_capacity(capacity: usize, used: usize, was_full: bool, elapsed: Duration
     } else {
         0.0
     };
-    (capacity as f64 * exponent.exp2()) as usize
+    let most = took.map_or(f64::INFINITY, |took| SHORT_INTAKE.div_duration_f64(took));
+    (capacity as f64 * exponent.exp2().min(most)) as usize
 }
 
 /// A write that has been admitted.
@@ -267,7 +289,13 @@ mod tests {
 
     #[test]
     fn the_capacity_grows_while_full_and_stays_until_half_of_it_is_unused() {
-        let after = |used, was_full| next_capacity(1000, used, was_full, DOUBLING_TIME);
+        let after = |used, was_full| next_capacity(1000, used, was_full, DOUBLING_TIME, None);
         assert_eq!([after(1000, true), after(600, false), after(400, false)], [2000, 1000, 500]);
+    }
+
+    #[test]
+    fn where_intakes_must_be_short_it_shrinks_at_once() {
+        let after = |took| next_capacity(1000, 1000, true, DOUBLING_TIME, Some(took));
+        assert_eq!([SHORT_INTAKE / 4, SHORT_INTAKE, SHORT_INTAKE * 4].map(after), [2000, 1000, 250]);
     }
 }
