@@ -62,13 +62,16 @@ fn committed_view(latest: &Pinned, id: RelationId, present: &[ViewStatus]) -> Op
     let (rows_scanned, rows_total) = (scanned.so_far, scanned.total.max(scanned.so_far));
     // Its name still has the rows of the view that it is to replace.
     let is_pending = relation.is_replacement() && relation.is_ready();
-    let state = if is_pending { ViewState::Backfilling { stage: 0 } } else { state };
-    let (eta_seconds, throttled_by, is_trailing, staleness) = Default::default();
+    // Its first epoch overran, so its backfill goes on.
+    let overrun = latest.commit.trailing.cause(id).filter(|_| latest.commit.trailing.was_never_whole(id));
+    let state = if is_pending || overrun.is_some() { ViewState::Backfilling { stage: 0 } } else { state };
+    let ((eta_seconds, is_trailing, staleness), throttled_by) =
+        (Default::default(), overrun.map(|it| it.name().into()));
     let view =
         ViewStatus { id, name, state, rows_scanned, rows_total, eta_seconds, throttled_by, is_trailing, staleness };
 
     let news = present.binary_search_by_key(&id, |news| news.id).ok().map(|at| &present[at]);
-    let Some(news) = news.filter(|news| news.name == view.name) else { return Some(view) };
+    let Some(news) = news.filter(|news| news.name == view.name && overrun.is_none()) else { return Some(view) };
     Some(match (&view.state, &news.state) {
         (ViewState::Ready { .. } | ViewState::Failed(_), _) | (_, ViewState::Failed(_)) => view,
         // The leader says this only of a commit, which has come since the log was read.
