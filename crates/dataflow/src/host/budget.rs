@@ -89,6 +89,11 @@ impl Budget {
         }
     }
 
+    /// The processor time that views may be expected to add to an epoch as they join it: half of what would stop one.
+    pub fn for_joining(host: &Host) -> Duration {
+        host.tuning.patience / 4
+    }
+
     /// Runs one flow's `work` on the `given` changes. `meter` must be told of its output.
     pub async fn run<T>(
         self: &Arc<Self>,

@@ -280,8 +280,7 @@ impl Dataflow {
         }
         let is_wanted = self.scheduler.wants_shipment(&self.views, barrier.commit);
         let all = self.exchange.agree(ShipmentStatus { is_under_way: self.shipper.is_under_way(), is_wanted }).await?;
-        let epochs = [barrier.epoch, self.scheduler.lags.settled()];
-        self.shipper.advance(all, epochs, &mut self.views, &mut self.state);
+        self.shipper.advance(all, barrier.epoch, &self.scheduler.lags, &mut self.views, &mut self.state);
         Ok(())
     }
 

@@ -191,14 +191,15 @@ impl Scheduler {
     }
 
     /// The partitions that trail most, if they have to catch up. With nothing left to scan, any change is reason enough;
-    /// but not while the last catch-up is being shipped, as output would pile up, and one step later on costs less than many.
+    /// but while the last catch-up is being shipped they only finish the present pass, as output would pile up, and one
+    /// step later on costs less than many.
     fn catch_up(&self, view: &View, state: &State) -> Option<Choice> {
         let build = view.build.as_ref().filter(|build| build.hopeless.is_none())?;
         let is_scanning = build.backfills.values().flat_map(Backfill::free).any(|(_, it)| !it.uncovered.is_empty());
         let awaits_shipment = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
         let due = match (is_scanning, awaits_shipment) {
             (true, _) => self.lags.ripe(),
-            (false, true) => self.lags.stale(),
+            (false, true) => self.lags.stale().max(build.pass.as_ref().map(|pass| pass.through).unwrap_or_default()),
             (false, false) => self.lags.sealed(),
         };
         let behind = build.backfills.iter().filter_map(|(&index, backfill)| {
@@ -293,6 +294,7 @@ impl Running {
             (Some(backfill), Ok(stepped)) => {
                 let rows: u64 = stepped.reached.iter().map(|(.., rows)| rows).sum();
                 build.limiter.spend(self.reserved.map_or(0, |reserved| rows as i64 - reserved as i64));
+                build.pass.iter_mut().for_each(|pass| pass.time += stepped.time);
                 build.scan_time_owed = match self.is_scan {
                     true => build.scan_time_owed.saturating_sub(stepped.time),
                     false => build.scan_time_owed + stepped.time * SCAN_TIME_PER_CATCH_UP,

@@ -21,8 +21,10 @@ use seamline_store::{ArrangementId, Block, Layout, RunWriter, State, Trace};
 use tokio::time::Instant;
 
 use crate::Host;
+use crate::backfill::Lags;
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus, ShipmentStatus};
 use crate::graph::Graph;
+use crate::host::budget::Budget;
 use crate::host::run_on;
 use crate::runtime::view::View;
 
@@ -77,8 +79,7 @@ impl Shipper {
     }
 
     /// Ingests the last shipment and begins the next, as far as the status of `all` workers allows, at the end of `epoch`.
-    /// See [`View::ship`] for `settled`.
-    pub fn advance(&mut self, all: ShipmentStatus, [epoch, settled]: [Epoch; 2], views: &mut Views, state: &mut State) {
+    pub fn advance(&mut self, all: ShipmentStatus, epoch: Epoch, lags: &Lags, views: &mut Views, state: &mut State) {
         if all.is_under_way {
             return;
         }
@@ -86,16 +87,18 @@ impl Shipper {
             received.ingest(epoch, views, state);
         }
         if all.is_wanted {
-            self.state = Shipment::UnderWay(self.begin(settled, views, state));
+            self.state = Shipment::UnderWay(self.begin(lags, views, state));
         }
     }
 
-    fn begin(&self, settled: Epoch, views: &mut Views, state: &State) -> BoxFuture<'static, Result<Received>> {
+    fn begin(&self, lags: &Lags, views: &mut Views, state: &State) -> BoxFuture<'static, Result<Received>> {
         let (mut outgoing, mut graphs) =
             (Vec::from_iter((0..self.exchange.workers).map(|_| VecDeque::new())), BTreeMap::new());
         let mut memory_bytes = self.host.tuning.sizes.flush_bytes / IN_MEMORY_PART;
+        let unfinished = views.values().filter(|view| view.build.is_some()).count().max(1) as u32;
+        let spare_time = Budget::for_joining(&self.host) / unfinished;
         for (&id, view) in views.iter_mut().filter(|(_, view)| view.build.is_some()) {
-            view.ship(state, settled).into_iter().for_each(|piece| outgoing[piece.owner].push_back(piece));
+            view.ship(state, lags, spare_time).into_iter().for_each(|piece| outgoing[piece.owner].push_back(piece));
             graphs.insert(id, view.graph.clone());
             memory_bytes = memory_bytes.saturating_sub(state.unflushed_bytes_of(id));
         }

@@ -50,9 +50,18 @@ pub(crate) struct Build {
     pub shipped: Option<bool>,
     /// The same, of the last shipment that was ingested.
     was_caught_up: bool,
+    /// The pass that is under way, once its last stage has been scanned.
+    pub pass: Option<Pass>,
     /// Whether it is to try the coming epoch.
     pub is_joining: bool,
     pub hopeless: Option<Error>,
+}
+
+/// One catch-up of all a view's flows and partitions, to a fixed epoch. Its cost is about what joining would add to an epoch.
+pub(crate) struct Pass {
+    pub through: Epoch,
+    /// The processor time of the steps that have finished since it began.
+    pub time: Duration,
 }
 
 impl Build {
@@ -68,7 +77,7 @@ impl Build {
 
     /// Goes back to what has been emitted. Every worker must do so in the same epoch, as it recalls a shipment.
     pub fn abandon_steps(&mut self) {
-        (self.shipped, self.was_caught_up) = (None, false);
+        (self.shipped, self.was_caught_up, self.pass) = (None, false, None);
         self.backfills.values_mut().for_each(Backfill::abandon_steps);
     }
 
@@ -143,11 +152,18 @@ impl View {
         self.build.as_ref().is_some_and(|build| build.stage + 1 == self.stages())
     }
 
-    /// Hands its finished steps' output to a shipment. Epochs after `settled` are too recent to count as lag.
-    pub fn ship(&mut self, state: &State, settled: Epoch) -> Vec<Piece> {
-        let is_caught_up = self.is_at_last_stage() && self.has_stepped_through(state, settled);
-        let Some(build) = &mut self.build else { return Vec::new() };
-        build.shipped = Some(is_caught_up);
+    /// Hands its finished steps' output to a shipment.
+    ///
+    /// The steps have *caught up* if they lack only the latest epochs, or if they have just finished a [`Pass`] that took no
+    /// more than `spare_time`. A busy worker has too little idle time for the first, however cheap the view is.
+    pub fn ship(&mut self, state: &State, lags: &Lags, spare_time: Duration) -> Vec<Piece> {
+        let Some(build) = &self.build else { return Vec::new() };
+        let has_reached = |epoch| self.is_at_last_stage() && self.has_stepped_through(state, epoch);
+        let ends_pass = has_reached(build.pass.as_ref().map(|pass| pass.through).unwrap_or_default());
+        let is_current = has_reached(lags.settled());
+        let build = self.build.as_mut().expect("just seen");
+        let ended = ends_pass.then(|| build.pass.replace(Pass { through: lags.sealed(), time: Duration::ZERO }));
+        build.shipped = Some(is_current || ended.flatten().is_some_and(|pass| pass.time <= spare_time));
         build.backfills.values_mut().flat_map(Backfill::ship).collect()
     }
 
