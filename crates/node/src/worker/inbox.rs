@@ -4,9 +4,6 @@
 //! bounds the epoch, and gives clients backpressure. Much of an epoch's cost is fixed, so it asks for no intake before it
 //! is full, and it grows for as long as it is full: larger epochs are how a cluster that is behind catches up.
 //!
-//! A statement waits for the epoch that is running, though. So under a lasting flood, while there is a backfill or a
-//! trailing view that someone may want to pause or drop, the inbox gives up growth until epochs are short again.
-//!
 //! A write gets its receipt before this worker's upload for it begins. No commit can happen without that upload, so a
 //! write whose receipt never comes has certainly not happened, and can be tried again.
 
@@ -37,8 +34,8 @@ const BASE_CAPACITY_BYTES: u64 = 16 << 20;
 const DOUBLING_TIME: Duration = Duration::from_secs(20);
 /// The most that it grows to, as a multiple. A 32nd of the worker's memory bounds it too.
 const MAX_GROWTH: u64 = 4;
-/// The length of an intake after which a statement is still answered within two seconds, with its commit and a margin.
-const SHORT_INTAKE: Duration = Duration::from_secs(1);
+/// The same while a view is backfilling or trails. A pause, a cancellation or a drop of it waits for the running epoch.
+const MAX_GROWTH_BESIDE_BACKFILL: usize = 2;
 
 /// What a write counts for besides its rows.
 const BYTES_PER_WRITE: usize = 1024;
@@ -75,10 +72,8 @@ struct State {
     /// The bytes by which the capacity has grown, as of the intake at this time.
     grown: usize,
     resized_at: Option<SystemTime>,
-    /// For how long all intakes have found it full.
-    full_for: Duration,
-    /// How long the last intake's epoch took, if a view was backfilling or trailing as it ended.
-    took_beside_backfill: Option<Duration>,
+    /// Whether a view was backfilling or trailing at the end of the last epoch.
+    has_backfill: bool,
     /// Who waits for the epoch being run, and who for the next barrier that commits.
     running: Vec<Writer>,
     run: Vec<(oneshot::Sender<Receipt>, Result<u64>)>,
@@ -216,23 +211,16 @@ impl Inbox {
     fn resize(&self, state: &mut State, now: SystemTime, was_full: bool, rooms: Vec<Room>) {
         let elapsed = state.resized_at.replace(now).and_then(|then| now.duration_since(then).ok()).unwrap_or_default();
         let (capacity, used) = (self.capacity + state.grown, rooms.iter().map(Room::num_permits).sum::<usize>());
-        state.full_for = if was_full { state.full_for + elapsed } else { Duration::ZERO };
-        let took = state.took_beside_backfill.filter(|_| state.full_for > DOUBLING_TIME);
-        let wanted = next_capacity(capacity, used, was_full, elapsed, took).clamp(self.capacity, self.max_capacity);
+        let most = if state.has_backfill { MAX_GROWTH_BESIDE_BACKFILL * self.capacity } else { usize::MAX };
+        let wanted = next_capacity(capacity, used, was_full, elapsed).clamp(self.capacity, most.min(self.max_capacity));
         drop(rooms);
         self.room.add_permits(wanted.saturating_sub(capacity));
         state.grown = wanted.max(capacity) - self.room.forget_permits(capacity.saturating_sub(wanted)) - self.capacity;
     }
 
-    /// Takes the outcomes of the writes that were taken last, in an epoch that `took` so long, and completes the report.
-    /// An error means that the epoch must not commit.
-    pub(super) fn settle(
-        &self,
-        barrier: &Barrier,
-        took: Duration,
-        outcomes: Vec<Result<u64>>,
-        report: &mut EpochReport,
-    ) -> Result<()> {
+    /// Takes the outcomes of the writes that were taken last, and completes the report. An error means that
+    /// the epoch must not commit.
+    pub(super) fn settle(&self, barrier: &Barrier, outcomes: Vec<Result<u64>>, report: &mut EpochReport) -> Result<()> {
         let mut state = self.state.lock();
         let state = state.as_mut().ok_or_else(recovering)?;
         let mut outcomes = outcomes.into_iter();
@@ -243,9 +231,7 @@ impl Inbox {
         if barrier.commit {
             state.run.drain(..).for_each(|(writer, outcome)| drop(writer.send((outcome, barrier.epoch))));
         }
-        if barrier.intake {
-            state.took_beside_backfill = (!report.builds.is_empty()).then_some(took);
-        }
+        state.has_backfill = !report.builds.is_empty();
         report.pushed_back = state.next.is_hurried;
         self.congested.send_replace(barrier.congested || report.is_congested());
         Ok(())
@@ -259,9 +245,8 @@ impl Inbox {
     }
 }
 
-/// The capacity after an intake of `used` bytes, `elapsed` after the one before. If intakes must be short, `took` is the
-/// length of the last.
-fn next_capacity(capacity: usize, used: usize, was_full: bool, elapsed: Duration, took: Option<Duration>) -> usize {
+/// The capacity after an intake of `used` bytes, `elapsed` after the one before.
+fn next_capacity(capacity: usize, used: usize, was_full: bool, elapsed: Duration) -> usize {
     let doublings = elapsed.div_duration_f64(DOUBLING_TIME);
     let exponent = if was_full {
         doublings
@@ -270,8 +255,7 @@ fn next_capacity(capacity: usize, used: usize, was_full: bool, elapsed: Duration
     } else {
         0.0
     };
-    let most = took.map_or(f64::INFINITY, |took| SHORT_INTAKE.div_duration_f64(took));
-    (capacity as f64 * exponent.exp2().min(most)) as usize
+    (capacity as f64 * exponent.exp2()) as usize
 }
 
 /// A write that has been admitted.
@@ -289,13 +273,7 @@ mod tests {
 
     #[test]
     fn the_capacity_grows_while_full_and_stays_until_half_of_it_is_unused() {
-        let after = |used, was_full| next_capacity(1000, used, was_full, DOUBLING_TIME, None);
+        let after = |used, was_full| next_capacity(1000, used, was_full, DOUBLING_TIME);
         assert_eq!([after(1000, true), after(600, false), after(400, false)], [2000, 1000, 500]);
-    }
-
-    #[test]
-    fn where_intakes_must_be_short_it_shrinks_at_once() {
-        let after = |took| next_capacity(1000, 1000, true, DOUBLING_TIME, Some(took));
-        assert_eq!([SHORT_INTAKE / 4, SHORT_INTAKE, SHORT_INTAKE * 4].map(after), [2000, 1000, 250]);
     }
 }

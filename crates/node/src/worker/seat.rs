@@ -176,7 +176,7 @@ impl Seat {
             if let Some(observer) = &hooks.observer {
                 observer(self.terms.generation, &barrier, &dataflow, &sealed.report);
             }
-            self.inbox.settle(&barrier, began.elapsed(), sealed.outcomes, &mut sealed.report)?;
+            self.inbox.settle(&barrier, sealed.outcomes, &mut sealed.report)?;
             *self.scans.lock() = Some(dataflow.scans());
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
             if let Some(upload) = sealed.upload {
