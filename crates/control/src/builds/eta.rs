@@ -1,7 +1,9 @@
-//! How long a backfill has left, when that can be told.
+//! How long a backfill has left. An estimate is to be right within a factor of two, so it is withheld unless:
 //!
-//! A stage's speed says nothing of the next one's, so there is an estimate only while the present stage is most of what
-//! remains. It follows the slowest worker, and is withheld while the recent speed and the stage's average disagree.
+//! * the present stage is most of what remains, as its speed says nothing of the next one's;
+//! * that speed, of the slowest worker, has been steady for a while;
+//! * no other backfill shares the threads, as this one would speed up when that ends;
+//! * the scan has longer to go than the waits for epochs that follow it, which can only be guessed.
 
 use std::time::Duration;
 
@@ -9,10 +11,14 @@ use seamline_core::BuildProgress;
 
 /// How far back the recent speed is measured.
 const RECENT: Duration = Duration::from_secs(5);
-/// The most by which the two speeds may differ, as a factor.
+/// The most by which the recent speed and the stage's average may differ, as a factor.
 const AGREEMENT: f64 = 1.5;
-/// The shortest estimate, in seconds. Below it, the wait for the last commit is most of the time.
-const SHORTEST_SECONDS: f64 = 1.0;
+/// The shortest estimate, and the shortest time that a speed is measured for, in seconds. Progress is reported a shipment
+/// at a time, about once a second.
+const SHORTEST_SECONDS: f64 = 3.0;
+/// About how many intakes pass between the end of a stage's scan and the start of the next: one to catch up, and two to
+/// ship and ingest that.
+const INTAKES_PER_STAGE: u32 = 3;
 
 /// The progress of one stage under one rate limit.
 #[derive(Default)]
@@ -23,17 +29,24 @@ pub(super) struct Eta {
     /// The fraction gained and the seconds taken: lately, and since the first report.
     recent: (f64, f64),
     overall: (f64, f64),
+    /// The seconds that it is expected to wait for epochs after this stage's scan.
+    waits: f64,
     is_most_of_the_work: bool,
 }
 
 impl Eta {
-    /// Takes all workers' reports of an epoch that ended `elapsed` after the last.
-    pub fn observe(&mut self, elapsed: Duration, rate_limit: Option<u64>, parts: &[&BuildProgress]) {
+    /// Takes all workers' reports of an epoch that ended `elapsed` after the last. An intake now takes `intake_took`.
+    pub fn observe(
+        &mut self,
+        [elapsed, intake_took]: [Duration; 2],
+        rate_limit: Option<u64>,
+        parts: &[&BuildProgress],
+    ) {
         let fraction = |(done, all): (u64, u64)| if all == 0 { 1.0 } else { done as f64 / all as f64 };
         let done = parts.iter().map(|part| fraction(part.stage_rows)).fold(1.0, f64::min);
         let stage_and_limit = Some((parts[0].stage, rate_limit));
-        // A recovery takes progress back.
-        if self.stage_and_limit != stage_and_limit || done < self.done {
+        // A recovery takes progress back. And the first progress comes only after a shipment's delay.
+        if self.stage_and_limit != stage_and_limit || done < self.done || self.done == 0.0 {
             *self = Self { stage_and_limit, done, ..Self::default() };
             return;
         }
@@ -41,6 +54,7 @@ impl Eta {
         let kept = (-elapsed.div_duration_f64(RECENT)).exp();
         self.recent = (self.recent.0 * kept + gained, self.recent.1 * kept + seconds);
         self.overall = (self.overall.0 + gained, self.overall.1 + seconds);
+        self.waits = (intake_took * INTAKES_PER_STAGE * parts[0].stages.saturating_sub(parts[0].stage)).as_secs_f64();
 
         let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
         let left = sum(|part| part.stage_rows.1.saturating_sub(part.stage_rows.0));
@@ -52,10 +66,14 @@ impl Eta {
         self.is_most_of_the_work = 4 * later <= left && parts.iter().all(|part| !part.is_behind);
     }
 
+    /// The estimate, if it can be trusted. The caller knows whether other backfills share the threads.
     pub fn seconds(&self) -> Option<f64> {
         let [recent, overall] = [self.recent, self.overall].map(|(gained, seconds)| gained / seconds);
-        let is_steady = recent > 0.0 && recent <= overall * AGREEMENT && overall <= recent * AGREEMENT;
-        Some((1.0 - self.done) / recent)
-            .filter(|&left| self.is_most_of_the_work && is_steady && left >= SHORTEST_SECONDS)
+        let is_steady = self.overall.1 >= SHORTEST_SECONDS
+            && recent > 0.0
+            && recent <= overall * AGREEMENT
+            && overall <= recent * AGREEMENT;
+        let left = (1.0 - self.done) / recent;
+        (self.is_most_of_the_work && is_steady && left >= SHORTEST_SECONDS.max(self.waits)).then_some(left + self.waits)
     }
 }

@@ -83,6 +83,8 @@ pub(crate) struct Conditions {
     pub(crate) now: Duration,
     /// The time since the epoch before.
     pub(crate) elapsed: Duration,
+    /// How long the last intake took.
+    pub(crate) intake_took: Duration,
     /// Whether the epochs are short enough to let in another view.
     pub(crate) has_slack: bool,
     /// Whether that time counts against a view that waits. It doesn't while a commit is stuck, or without protection.
@@ -127,7 +129,7 @@ struct Build {
 
 impl Build {
     /// Takes all workers' reports of a view that is backfilling.
-    fn advance(&mut self, elapsed: Duration, view: &View, stage: u32, parts: &[&BuildProgress]) {
+    fn advance(&mut self, conditions: Conditions, view: &View, stage: u32, parts: &[&BuildProgress]) {
         let sum = |of: fn(&BuildProgress) -> u64| parts.iter().map(|part| of(part)).sum::<u64>();
         let stage_rows = sum(|part| part.stage_rows.0);
         if !self.is_new || (stage, stage_rows) != (self.stage, self.stage_rows) || self.admission.obstacle.is_none() {
@@ -136,7 +138,7 @@ impl Build {
         self.rows_scanned = sum(|part| part.rows_scanned);
         self.rows_total = sum(|part| part.rows_total).max(self.rows_scanned);
         (self.stage, self.stage_rows, self.is_new) = (stage, stage_rows, true);
-        self.eta.observe(elapsed, view.rate_limit, parts);
+        self.eta.observe([conditions.elapsed, conditions.intake_took], view.rate_limit, parts);
     }
 }
 
@@ -177,7 +179,7 @@ impl Builds {
                 () => None,
             };
             if !is_ready {
-                build.advance(conditions.elapsed, view, stage, &parts);
+                build.advance(conditions, view, stage, &parts);
             }
             // A ready view fails with its upstream, if at all, and then comes back with it.
             let counts = conditions.counts && !(is_ready && build.admission.obstacle == Some(Obstacle::Upstream));
@@ -240,6 +242,9 @@ impl Builds {
     /// The views of the `present` catalog. One is shown as ready only if it is in the `committed` one.
     /// `governed_by` is why the governor is holding all backfills back.
     pub(crate) fn status(&self, present: &Catalog, committed: &Catalog, governed_by: Option<&str>) -> Vec<ViewStatus> {
+        let is_unlimited =
+            |view: &View| view.rate_limit.is_none() && matches!(view.state, ViewState::Backfilling { .. });
+        let are_threads_shared = present.views().filter(|(_, view)| is_unlimited(view)).count() > 1;
         let status = |id, name: &String, view: &View| {
             let build = self.builds.get(&id);
             let (rows_scanned, rows_total) = match view.state {
@@ -262,7 +267,7 @@ impl Builds {
                     let obstacle = build.and_then(|build| build.admission.obstacle).map(Obstacle::name);
                     (
                         limit.map(|_| "rate limit").or(obstacle).or(governed_by),
-                        build.and_then(|build| build.eta.seconds()),
+                        build.filter(|_| limit.is_some() || !are_threads_shared).and_then(|build| build.eta.seconds()),
                     )
                 }
             };

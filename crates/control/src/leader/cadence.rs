@@ -53,7 +53,7 @@ pub(crate) struct Cadence {
     /// When the last commit's epoch ended, or its barrier was sent; unless it has been published.
     committing_since: Option<Duration>,
     /// How long the last intake took, the last epoch without one, and the last commit after its epoch.
-    intake_took: Duration,
+    pub(crate) intake_took: Duration,
     bare_took: Duration,
     upload_took: Duration,
     /// When the first intake was sent, of the latest that have all left writes waiting.

@@ -319,7 +319,8 @@ impl LiveGeneration {
         self.trailing = in_background().filter(|part| part.overrun.is_some()).map(|part| part.view).collect();
         let elapsed = (now - replace(&mut self.last_ran_at, now)).min(STUCK_AFTER);
         let has_slack = !self.protection || self.cadence.has_slack(now);
-        let conditions = Conditions { now, elapsed, has_slack, counts: self.protection && !self.is_stuck(now) };
+        let (intake_took, counts) = (self.cadence.intake_took, self.protection && !self.is_stuck(now));
+        let conditions = Conditions { now, elapsed, intake_took, has_slack, counts };
         let Steps { definitions, rejoining } = builds.observe(conditions, &self.catalog, &self.trailing, reports);
         let is_final =
             |step: &_| matches!(step, &Definition::SetState(_, ViewState::Ready { .. } | ViewState::Failed(_)));

@@ -110,3 +110,12 @@ fn an_eta_is_given_only_while_a_steady_stage_is_most_of_what_is_left() {
     let at_the_end = eta(101, |barrier, report| report.builds[0].stage_rows = (steady(barrier).0.min(1000), 1000));
     assert_eq!([before_a_large_stage, stalled, at_the_end], [None; 3]);
 }
+
+#[test]
+fn no_eta_is_given_at_first_or_while_another_backfill_shares_the_threads() {
+    assert_eq!(eta(2, |barrier, report| report.builds[0].stage_rows = steady(barrier)), None);
+    let mut story = backfilling(true);
+    story.create("w", Some(2)).symptoms(|barrier, report| report.builds[0].stage_rows = steady(barrier)).wait(30_000);
+    story.say("a", ToLeader::Status(0));
+    assert_eq!(story.status.unwrap().views[0].eta_seconds, None);
+}
