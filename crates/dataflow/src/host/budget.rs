@@ -146,3 +146,37 @@ impl Budget {
         (is_at_fault && self.overdue_at.is_some_and(|at| Instant::now() >= at)).then_some(Overrun::Time)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// That of an overdue epoch with this many changes.
+    fn overdue(changes: u64) -> Budget {
+        let (accounts, surplus) = Default::default();
+        let (overdue_at, patience) = (Some(Instant::now()), 1000 * MILLISECOND);
+        Budget { overdue_at, patience, threads: 1, changes, accounts, surplus, max_surplus: 0 }
+    }
+
+    /// The milliseconds for which a view with endless work on these rows runs.
+    fn runs_for(budget: &Budget, view: u32, rows: u64) -> usize {
+        budget.spend(RelationId(view), rows, Duration::ZERO);
+        (0..).take_while(|_| budget.spend(RelationId(view), 0, MILLISECOND).is_none()).count()
+    }
+
+    #[test]
+    fn a_view_gets_time_for_this_epochs_changes_and_none_for_a_backlog() {
+        assert_eq!(runs_for(&overdue(100_000), 0, 100_000), 1500);
+        assert_eq!(runs_for(&overdue(100), 0, 10_000_000), 501);
+    }
+
+    #[test]
+    fn twenty_runaway_views_get_little_more_than_four_would_alone_and_a_cheap_one_still_runs() {
+        let budget = overdue(0);
+        let all: usize = (0..20).map(|view| runs_for(&budget, view, 0)).sum();
+        assert!(all < 2200, "{all} ms");
+        assert_eq!(budget.spend(RelationId(20), 0, 10 * MILLISECOND), None);
+    }
+}
