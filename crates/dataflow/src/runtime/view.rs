@@ -241,8 +241,13 @@ impl View {
     /// arrangements is judged by what the present one has produced so far.
     fn rows_by_stage(&self, build: &Build, state: &State) -> ((u64, u64), u64) {
         let present = build.backfills.iter().filter(|(flow, _)| self.graph.flows[**flow].stage == build.stage);
-        let (scanned, total) =
-            present.fold((0, 0), |sum, (_, it)| (sum.0 + it.rows_scanned(), sum.1 + it.rows_total()));
+        let rows = present.map(|(&flow, backfill)| {
+            // A row of the view's own, such as a group's totals, counts once whatever its weight.
+            let flow = &self.graph.flows[flow];
+            let most = if flow.upstream().is_some() { u64::MAX } else { state.trace(flow.inputs[0]).stored_rows() };
+            (backfill.rows_scanned(), backfill.rows_total().min(most).max(backfill.rows_scanned()))
+        });
+        let (scanned, total) = rows.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         let later = self.graph.flows.iter().filter(|flow| flow.stage > build.stage).map(|flow| {
             let growth = if flow.upstream().is_some() { 1.0 } else { (1 + total) as f64 / (1 + scanned) as f64 };
             (state.trace(flow.inputs[0]).stored_rows() as f64 * growth) as u64
