@@ -11,8 +11,6 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tokio_postgres::SimpleQueryRow;
 
-use crate::report::seconds;
-
 const MAX_WAIT_AFTER_SCAN: Duration = Duration::from_secs(60);
 const MAX_ETA_FACTOR: f64 = 2.0;
 
@@ -101,8 +99,8 @@ impl Display for Findings {
         let Self { wait: (wait, _), eta_factor: (factor, eta), samples, etas } = self;
         write!(
             out,
-            "The longest wait after a scan's end was {} s. {etas} of {samples} samples had an ETA",
-            seconds(*wait)
+            "The longest wait after a scan's end was {:.2} s. {etas} of {samples} samples had an ETA",
+            wait.as_secs_f64()
         )?;
         if *etas > 0 { write!(out, ", the worst off by a factor of {factor:.2} ({eta}).") } else { write!(out, ".") }
     }
