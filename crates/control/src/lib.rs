@@ -45,6 +45,8 @@ pub struct Settings {
     pub protection: bool,
     /// Whether each partition is also kept in the cache of the worker that would get it if its owner failed.
     pub second_homes: bool,
+    /// How long second homes keep a failed worker's partitions before those are spread evenly. It may come back meanwhile.
+    pub rebalance_after: Duration,
 }
 
 impl Settings {
@@ -66,6 +68,7 @@ impl Default for Settings {
             freshness: Duration::from_secs(1),
             protection: true,
             second_homes: true,
+            rebalance_after: Duration::from_secs(60),
         }
     }
 }

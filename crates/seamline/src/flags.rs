@@ -93,6 +93,9 @@ pub struct Cadence {
     /// Whether each partition is also kept in the disk cache of the worker that would take it over [default: on with a bucket]
     #[arg(long, value_enum)]
     second_homes: Option<Switch>,
+    /// How long second homes keep a failed worker's partitions, before those are spread evenly over all workers
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
+    rebalance_after: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -103,8 +106,9 @@ enum Switch {
 
 impl Cadence {
     pub fn settings(&self, expected_workers: usize, is_store_remote: bool) -> Settings {
-        let Self { partitions, barrier_interval, commit_every, early_commit, freshness, protection, second_homes } =
-            *self;
+        let Self {
+            partitions, barrier_interval, commit_every, early_commit, freshness, protection, second_homes, ..
+        } = *self;
         Settings {
             partitions,
             expected_workers,
@@ -114,6 +118,7 @@ impl Cadence {
             freshness,
             protection: protection == Switch::On,
             second_homes: second_homes.map_or(is_store_remote, |switch| switch == Switch::On),
+            rebalance_after: self.rebalance_after,
         }
     }
 
@@ -124,6 +129,7 @@ impl Cadence {
             .flag("early-commit", if self.early_commit == Switch::On { "on" } else { "off" })
             .flag("freshness", humantime::format_duration(self.freshness))
             .flag("protection", if self.protection == Switch::On { "on" } else { "off" })
+            .flag("rebalance-after", humantime::format_duration(self.rebalance_after))
             .optional("second-homes", self.second_homes.map(|it| if it == Switch::On { "on" } else { "off" }))
     }
 }

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use seamline_core::{Ownership, Partition, WorkerIndex};
+use seamline_core::{Ownership, WorkerIndex};
 
 /// Shares the partitions among `workers`. `owners[p]` is the one that has partition `p` now, if any does.
 pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> Ownership {
@@ -19,11 +19,9 @@ pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> O
     }
     let counts: Vec<usize> = held.iter().map(|ranges| ranges.iter().map(Range::len).sum()).collect();
 
-    // The odd partitions go to those that have most, as they needn't move then. Among equals they go by a hash of where
-    // the first gap is, or the same few workers would be the second home of all partitions.
-    let seed = (owners.iter().position(Option::is_none).unwrap_or(0) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    // The odd partitions go to those that have most, as they needn't move then.
     let mut richest: Vec<_> = (0..workers).collect();
-    richest.sort_by_key(|&worker| (Reverse(counts[worker]), seed.wrapping_mul(worker as u64 + 1)));
+    richest.sort_by_key(|&worker| Reverse(counts[worker]));
     let mut shares = vec![owners.len() / workers; workers];
     richest.iter().take(owners.len() % workers).for_each(|&worker| shares[worker] += 1);
 
@@ -54,19 +52,36 @@ pub(crate) fn balance(mut owners: Vec<Option<WorkerIndex>>, workers: usize) -> O
     Ownership::new(owners.into_iter().map(|owner| owner.or_else(|| takers.next()).expect("shares add up")).collect())
 }
 
-/// For each worker, the partitions that [`balance`] gives it if their owner alone is lost. A worker's partitions are
-/// spread over all others, as far as there are enough, and so is the work of taking them over.
-pub(crate) fn second_homes(ownership: &Ownership, workers: usize) -> Vec<Vec<Partition>> {
-    let mut homes = vec![Vec::new(); workers];
-    for lost in (0..workers).filter(|_| workers > 1) {
-        let survivor = |owner: WorkerIndex| (owner != lost).then(|| owner - usize::from(owner > lost));
-        let owners = (0..).take(ownership.partition_count()).map(|partition| survivor(ownership.owner(partition)));
-        let after = balance(owners.collect(), workers - 1);
-        for partition in ownership.partitions_of(lost) {
-            homes[after.owner(partition) + usize::from(after.owner(partition) >= lost)].push(partition);
+/// Whether no worker has two partitions more than another.
+pub(crate) fn is_balanced(ownership: &Ownership, workers: usize) -> bool {
+    let (least, most) = (ownership.partition_count() / workers, ownership.partition_count().div_ceil(workers));
+    (0..workers).all(|worker| (least..=most).contains(&ownership.partitions_of(worker).count()))
+}
+
+/// For each partition, its *second home*: the worker that keeps it cached, and takes it over if its owner fails. Workers
+/// form a ring in the order of their partitions, and each half of a worker's share goes to the neighbour on that side.
+///
+/// Most runs are too small to be fetched in parts, so each worker that follows an owner fetches most of what that
+/// writes. Two followers pay that twice, and then carry half as much again until the next rebalance.
+pub(crate) fn second_homes(ownership: &Ownership, workers: usize) -> Vec<WorkerIndex> {
+    let mut ring = Vec::from_iter((0..workers).map(|it| (Vec::from_iter(ownership.partitions_of(it)), it)));
+    ring.sort();
+    let mut homes = vec![0; ownership.partition_count()];
+    for (place, (partitions, _)) in ring.iter().enumerate() {
+        let (first, second) = partitions.split_at(partitions.len().div_ceil(2));
+        for (half, neighbour) in [(first, place + workers - 1), (second, place + 1)] {
+            half.iter().for_each(|&partition| homes[partition as usize] = ring[neighbour % workers].1);
         }
     }
     homes
+}
+
+/// The ownership after a failure: each partition stays with its owner, or else goes to its second home. `survivors` has
+/// the new index of each old worker that is left. There is none if some partition has lost both.
+pub(crate) fn fail_over(before: &Ownership, survivors: &[Option<WorkerIndex>]) -> Option<Ownership> {
+    let homes = (0..).zip(second_homes(before, survivors.len()));
+    let owners = homes.map(|(partition, home)| survivors[before.owner(partition)].or(survivors[home]));
+    owners.collect::<Option<_>>().map(Ownership::new)
 }
 
 fn ranges<T: Copy + PartialEq>(owners: &[T]) -> impl Iterator<Item = (T, Range<usize>)> {
@@ -100,12 +115,24 @@ mod tests {
         for workers in [2, 3, 8, 50, 120] {
             let ownership = balance(vec![None; 1024], workers);
             let homes = second_homes(&ownership, workers);
-            assert_eq!(homes.concat().len(), 1024);
-            for (worker, partitions) in homes.iter().enumerate() {
-                assert!(partitions.iter().all(|&partition| ownership.owner(partition) != worker));
-                assert!(partitions.len() <= 5 * 1024 / workers, "{} of 1024 among {workers}", partitions.len());
+            assert_eq!(homes.len(), 1024);
+            assert!((0..).zip(&homes).all(|(partition, home)| ownership.owner(partition) != *home));
+            for worker in 0..workers {
+                let count = homes.iter().filter(|home| **home == worker).count();
+                assert!(count <= 1024 / workers + 2, "{count} of 1024 among {workers}");
             }
         }
+    }
+
+    #[test]
+    fn a_failure_moves_partitions_only_to_their_second_homes() {
+        let before = balance(vec![None; 8], 4);
+        let after = |survivors: [Option<usize>; 4]| {
+            fail_over(&before, &survivors).map(|after| Vec::from_iter((0..8).map(|it| after.owner(it))))
+        };
+        assert_eq!(after([Some(0), None, Some(1), Some(2)]), Some(vec![0, 0, 0, 1, 1, 1, 2, 2]));
+        assert_eq!(after([None, Some(0), None, Some(1)]), Some(vec![1, 0, 0, 0, 0, 1, 1, 1]));
+        assert_eq!(after([None, None, Some(0), Some(1)]), None);
     }
 
     #[test]

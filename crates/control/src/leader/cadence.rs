@@ -48,6 +48,8 @@ pub(crate) struct Cadence {
     last: Sent,
     last_intake: Epoch,
     last_commit: Sent,
+    /// Whether the generation resumes from a commit, and has had no intake yet.
+    awaits_resends: bool,
     /// When the last barrier's epoch ended on all workers, unless it is still running.
     finished_at: Option<Duration>,
     /// When the last commit's epoch ended, or its barrier was sent; unless it has been published.
@@ -75,12 +77,16 @@ pub(crate) struct Cadence {
 
 impl Cadence {
     /// The first barrier goes at once and commits, which puts the new ownership on record.
+    ///
+    /// After a recovery, producers first have to reconnect and resend. An intake without some of them would cost its full
+    /// time and leave the views as stale as before. So the first comes one barrier interval later, and commits.
     pub(crate) fn new(settings: Settings, start: Epoch, now: Duration) -> Self {
         let last = Sent { epoch: start, at: now, intake_at: now };
         Self {
             last,
             last_intake: start,
             last_commit: last,
+            awaits_resends: start > Epoch(0) && settings.early_commit,
             finished_at: Some(now),
             committing_since: None,
             intake_took: Duration::ZERO,
@@ -183,13 +189,16 @@ impl Cadence {
             // An intake that has only just ended is committed by itself, instead of waiting for another as long.
             let is_recent =
                 self.last_intake > self.last_commit.epoch && now < self.last.intake_at + 2 * self.intake_took;
-            self.must_commit || is_regular && !(early_commit && is_recent)
+            match self.awaits_resends {
+                true => is_regular,
+                false => self.must_commit || is_regular && !(early_commit && is_recent),
+            }
         };
         let intake = std::mem::take(&mut self.must_take_in) || is_wanted;
 
         (self.last.epoch, self.last.at, self.finished_at) = (self.next_epoch(), now, None);
         if intake {
-            (self.last_intake, self.last.intake_at) = (self.last.epoch, now);
+            (self.last_intake, self.last.intake_at, self.awaits_resends) = (self.last.epoch, now, false);
         }
         if commit {
             (self.last_commit, self.committing_since, self.must_commit) = (self.last, Some(now), false);
@@ -213,6 +222,7 @@ impl Cadence {
 
     fn commit_due_at(&self) -> Duration {
         match self.settings.early_commit {
+            true if self.awaits_resends => self.last_commit.intake_at + self.settings.barrier_interval,
             true => self.last_commit.intake_at + self.interval(),
             // Timed barriers are a little late, and not all by as much.
             false => self.last_commit.at + self.settings.fixed_interval() - self.settings.barrier_interval / 2,

@@ -19,10 +19,10 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
-use seamline_core::{Catalog, Commit, Error, Generation, RelationId, SqlState};
+use seamline_core::{Catalog, Commit, Error, Generation, Ownership, RelationId, SqlState};
 
 use crate::builds::Builds;
-use crate::leader::balance::{balance, second_homes};
+use crate::leader::balance::{balance, fail_over, is_balanced, second_homes};
 use crate::leader::generation::{Asker, LiveGeneration, answer};
 use crate::leader::handover::{DRAIN_PATIENCE, Handover, JOIN_PATIENCE};
 use crate::leader::roster::Roster;
@@ -72,6 +72,8 @@ pub struct Leader {
     /// The nodes that have fallen silent since the last commit. They are not restarting, so nobody waits for them.
     silent: BTreeSet<String>,
     handover: Handover,
+    /// When the running generation's shares are to be evened out, if a failover has left them uneven.
+    rebalance_at: Option<Duration>,
     builds: Builds,
     /// Commands that can't be dealt with yet, and when they came.
     commands: Vec<(Duration, Asker, Command)>,
@@ -104,6 +106,7 @@ impl Leader {
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
             silent: BTreeSet::new(),
             handover: Handover::default(),
+            rebalance_at: None,
             builds: Builds::default(),
             commands: Vec::new(),
             damage_met_at: None,
@@ -214,13 +217,15 @@ impl Leader {
         }
     }
 
-    /// Ends the generation if others should be its members. One that has been blamed is not kept waiting for them.
+    /// Ends the generation if it should have other members, or even shares. One that has been blamed is not kept waiting for them.
     fn change_members(&mut self, now: Duration, candidates: &[LinkId], out: &mut Vec<Action>) {
         let Phase::Running(live) = &mut self.phase else { return };
         if live.links == candidates {
             // If all lack the store, all are kept, and must not be left out one by one as they get it back.
             self.roster.enlist(candidates, live.terms.generation);
-            return self.handover.end();
+            if self.rebalance_at.is_none_or(|at| now < at) {
+                return self.handover.end();
+            }
         }
         let leaving = Vec::from_iter(live.links.iter().filter(|link| !candidates.contains(link)));
         let is_draining = |link: &&LinkId| self.roster.nodes.get(link).is_some_and(|node| node.draining);
@@ -322,28 +327,52 @@ impl Leader {
         }
     }
 
+    /// The members and the ownership of the next generation.
+    ///
+    /// After a handover, caches are warm for an even share for each of the `candidates`. After a failure they are warm
+    /// only at the second homes, so nobody else gains partitions, and newcomers wait for a handover.
+    fn assign(&self, now: Duration, candidates: Vec<LinkId>) -> (Vec<LinkId>, Ownership) {
+        let Some(Commit { members, ownership, .. }) = &self.commit else {
+            let ownership = balance(vec![None; self.settings.partitions], candidates.len());
+            return (candidates, ownership);
+        };
+        let name = |link: &LinkId| &self.roster.nodes[link].introduction.name;
+        let places_among = |links: &[LinkId]| {
+            Vec::from_iter(members.iter().map(|member| links.binary_search_by_key(&&member.name, name).ok()))
+        };
+        let is_handed_over = self.handover.is_for(&candidates) && self.handover.is_due(now);
+        if self.settings.second_homes && !is_handed_over {
+            let survivors = Vec::from_iter(places_among(&candidates).into_iter().flatten().map(|it| candidates[it]));
+            if let Some(ownership) = fail_over(ownership, &places_among(&survivors)) {
+                return (survivors, ownership);
+            }
+        }
+        let places = places_among(&candidates);
+        let owners = (0..).take(ownership.partition_count()).map(|partition| places[ownership.owner(partition)]);
+        let ownership = balance(owners.collect(), candidates.len());
+        (candidates, ownership)
+    }
+
     fn raised(&mut self, now: Duration, out: &mut Vec<Action>) {
-        let links = self.roster.candidates(now);
-        if links.is_empty() {
+        let candidates = self.roster.candidates(now);
+        if candidates.is_empty() {
             self.phase = Phase::Gathering { since: None, wait: WAIT_AFTER_LOSS };
             return;
         }
+        let (links, ownership) = self.assign(now, candidates);
         let nodes = links.iter().map(|link| &self.roster.nodes[link].introduction);
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
-        let mut owners = vec![None; self.settings.partitions];
-        if let Some(Commit { members, ownership, .. }) = &self.commit {
-            for (partition, owner) in (0..).zip(&mut owners) {
-                let old = &members[ownership.owner(partition)];
-                *owner = workers.binary_search_by_key(&&old.name, |(name, _)| name).ok();
-            }
-        }
-        let ownership = balance(owners, workers.len());
+        self.rebalance_at = (!is_balanced(&ownership, links.len())).then(|| now + self.settings.rebalance_after);
         let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
         let terms =
             Start { generation: self.generation, workers, ownership, commit: self.commit.clone(), suspects_damage };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         if self.settings.second_homes {
-            let homes = links.iter().zip(second_homes(&terms.ownership, links.len()));
+            let mut followed = vec![Vec::new(); links.len()];
+            for (partition, home) in (0..).zip(second_homes(&terms.ownership, links.len())) {
+                followed[home].extend((home != terms.ownership.owner(partition)).then_some(partition));
+            }
+            let homes = links.iter().zip(followed);
             out.extend(homes.map(|(link, partitions)| Action::Send(vec![*link], FromLeader::SecondHome(partitions))));
         }
         self.attempts += 1;

@@ -68,11 +68,7 @@ fn news_of_an_old_generation_is_ignored() {
 fn a_worker_that_its_peers_cannot_reach_is_left_out_for_a_while() {
     let mut story = Story::running(true);
     story.report("a", Progress::Unreachable("b".into())).expect("stop; start aaaaaa from 1; 2!; committed 2");
-    story
-        .wait(14_900)
-        .skip()
-        .wait(100)
-        .expect("62!; committed 62; 63!; committed 63; stop; start aaabbb from 63; 64!; committed 64");
+    story.wait(14_900).skip().wait(100).expect("62; 63!; committed 63; stop; start aaabbb from 63; 64!; committed 64");
 }
 
 #[test]
@@ -256,8 +252,29 @@ fn a_worker_that_never_gets_warm_joins_after_five_minutes() {
 }
 
 #[test]
-fn a_failure_does_not_wait_for_a_worker_that_is_warming() {
+fn a_failure_neither_waits_for_a_worker_that_is_warming_nor_gives_it_partitions() {
     let mut story = Story::running(true);
     story.stall(WARMING).connect("c").wait(200).skip().lose("b").wait(500);
-    story.expect("stop; start aaaccc from 1; 2!; committed 2");
+    story.expect("stop; start aaaaaa from 1; 2!; committed 2");
+    assert_eq!(starts(story.skip().wait(1_000).resume().wait(100)), "aaaccc");
+}
+
+#[test]
+fn second_homes_keep_a_lost_workers_partitions_for_a_minute_unless_it_returns() {
+    let of_four = || {
+        let mut story = Story::running(true);
+        story.connect("c").wait(1_000).connect("d").wait(1_000).skip();
+        story
+    };
+    assert_eq!(starts(of_four().lose("a").wait(59_000)), "bccdbb");
+    assert_eq!(starts(of_four().lose("a").wait(62_000)), "bccdbb dccdbb");
+    assert_eq!(starts(of_four().lose("a").wait(10_000).connect("a").wait(120_000)), "bccdbb accdbb");
+}
+
+#[test]
+fn after_a_recovery_the_first_intake_waits_one_barrier_for_producers_to_resend_and_then_commits() {
+    let mut story = Story::running(true);
+    story.lose("b").connect("b").wait(240).expect("stop; start aaabbb from 1; 2!; committed 2");
+    story.wait(10).expect("3!; committed 3");
+    assert_eq!(story.intakes, [1, 3]);
 }

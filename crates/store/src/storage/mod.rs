@@ -1,10 +1,10 @@
 //! The way to what is in the bucket. The `store` reads blocks through a `memory` cache and a `disk` cache, and manifests
-//! and `catalogs` directly. `warmth` fills the caches ahead of need.
+//! and `catalogs` directly. `prefetcher` fills the caches ahead of need.
 
 pub mod catalogs;
 pub mod disk;
+pub mod prefetcher;
 pub mod store;
-pub mod warmth;
 
 mod budget;
 mod fetcher;

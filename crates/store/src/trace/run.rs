@@ -122,6 +122,12 @@ impl Entry {
     pub fn extent(&self) -> Option<Extent> {
         self.segment().map(|segment| segment.extent)
     }
+
+    /// Whether it may have rows in any of `partitions`.
+    pub fn reaches(&self, partitions: &BTreeSet<Partition>) -> bool {
+        let span = self.bounds.start.partition()..=self.bounds.end.partition();
+        partitions.range(span).any(|partition| !self.gone.contains(partition))
+    }
 }
 
 impl Run {
@@ -232,10 +238,10 @@ impl Run {
     pub fn restricted_to(&self, kept: &BTreeSet<Partition>, had: &BTreeSet<Partition>) -> Option<Self> {
         let restrict = |entry: &Entry| {
             let span = entry.bounds.start.partition()..=entry.bounds.end.partition();
-            let lost = had.range(span.clone()).filter(|partition| !kept.contains(partition));
-            let gone: BTreeSet<_> = entry.gone.iter().chain(lost).copied().collect();
-            let is_needed = kept.range(span).any(|partition| !gone.contains(partition));
-            is_needed.then(|| Entry { gone, ..entry.clone() })
+            let lost = had.range(span).filter(|partition| !kept.contains(partition));
+            entry
+                .reaches(kept)
+                .then(|| Entry { gone: entry.gone.iter().chain(lost).copied().collect(), ..entry.clone() })
         };
         let entries = self.entries.iter().filter_map(restrict).collect();
         self.with_entries(entries, self.size, kept.len() as f64 / had.len() as f64)

@@ -1,0 +1,74 @@
+//! Fills the disk cache with partitions that another worker owns, and that may come to this one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::{Commit, Extent, ObjectName, Partition, RelationId, Result};
+
+use crate::Store;
+use crate::storage::disk::Spared;
+use crate::trace::run::Entry;
+
+/// How many segments are asked for at a time. The fetcher joins neighbours into one request, so this is far more than it
+/// has requests in flight.
+const SEGMENTS_AT_ONCE: usize = 2048;
+
+/// Fetches partitions, and keeps their objects from being swept out of the cache, as no state of this worker names them.
+pub struct Prefetcher {
+    store: Store,
+    spared: BTreeMap<ObjectName, Spared>,
+}
+
+impl Prefetcher {
+    /// One that has fetched nothing yet.
+    pub fn new(store: Store) -> Self {
+        Self { store, spared: BTreeMap::new() }
+    }
+
+    /// Fetches what some relations have in `partitions` at a commit, and returns how many bytes of that were not at hand.
+    /// It takes half of the cache at most, and prefers small runs, as they serve the most lookups for their size.
+    pub async fn fetch(
+        &mut self,
+        commit: &Commit,
+        partitions: &[Partition],
+        is_wanted: impl Fn(RelationId) -> bool,
+    ) -> Result<u64> {
+        let store = &self.store;
+        let owners = BTreeSet::from_iter(partitions.iter().map(|&partition| commit.ownership.owner(partition)));
+        let manifests =
+            try_join_all(owners.iter().map(|&owner| store.manifest(commit.members[owner].manifest))).await?;
+        let mut runs = Vec::new();
+        for (&owner, manifest) in owners.iter().zip(&manifests) {
+            let kept =
+                BTreeSet::from_iter(partitions.iter().copied().filter(|&it| commit.ownership.owner(it) == owner));
+            let traces = manifest.traces.iter().filter(|(id, _)| is_wanted(id.relation));
+            for run in traces.flat_map(|(_, trace)| &trace.runs) {
+                let needed = run.entries.iter().filter(|entry| entry.reaches(&kept));
+                runs.push(Vec::from_iter(needed.filter_map(|entry| Some((entry.extent()?, entry)))));
+            }
+        }
+        runs.sort_by_cached_key(|run| run.iter().map(|(extent, _)| extent.len).sum::<u64>());
+
+        let (mut free_bytes, mut spared, mut cold) = (store.disk.capacity_bytes / 2, BTreeMap::new(), Vec::new());
+        for (extent, entry) in runs.into_iter().flatten() {
+            let Some(left) = free_bytes.checked_sub(extent.len) else { break };
+            free_bytes = left;
+            spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
+            if !store.is_local(entry) {
+                cold.push((extent, entry.clone()));
+            }
+        }
+        self.spared = spared;
+
+        // In the order of the objects, so that requests are few and large.
+        cold.sort_by_key(|(extent, _)| (extent.object, extent.offset));
+        let fetch = |(extent, entry): (Extent, Entry)| async move {
+            store.make_local(&entry).await?;
+            tokio::task::coop::consume_budget().await;
+            Ok(extent.len)
+        };
+        let fetches = stream::iter(cold).map(fetch).buffer_unordered(SEGMENTS_AT_ONCE);
+        fetches.try_fold(0, async |sum, len| Ok(sum + len)).await
+    }
+}
