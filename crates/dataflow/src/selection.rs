@@ -21,6 +21,8 @@ use crate::scalar::{Scalar, truth};
 const MAX_PINNED_KEYS: usize = 100_000;
 /// A read of so few keys is over in microseconds, and doesn't queue behind all the tasks of an epoch.
 const FEW_KEYS: usize = 16;
+/// The size of a scan's first page, which doesn't queue either. So no epoch delays a small relation's read, or a `LIMIT`.
+const FIRST_PAGE_BYTES: usize = 64 << 10;
 /// The rows of keys that have no more bytes than this each are read together, as paging through them costs more.
 const SMALL_KEY_BYTES: usize = 1024;
 /// Scans of more rows than this give way to epochs.
@@ -192,21 +194,24 @@ impl PageRead {
             return Ok(Selected { rows: None, next: None });
         };
         let trace = if let Some(layout) = self.layout.clone() { trace.in_layout(layout) } else { trace };
-        let is_large = self.selector.keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
-        let has_few_keys = self.selector.keys.as_ref().is_some_and(|keys| keys.rows() <= FEW_KEYS);
+        let Selector { keys, span, .. } = &self.selector;
+        let begins_scan = keys.is_none() && span.is_none() && self.from == Key::default();
+        let is_small = begins_scan || keys.as_ref().is_some_and(|keys| keys.rows() <= FEW_KEYS);
+        let is_large = !is_small && keys.is_none() && trace.stored_rows() > LARGE_READ_ROWS;
+        let bytes = if begins_scan { self.bytes.min(FIRST_PAGE_BYTES) } else { self.bytes };
         let shared = Arc::new((self, trace));
         let page = |host: Host| {
             let shared = shared.clone();
             async move {
                 let (read, trace) = &*shared;
-                read.selector.page(&host, trace, read.from.clone(), read.bytes, Some(&read.columns)).await
+                read.selector.page(&host, trace, read.from.clone(), bytes, Some(&read.columns)).await
             }
         };
         if !is_large {
             // A page whose filter proves costly starts again in the background, where no epoch waits for it.
             let cheap = Cancel::after(CHEAP_PAGE_WORK, || SqlState::POSTPONED.error("the page is costly"));
             let tried = cheap.run(page(host.clone()));
-            match if has_few_keys { tried.await } else { run_on(&host.foreground, tried).await } {
+            match if is_small { tried.await } else { run_on(&host.foreground, tried).await } {
                 Err(error) if error.state == SqlState::POSTPONED => {}
                 page => return page?,
             }
