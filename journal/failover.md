@@ -76,3 +76,15 @@ its cache to join, which once made a first commit take 14 s.
   have outlived a pause of 5 s or more, and spends a tenth of its time on it at most.
 - **Workers gave up a silent leader after 1.5 s too.** In that overload one did so wrongly, which cost a recovery. Now a worker only says that it
   doesn't hear the leader, and looks at the log for a successor.
+
+## One silent link
+
+Among a thousand workers there are 30,000 connections for frames, and any one that broke or fell silent rolled everybody back. Now the
+dialer connects again after 1.5 s of silence, and both ends resend what the other lacks (`node/network/resumable.rs`).
+
+- **Acknowledgements are sent on a timer,** 250 ms after a message. Lockstep alone would tell a sender that the frames of the exchange before
+  last have arrived, but the last shipment's frames, tens of MiB, would then be kept until the next backfill.
+- **A link gets one try.** If the new connection breaks before the resent frames are acknowledged, the generation fails as before, and
+  the leader finds out whom to leave out. A path that drops only large packets would otherwise be retried for ever.
+
+A silent connection to the leader still costs a recovery, as it can't be told from a silent worker any sooner.

@@ -116,12 +116,12 @@ Their p99 is 14 ms under the standing load, and about 35 during backfills, on ma
 **Lockstep is:** each round waits twice for the slowest of 1,008 processes, nine of which shared two cores, and one silent link
 costs everybody a recovery. Barriers took 0.35 to 0.7 s, and at worst 2.2.
 
-The design that would remove it, none of which is built:
+The design that would remove it, of which only the third is built:
 
 1. **Overlap epochs.** A worker starts a round once its own inputs are there, even if others are an epoch behind. A pause then delays
    one result, and pauses no longer add up over rounds and epochs.
 2. **Give each relation a group of workers,** as large as its size needs. Rounds run within groups, and only a commit is for all.
-3. **Mend a link within its generation,** by numbering frames and sending them again.
+3. **Mend a link within its generation,** by numbering frames and sending them again: see [failover](failover.md#one-silent-link).
 4. Beyond about 3,000 workers, where the coordinator would fill a core: send barriers and reports through the grid's rows, and let the
    commit's record point to its list of manifests.
 

@@ -21,7 +21,7 @@ marks! {
     FailedAfterLanding LandedAfterFailing ReadGarbled CacheDamaged LiveCacheDamaged
 
     LeaderReplaced DeposedLeaderRefused AppendInDoubt AppendedFromMirror CatalogNotStored WorkerStranded
-    GenerationFailed GenerationReplaced DeposedWorkerStepped FailedOver
+    LinkResumed GenerationFailed GenerationReplaced DeposedWorkerStepped FailedOver
 
     ViewCreated StageEnded ViewReady ViewQueued ViewOfConstants ViewRaisedError UnfinishedViewRefused
     RecoveredMidBackfill RecoveredAfterScanEnded RecoveredWhileScanPaused PartitionMovedMidBackfill
@@ -86,6 +86,7 @@ const LOGGED: &[(&str, Mark)] = &[
     ("is in doubt", Mark::AppendInDoubt),
     ("can't commit yet", Mark::CatalogNotStored),
     ("can't go on:", Mark::GenerationFailed),
+    ("is resumed on", Mark::LinkResumed),
     ("is run here instead", Mark::RemoteScanRunHere),
 ];
 

@@ -33,7 +33,7 @@ const WAIT: Duration = Duration::from_millis(500);
 /// The silent waits after which a link is broken off.
 const SILENT_WAITS: u32 = 6;
 /// The same, at a coordinator's end. It is shorter, so that the leader is the first to know of a lost node and
-/// can tell all others. It still outlasts two retransmissions of a heartbeat, which come after 0.2 and 0.6 s.
+/// can tell all others; and on a link that can be [resumed](super::Resumable), as nothing is lost. It still outlasts two retransmissions of a heartbeat, which come after 0.2 and 0.6 s.
 const SILENT_WAITS_AT_THE_LEADER: u32 = 3;
 
 const MAX_MESSAGE_BYTES: usize = 2 << 30;
@@ -154,12 +154,21 @@ pub(crate) struct Receiver(mpsc::Receiver<Vec<u8>>);
 impl Receiver {
     /// The next message. Safe to cancel.
     pub(crate) async fn recv<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let bytes = self.0.recv().await.ok_or_else(broken)?;
-        postcard::from_bytes(&bytes).map_err(|error| unavailable(format!("another node sent nonsense: {error}")))
+        decode(&self.recv_bytes().await?)
+    }
+
+    /// The same, not yet decoded.
+    pub(super) async fn recv_bytes(&mut self) -> Result<Vec<u8>> {
+        self.0.recv().await.ok_or_else(broken)
     }
 }
 
-fn broken() -> Error {
+/// Decodes the start of a message.
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| unavailable(format!("another node sent nonsense: {error}")))
+}
+
+pub(super) fn broken() -> Error {
     unavailable("the connection to another node was lost")
 }
 

@@ -4,6 +4,7 @@
 
 mod handshake;
 mod link;
+mod resumable;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Environment;
 use handshake::Side;
 pub(crate) use link::{Encoded, Link, Sender};
+pub(crate) use resumable::{Origin, Resumable};
 pub use tcp::{Tcp, Tls};
 
 /// How long connecting and the handshake may take.
@@ -49,7 +51,7 @@ pub trait Network: Send + Sync {
 }
 
 /// The first message on every link. What follows belongs to the generation named here, if one is.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// To follow this leader.
     Follow(Incumbent, Introduction),

@@ -15,10 +15,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Seat;
 use super::grid::Grid;
-use super::{Seat, recovering};
 use crate::Environment;
-use crate::network::{Lane, Link, Purpose};
+use crate::network::{Lane, Link, Origin, Purpose, Resumable};
 
 /// Up to so many workers send each other their frames directly.
 const ONE_ROW: usize = 16;
@@ -27,18 +27,18 @@ pub(super) fn grid_of(seat: &Seat, environment: &Environment) -> Grid {
     Grid::new(seat.terms.workers.len(), if environment.hooks.relays_among_few { 1 } else { ONE_ROW })
 }
 
-/// Hands the links that other members have dialed to [`Mesh::connect`].
-pub(super) struct Arrivals(mpsc::UnboundedSender<(WorkerIndex, Link)>);
-pub(super) type Arriving = mpsc::UnboundedReceiver<(WorkerIndex, Link)>;
+/// Hands the connections that other members have dialed to the [`Mesh`]. It has a queue for each member before this one.
+pub(super) struct Arrivals(Vec<mpsc::UnboundedSender<Link>>);
+pub(super) type Arriving = Vec<mpsc::UnboundedReceiver<Link>>;
 
 impl Arrivals {
-    pub(super) fn for_both_lanes() -> ([Self; 2], [Arriving; 2]) {
-        let [first, second] = [(); 2].map(|()| mpsc::unbounded_channel());
+    pub(super) fn for_both_lanes(me: WorkerIndex) -> ([Self; 2], [Arriving; 2]) {
+        let [first, second] = [(); 2].map(|()| (0..me).map(|_| mpsc::unbounded_channel()).unzip());
         ([Self(first.0), Self(second.0)], [first.1, second.1])
     }
 
     pub(super) fn deliver(&self, from: WorkerIndex, link: Link) {
-        let _ = self.0.send((from, link));
+        let _ = self.0.get(from).map(|queue| queue.send(link));
     }
 }
 
@@ -46,27 +46,29 @@ impl Arrivals {
 pub(super) struct Mesh {
     me: WorkerIndex,
     grid: Grid,
-    links: BTreeMap<WorkerIndex, Arc<Mutex<Link>>>,
+    links: BTreeMap<WorkerIndex, Arc<Mutex<Resumable>>>,
 }
 
 impl Mesh {
-    /// Dials the neighbours after this one, and waits for those before it. If one of those fails, the leader will know.
+    /// Dials the neighbours after this one, and is dialed by those before it. If one of those fails, the leader will know.
     pub(super) async fn connect(
         seat: &Seat,
         environment: &Environment,
         lane: Lane,
-        mut arriving: Arriving,
+        arriving: Arriving,
     ) -> Result<Self> {
         let (me, grid) = (seat.me, grid_of(seat, environment));
         let (before, after): (Vec<_>, Vec<_>) = grid.neighbours_of(me).into_iter().partition(|&other| other < me);
-        let dial = |&member| seat.dial(environment, member, Purpose::Exchange(seat.terms.generation, me, lane));
+        let purpose = Purpose::Exchange(seat.terms.generation, me, lane);
+        let dial = async |&member: &WorkerIndex| {
+            let link = seat.dial(environment, member, purpose.clone()).await?;
+            Ok((member, Origin::Dialed(link, seat.terms.workers[member].1.clone(), purpose.clone())))
+        };
         // All dials run to their end, so that the leader hears of each failure, and sees whom they have in common.
         let dialed: Vec<_> = join_all(after.iter().map(dial)).await.into_iter().collect::<Result<_>>()?;
-        let mut links: Vec<_> = after.into_iter().zip(dialed).collect();
-        for _ in before {
-            links.push(arriving.recv().await.ok_or_else(recovering)?);
-        }
-        let links = links.into_iter().map(|(member, link)| (member, Arc::new(Mutex::new(link)))).collect();
+        let accepted = arriving.into_iter().map(Origin::Accepted).enumerate().filter(|(it, _)| before.contains(it));
+        let open = |(member, origin)| (member, Arc::new(Mutex::new(Resumable::new(environment, origin))));
+        let links = accepted.chain(dialed).map(open).collect();
         Ok(Self { me, grid, links })
     }
 
@@ -87,11 +89,9 @@ impl Mesh {
             }
             // A task for each, so that all of the caller's threads encode and decode.
             swaps.push(AbortOnDropHandle::new(tokio::spawn(async move {
-                let Link { sender, receiver } = &mut *link.lock().await;
-                if let Some(sending) = message.map(|message| sender.send(&message)) {
-                    sending.await?;
-                }
-                Ok::<_, Error>(if is_sender { Some((member, receiver.recv().await?)) } else { None })
+                let mut link = link.lock().await;
+                message.map_or(Ok(()), |message| link.send(&message))?;
+                Ok::<_, Error>(if is_sender { Some((member, link.recv().await?)) } else { None })
             })));
         }
         let from_itself = (self.me, own(to_itself)?);

@@ -48,7 +48,7 @@ impl Seat {
         let leader = Reporter(terms.generation, leader);
         let me = terms.workers.iter().position(|(name, _)| *name == worker.me.name).expect("only members are told");
         let (barriers, to_run) = mpsc::unbounded_channel();
-        let (arrivals, arriving) = Arrivals::for_both_lanes();
+        let (arrivals, arriving) = Arrivals::for_both_lanes(me);
         let seat = Arc::new(Self {
             inbox: Inbox::new(terms.epoch(), worker.host.memory_bytes, leader.clone()),
             committed: watch::Sender::new(terms.epoch()),

@@ -201,6 +201,20 @@ async fn a_standby_that_alone_is_cut_off_does_not_take_over() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_silent_connection_between_workers_is_replaced_without_a_recovery() {
+    let (rig, a, _b) = Rig::start().await;
+    let generation = async || rig.log.latest().await.unwrap().unwrap().generation;
+    let first = generation().await;
+    for round in 0..3 {
+        let writes = futures::future::try_join_all((0..20).map(|n| a.write(Write::Put(row(20 * round + n)))));
+        rig.silence_connections();
+        timeout(Duration::from_secs(2), writes).await.expect("a commit").unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!((rows(&a).await.len(), generation().await), (60, first));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_workers_partitions_are_already_in_the_cache_of_their_second_home() {
     let (rig, a, _b) = Rig::start().await;
     futures::future::try_join_all((0..100).map(|n| a.write(Write::Put(row(n))))).await.unwrap();

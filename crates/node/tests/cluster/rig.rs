@@ -31,6 +31,8 @@ struct Switch {
     listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<Box<dyn Connection>>>>,
     /// The nodes whose packets are all held up, with spaces between them.
     cut_off: watch::Sender<&'static str>,
+    /// Each change silences for good the connections that two workers have at that moment.
+    silenced: watch::Sender<()>,
 }
 
 struct Port {
@@ -45,6 +47,7 @@ impl Network for Port {
         let ((near, mut a), (mut b, far)) = (duplex(4096), duplex(4096));
         self.switch.listeners.lock()[address].send(Box::new(far)).map_err(|_| io::ErrorKind::ConnectionRefused)?;
         let (ends, mut cut_off) = ([self.name.to_owned(), address.to_owned()], self.switch.cut_off.subscribe());
+        let mut silenced = self.switch.silenced.subscribe();
         tokio::spawn(async move {
             let mut wire = std::pin::pin!(copy_bidirectional(&mut a, &mut b));
             loop {
@@ -52,6 +55,7 @@ impl Network for Port {
                 tokio::select! {
                     biased;
                     Ok(()) = cut_off.changed() => {}
+                    Ok(()) = silenced.changed(), if ends == ["a", "b"] => std::future::pending().await,
                     _ = &mut wire, if is_up => return,
                 }
             }
@@ -96,6 +100,11 @@ impl Rig {
         let relation = Relation::new("t".into(), vec![column], Kind::Table { key: Vec::new() });
         a.command(Command::Create { relation, if_not_exists: false }).await.unwrap();
         (rig, a, b)
+    }
+
+    /// Has the connections that `a` has dialed to `b` lose all packets from now on, as when a firewall forgets them.
+    pub fn silence_connections(&self) {
+        self.switch.silenced.send_replace(());
     }
 
     pub fn coordinator(&self, name: &'static str) -> Arc<Coordinator> {
