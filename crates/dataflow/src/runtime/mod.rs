@@ -175,6 +175,7 @@ impl Dataflow {
             total_ms = began.elapsed().as_millis(),
             most_runs = self.state.most_runs(),
             share = barrier.allowance.share,
+            stages = ?Vec::from_iter(report.builds.iter().map(|build| (build.view.0, build.stage, build.stage_done))),
             "ran an epoch"
         );
         Ok(Sealed { report, outcomes, upload })

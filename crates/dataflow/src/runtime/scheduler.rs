@@ -20,6 +20,7 @@ use seamline_store::{State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, Lags, RateLimiter, Ticket};
+use crate::exchange::Piece;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
 use crate::request::step_at;
@@ -150,6 +151,10 @@ impl Scheduler {
                     flow.number,
                     FlowWork { backfill: stepped.work(), ..FlowWork::default() },
                 );
+            }
+            if let Ok(Stepped { time, pieces, reached, .. }) = &stepped {
+                let (Running { view, flow, is_scan, .. }, bytes) = (&running, pieces.iter().map(Piece::bytes));
+                tracing::debug!(?view, flow, is_scan, ?time, partitions = reached.len(), bytes = bytes.sum::<u64>(), "finished a step");
             }
             let scan = stepped.as_ref().ok().filter(|_| running.is_scan);
             self.processor.spend(scan.map_or(0, |stepped| stepped.time.as_micros() as i64));
