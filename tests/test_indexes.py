@@ -76,9 +76,9 @@ def test_views_share_one_index_whatever_their_filters_and_it_goes_with_the_last(
         oracle.check_as_writes_flow()
         # They started together, so no index has yet been built with all that they want.
         create_in_turn(oracle, {"last": joined("o.weight > 400")})
-        # A many-to-many join keeps its size, to notice an overflow; that is all the state that "pairs" feeds.
+        # A many-to-many join keeps its size and a bound on that, to notice an overflow; that is all the state that "pairs" feeds.
         await_storage(cluster, [SHARED], ["first", "pairs"])
-        assert re.findall(r"into state \d+ (.*)", explain(cluster, "MATERIALIZED VIEW pairs")) == ["(sum(pairs), count(pairs))"]
+        assert re.findall(r"into state \d+ (.*)", explain(cluster, "MATERIALIZED VIEW pairs")) == ["()", "(sum(pairs), count(pairs))"]
         for name in ["second", "last", "wider", "cheapest", "first", "third", "pairs"]:
             drop(oracle, name)
             oracle.check_as_writes_flow(epochs=2)
