@@ -18,9 +18,12 @@ use crate::{PROMISED_STALENESS, Settings};
 
 /// Intakes are spaced to take a quarter of the time at most, if the promise allows. The rest is for backfills and reads.
 const INTAKE_SPACING: u32 = 4;
-/// A barrier that someone merely asks for waits this many times as long as the last such epoch took. Among many workers
-/// some backfill always wants one, and epochs that came back to back would leave the backfills no time.
+/// An epoch without an intake is owed a rest of this many times its length, before a barrier that is merely asked for.
+/// Among many workers some backfill always wants one, and epochs that came back to back would leave the backfills no time.
 const REST: u32 = 2;
+/// The rest that may be owed before any is taken, as in a token bucket. Each stage of a view ends with three barriers in
+/// a row, and nothing can run until the last of them.
+const REST_CREDIT: Duration = Duration::from_millis(250);
 /// The part of the promised staleness that intakes must leave, for a new view to be let in.
 const UPLOAD_RESERVE: Duration = Duration::from_secs(1);
 /// Producers that are pushed back for this long are taken to send as fast as they are let.
@@ -54,6 +57,8 @@ pub(crate) struct Cadence {
     finished_at: Option<Duration>,
     /// When the last commit's epoch ended, or its barrier was sent; unless it has been published.
     committing_since: Option<Duration>,
+    /// When all rest that is owed would be over.
+    rested_at: Duration,
     /// How long the last intake took, the last epoch without one, and the last commit after its epoch.
     pub(crate) intake_took: Duration,
     bare_took: Duration,
@@ -90,7 +95,7 @@ impl Cadence {
             finished_at: Some(now),
             committing_since: None,
             intake_took: Duration::ZERO,
-            bare_took: Duration::ZERO,
+            rested_at: now,
             upload_took: Duration::ZERO,
             backpressure_since: None,
             published_intake_at: now,
@@ -131,7 +136,10 @@ impl Cadence {
     /// Notes that all workers have run the last barrier's epoch. Returns how long that took.
     pub(crate) fn finished(&mut self, now: Duration, has_backpressure: bool) -> Duration {
         let (took, was_intake) = (now - self.last.at, self.last_intake == self.last.epoch);
-        *if was_intake { &mut self.intake_took } else { &mut self.bare_took } = took;
+        match was_intake {
+            true => self.intake_took = took,
+            false => self.rested_at = self.rested_at.max(self.last.at) + took * (1 + REST),
+        }
         self.backpressure_since =
             self.backpressure_since.or(was_intake.then_some(self.last.at)).filter(|_| has_backpressure);
         self.finished_at = Some(now);
@@ -165,7 +173,7 @@ impl Cadence {
     pub(crate) fn deadline(&self) -> Option<Duration> {
         let finished_at = self.finished_at?;
         let at_once = (self.is_commit_urgent() || self.is_asked(Need::Intake)).then_some(finished_at);
-        let rested = self.is_asked(Need::Barrier).then(|| finished_at + self.bare_took * REST);
+        let rested = self.is_asked(Need::Barrier).then(|| finished_at.max(self.rested_at.saturating_sub(REST_CREDIT)));
         let regular = (self.settings.early_commit && self.may_commit()).then(|| self.commit_due_at());
         [at_once, rested, regular, Some(self.next_timed)].into_iter().flatten().min()
     }

@@ -38,10 +38,12 @@ fn hurried_barriers_do_not_bring_the_commit_forward() {
 }
 
 #[test]
-fn a_backfill_gets_its_barrier_after_a_rest_twice_as_long_as_the_last() {
+fn a_backfill_gets_a_burst_of_barriers_and_then_each_after_a_rest_twice_as_long_as_the_last() {
     let mut story = Story::running(true);
-    story.stall(RAN).report("a", Progress::Needs(Need::Barrier, Epoch(2))).wait(20).resume().expect("2");
-    story.report("a", Progress::Needs(Need::Barrier, Epoch(3))).wait(39).expect("").wait(1).expect("3");
+    let needs = |epoch| Progress::Needs(Need::Barrier, Epoch(epoch));
+    story.stall(RAN).report("a", needs(2)).expect("2").wait(125).resume();
+    story.stall(RAN).report("a", needs(3)).expect("3").wait(20).resume();
+    story.report("a", needs(4)).wait(39).expect("").wait(1).expect("4");
 }
 
 #[test]
