@@ -151,12 +151,13 @@ class Queries:
 
     def select(self, depth, outer, kinds):
         source, scope = self.source(depth, outer)
+        source, scope, keys = self.look_up(source, scope) if self.chance(0.15) else (source, scope, [])
         tests = [self.link(scope, outer)] if outer and self.chance(0.9) else []
         tests += [self.test(scope + outer * self.chance(0.2), depth) for _ in range(self.pick([0, 0, 1, 1, 2]))]
         clauses = f"FROM {source}" + (f" WHERE {' AND '.join(tests)}" if tests else "")
         shape, prefix = self.pick(["plain"] * 3 + ["groups"] * 3 + ["windows"] * 2 + ["distinct"]), ""
-        if shape == "groups":
-            grouping, scope = self.groups(scope)
+        if keys or shape == "groups":
+            shape, (grouping, scope) = "groups", self.groups(scope, keys)
             clauses += grouping + (f" HAVING {self.test(scope, 0)}" if self.chance(0.25) else "")
         if shape == "windows" or shape == "groups" and not self.has_sets and self.chance(0.15):
             common = self.partition(scope)
@@ -224,6 +225,16 @@ class Queries:
             scope = scope + added
         return sql, scope
 
+    def look_up(self, sql, scope):
+        """Joins a table or two by their ids. Also returns some of their columns that the first id determines, with that id."""
+        tables, keys, referring = [name for name, columns in self.relations.items() if columns[0].sql == "id"], [], scope
+        while (integers := [it for it in referring if it.kind == "int"]) and (not keys or self.chance(0.4)) and self.may_widen():
+            name, alias, reference = self.pick(tables), f"r{next(self.numbers)}", self.pick(integers)
+            referring = [Column(f"{alias}.{column.sql}", column.kind) for column in self.relations[name]]
+            sql, scope = f"{sql} JOIN {name} {alias} ON {alias}.id = {reference.sql}", scope + referring
+            keys = (keys or [self.pick([reference, referring[0]])]) + [self.pick(referring[1:])]
+        return sql, scope, keys
+
     def link(self, own, others):
         """A test between two sets of columns: mostly an equality."""
         pairs = [(a, b) for a in own for b in others if a.kind == b.kind]
@@ -252,9 +263,10 @@ class Queries:
 
     # Groups and windows
 
-    def groups(self, scope):
-        """A `GROUP BY`, and what can be read above it."""
-        keys = self.random.sample(scope, min(len(scope), self.pick([0, 1, 1, 1, 2, 3])))
+    def groups(self, scope, required):
+        """A `GROUP BY` with the `required` keys and some others, and what can be read above it."""
+        keys = self.random.sample(scope, min(len(scope), self.pick([0, 0, 1] if required else [0, 1, 1, 1, 2, 3])))
+        keys += [key for key in dict.fromkeys(required) if key not in keys]
         keys += [self.of_a_row(scope)] * self.chance(0.2)
         above = keys + [self.aggregate(scope) for _ in range(self.pick([1, 1, 2, 3]))]
         if not keys or self.has_sets or self.chance(0.6):

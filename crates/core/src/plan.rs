@@ -77,6 +77,8 @@ pub enum Plan {
         ranking: Ranking,
         /// The worst rank kept.
         limit: u64,
+        /// Whether the input is expected to be too large to be ranked on one worker. It changes no result.
+        has_many_rows: bool,
     },
     /// Each row, with a column for each function of its group.
     Window {

@@ -50,12 +50,12 @@ impl SampledKeys {
     }
 
     /// The share of all pairs of the two populations' rows that have equal keys. If the samples have too few matches
-    /// to tell, that is an upper bound on `guess`.
-    pub fn selectivity(&self, other: &Self, guess: impl Fn() -> f64) -> f64 {
+    /// to tell, that is an upper bound on `guess`. If the samples are not independent, `excess` of their matches are due to that.
+    pub fn selectivity(&self, other: &Self, excess: f64, guess: impl Fn() -> f64) -> f64 {
         let (ours, theirs) = (self.counts(), other.counts());
         let pairs = (self.has_null.len() * other.has_null.len()) as f64;
         let matches = ours.iter().filter_map(|(key, &count)| Some(u64::from(count) * u64::from(*theirs.get(key)?)));
-        let matches = matches.sum::<u64>() as f64;
+        let matches = matches.sum::<u64>() as f64 - excess;
         if matches >= FEWEST_MATCHES { matches / pairs } else { guess().min(FEWEST_MATCHES / pairs) }
     }
 

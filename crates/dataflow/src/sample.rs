@@ -1,7 +1,9 @@
 //! Random samples of a relation, for the planner.
 //!
 //! Rows are hash-partitioned, so a few whole partitions are a random sample of the keys. Those are read, and thinned out
-//! evenly. Of a partition too large to read quickly only the first rows are seen, and they have its lowest keys.
+//! at random. Of a partition too large to read quickly only the first rows are seen, and they have its lowest keys.
+
+use std::hash::BuildHasher;
 
 use arrow::array::UInt32Array;
 use seamline_core::cluster::Sample;
@@ -42,11 +44,23 @@ impl SampleRead {
             let page = trace.page(&store, &Key::everything(), max_rows, Cut::Anywhere).await?;
             let rows = if page.rows() > 0 { page.present(Some(&self.columns)) } else { trace.layout().nothing() };
             let (rows, count) = (rows.project(&self.columns), rows.len().min(wanted));
-            let places = UInt32Array::from_iter_values((0..count).map(|place| (place * rows.len() / count) as u32));
+            let places = UInt32Array::from(scattered(count, rows.len()));
             Ok(Sample { rows: rows.take(&places), relation_rows: trace.net_rows() })
         })
         .await
     }
+}
+
+/// `count` of the numbers below `len`, in order, as if drawn at random. Even steps would never draw two adjacent rows,
+/// which are the ones that share the start of their key, and so make that look unique.
+fn scattered(count: usize, len: usize) -> Vec<u32> {
+    let (mut places, state) = (Vec::from_iter(0..len as u32), foldhash::quality::FixedState::default());
+    if count < len {
+        places.select_nth_unstable_by_key(count, |place| state.hash_one(place));
+    }
+    places.truncate(count);
+    places.sort_unstable();
+    places
 }
 
 /// One sample from those of some workers, who have this `share` of all partitions.

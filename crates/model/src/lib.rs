@@ -219,7 +219,7 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
                 rows.extend(join_row(&left, equal.filter(overlaps), right.width(), *kind, condition.as_ref())?);
             }
         }
-        Plan::TopN { input: plan, keys, order, ranking, limit } => {
+        Plan::TopN { input: plan, keys, order, ranking, limit, .. } => {
             for group in group(input(plan)?, keys).into_values() {
                 rows.extend(rank(group, order, *ranking).filter(|row| row[row.len() - 1] <= Some(*limit as i64)));
             }

@@ -105,7 +105,8 @@ impl Planner<'_> {
             Shape::TopN => {
                 let order = self.order();
                 let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(self.rng).unwrap();
-                Plan::TopN { input, keys: self.columns(0..=1, 3), order, ranking, limit: self.rng.random_range(0..4) }
+                let (keys, limit) = (self.columns(0..=1, 3), self.rng.random_range(0..4));
+                Plan::TopN { input, keys, has_many_rows: order.len() == 1, order, ranking, limit }
             }
             Shape::Window => {
                 let functions = vec![Op::RunningSum.of(&[3, 4, self.rng.random_range(0..3)])];

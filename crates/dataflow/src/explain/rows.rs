@@ -101,7 +101,7 @@ impl Rows {
     /// beside the others.
     pub fn join(self, right: &Self, keys: [&[usize]; 2], kind: JoinKind, selectivity: Option<f64>) -> Self {
         let (guess, sampled) = (|| self.even_selectivity(right, keys), self.keys(keys[0]).zip(right.keys(keys[1])));
-        let found = || sampled.as_ref().map_or_else(guess, |(ours, theirs)| ours.selectivity(theirs, guess));
+        let found = || sampled.as_ref().map_or_else(guess, |(ours, theirs)| ours.selectivity(theirs, 0.0, guess));
         let matches = right.count * selectivity.unwrap_or_else(found);
         let (len, mut sample) = (self.sample.len(), self.sample);
         if kind == JoinKind::Mark {

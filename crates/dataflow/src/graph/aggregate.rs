@@ -184,6 +184,13 @@ impl Lowering<'_> {
             return None;
         }
 
+        // A relation that is stored by the join key has one row for each, and is joined where it lies.
+        let summed_key = Vec::from_iter(on.iter().map(|&(left, right)| [left, right][side]));
+        let summed = self.lower(summed);
+        if self.is_stored_by(&summed, &summed_key) {
+            return None;
+        }
+
         // The summed side keeps its join key, the group's keys that it can compute, and the columns that others need.
         let on = on.iter().map(|&(left, right)| if side == 0 { (left, right) } else { (right, left) }).collect();
         let other = self.lower(other);
@@ -199,7 +206,7 @@ impl Lowering<'_> {
         let operands = measures.iter().map(|measure| &exprs[measure.column()]);
         let projection: Vec<_> =
             early.iter().chain(operands).map(|expr| expr.moved(|c| c - summed_columns.start)).collect();
-        let mut rows = self.lower(summed).project(&projection);
+        let mut rows = summed.project(&projection);
         if *kind == JoinKind::Inner {
             rows = rows.then(Transform::NotNull(join_key.clone()));
         }

@@ -1,8 +1,10 @@
 //! Lowering a join. Each side is read where it already lies in the order of the join's key, if it does anywhere.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::DataType;
 use seamline_core::expr::Expr;
-use seamline_core::plan::JoinKind;
+use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_store::Layout;
 
 use super::lower::{Lowering, Stream};
@@ -26,17 +28,23 @@ pub(super) enum Part {
 impl Lowering<'_> {
     pub(super) fn join(
         &mut self,
-        left: Stream,
-        right: Stream,
+        left: &Plan,
+        right_plan: &Plan,
         kind: JoinKind,
         on: &[(usize, usize)],
         condition: Option<Expr>,
     ) -> Stream {
+        let (left, right) = (self.lower(left), self.lower(right_plan));
         let on = self.in_stored_order(on.to_vec(), &left, |pair| pair.0);
         let (left_key, right_key): (Vec<_>, Vec<_>) =
             self.in_stored_order(on, &right, |pair| pair.1).into_iter().unzip();
         let left_part = if kind == JoinKind::Inner { Part::Matched } else { Part::Kept };
-        let right_part = if kind == JoinKind::Mark && condition.is_none() { Part::Counted } else { Part::Matched };
+        let right_part = match kind {
+            // The two halves of a full join share their inputs.
+            _ if self.lens(&right).is_none() && is_preserved(self.plan, right_plan) => Part::Kept,
+            JoinKind::Mark if condition.is_none() => Part::Counted,
+            _ => Part::Matched,
+        };
         let sides = [self.side(&left, &left_key, left_part), self.side(&right, &right_key, right_part)];
         let mut pairs = self.probe(sides, kind, condition);
         pairs.key = left.key;
@@ -59,13 +67,24 @@ impl Lowering<'_> {
         on
     }
 
+    /// Whether `rows` are some of a table's, whose primary key is just these `columns`.
+    pub(super) fn is_stored_by(&mut self, rows: &Stream, columns: &[usize]) -> bool {
+        let Some((relation, lens)) = self.lens(rows) else { return false };
+        let graph = (self.upstream)(relation);
+        let key = BTreeSet::from_iter(graph.layout().key_columns());
+        graph.flows.is_empty() && key == columns.iter().map(|&column| lens.columns[column]).collect()
+    }
+
     /// Some rows, arranged by `key`.
     pub(super) fn side(&mut self, rows: &Stream, key: &[usize], part: Part) -> Input {
         if let Some(input) = self.keyed(rows, key, part != Part::Counted) {
             return input;
         }
+        let (layout, is_of_relation) = (Layout::new(rows.types.clone(), key, &[]), self.lens(rows).is_some());
         let rows = if part == Part::Kept { rows.clone() } else { rows.clone().then(Transform::NotNull(key.to_vec())) };
-        (self.arrange(&rows, Layout::new(rows.types.clone(), key, &[])), Lens::clear(rows.types.len()))
+        // A want's own copy must be the next arrangement.
+        let id = if is_of_relation { self.arrange(&rows, layout) } else { self.arrange_once(&rows, layout) };
+        (id, Lens::clear(rows.types.len()))
     }
 
     pub(super) fn probe(&mut self, sides: [Input; 2], kind: JoinKind, condition: Option<Expr>) -> Stream {
@@ -83,4 +102,11 @@ impl Lowering<'_> {
         let join = Join { kind, lenses: [left_lens, right_lens], condition, is_selective };
         self.flow(Operator::Join(join), vec![left, right], types, None)
     }
+}
+
+/// Whether some partitioned join within `plan` keeps all rows of `input`, with a match or without.
+fn is_preserved(plan: &Plan, input: &Plan) -> bool {
+    matches!(plan, Plan::Join { left, kind, strategy, .. }
+        if *kind != JoinKind::Inner && *strategy != JoinStrategy::Broadcast && **left == *input)
+        || plan.inputs().into_iter().any(|below| is_preserved(below, input))
 }

@@ -29,6 +29,7 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         layouts: vec![errors; 2],
         flows: Vec::new(),
         lowered: Vec::new(),
+        arranged: Vec::new(),
         supplies: &view.wants,
         wants: Vec::new(),
         replicated: Vec::new(),
@@ -36,7 +37,14 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
     };
 
     let rows = lowering.lower(&view.plan);
-    let key = view.inherited_key.clone().or(rows.key.clone()).unwrap_or_else(|| (0..rows.types.len()).collect());
+    let unique_key = view.unique_keys.iter().find(|key| !key.is_empty());
+    let key = view
+        .inherited_key
+        .as_ref()
+        .or(rows.key.as_ref())
+        .or(unique_key)
+        .cloned()
+        .unwrap_or_else(|| (0..rows.types.len()).collect());
     lowering.layouts[0] = Arc::new(match &view.index {
         Some(index) => rows.layout_for(index),
         None => Layout::new(rows.types.clone(), &key, &[]),
@@ -116,6 +124,8 @@ pub(super) struct Lowering<'a> {
     pub flows: Vec<Flow>,
     /// The stateful plans so far.
     lowered: Vec<(Plan, Stream)>,
+    /// The arrangements that several operators may read, each with its rows.
+    arranged: Vec<(Stream, ArrangementId)>,
     /// The view's wants as the catalog has them, and those that have arisen so far.
     pub supplies: &'a [Want],
     pub wants: Vec<(Want, ArrangementId)>,
@@ -156,21 +166,18 @@ impl Lowering<'_> {
             Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::Broadcast } => {
                 self.broadcast_join(left, right, *kind, on, condition.as_ref())
             }
-            Plan::Join { left, right, kind, on, condition, .. } => {
-                let (left, right) = (self.lower(left), self.lower(right));
-                self.join(left, right, *kind, on, condition.clone())
-            }
+            Plan::Join { left, right, kind, on, condition, .. } => self.join(left, right, *kind, on, condition.clone()),
             Plan::RangeJoin(join) => self.range_join(join),
-            Plan::TopN { input, keys, order, ranking, limit } => {
+            Plan::TopN { input, keys, order, ranking, limit, has_many_rows } => {
                 let mut input = self.lower(input);
-                if keys.is_empty() && *limit <= MOST_SHORTLISTED && self.may_be_large(&input) {
+                if keys.is_empty() && *limit <= MOST_SHORTLISTED && (*has_many_rows || self.may_be_large(&input)) {
                     input = self.shortlist(input, order, *ranking, *limit);
                 }
                 self.top_n(&input, keys, order, *ranking, *limit)
             }
             Plan::Window { input, keys, order, functions, reach } => {
                 let input = self.lower(input);
-                let rows = self.arrange(&input, Layout::new(input.types.clone(), keys, order));
+                let rows = self.arrange_once(&input, Layout::new(input.types.clone(), keys, order));
                 let measures = reach.as_ref().map(window_measures).filter(|measures| !measures.is_empty());
                 let totals =
                     measures.map(|measures| self.totals(&input, keys, &Vec::from_iter(0..keys.len()), measures));
@@ -272,6 +279,18 @@ impl Lowering<'_> {
         self.layouts.push(Arc::new(layout));
         self.feed(stream, id);
         id
+    }
+
+    /// Like [`Self::arrange`], unless the view has these rows in this layout already.
+    pub fn arrange_once(&mut self, stream: &Stream, layout: Layout) -> ArrangementId {
+        let is_same = |(known, id): &&(Stream, ArrangementId)| {
+            known.branches == stream.branches && *self.layouts[id.index as usize] == layout
+        };
+        self.arranged.iter().find(is_same).map(|(_, id)| *id).unwrap_or_else(|| {
+            let id = self.arrange(stream, layout);
+            self.arranged.push((stream.clone(), id));
+            id
+        })
     }
 
     pub fn feed(&mut self, stream: &Stream, id: ArrangementId) {

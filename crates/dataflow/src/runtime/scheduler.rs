@@ -154,7 +154,15 @@ impl Scheduler {
             }
             if let Ok(Stepped { time, pieces, reached, .. }) = &stepped {
                 let (Running { view, flow, is_scan, .. }, bytes) = (&running, pieces.iter().map(Piece::bytes));
-                tracing::debug!(?view, flow, is_scan, ?time, partitions = reached.len(), bytes = bytes.sum::<u64>(), "finished a step");
+                tracing::debug!(
+                    ?view,
+                    flow,
+                    is_scan,
+                    ?time,
+                    partitions = reached.len(),
+                    bytes = bytes.sum::<u64>(),
+                    "finished a step"
+                );
             }
             let scan = stepped.as_ref().ok().filter(|_| running.is_scan);
             self.processor.spend(scan.map_or(0, |stepped| stepped.time.as_micros() as i64));

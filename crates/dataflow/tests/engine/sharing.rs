@@ -59,7 +59,7 @@ fn filtered_head(rng: &mut StdRng, relation: RelationId) -> Plan {
     }
     let order = vec![SortKey { column: 1, descending: rng.random(), nulls_first: rng.random() }];
     let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(rng).unwrap();
-    Plan::TopN { input, keys: vec![0], order, ranking, limit: rng.random_range(1..4) }
+    Plan::TopN { input, keys: vec![0], order, ranking, limit: rng.random_range(1..4), has_many_rows: false }
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn reader_of_column_1(rng: &mut StdRng, relation: RelationId) -> Plan {
     let plan = if rng.random_bool(0.6) {
         let order = [2, 3].map(|column| SortKey { column, descending: rng.random(), nulls_first: rng.random() }).into();
         let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(rng).unwrap();
-        Plan::TopN { input, keys: vec![1], order, ranking, limit: rng.random_range(1..4) }
+        Plan::TopN { has_many_rows: false, input, keys: vec![1], order, ranking, limit: rng.random_range(1..4) }
     } else {
         let kind = *[JoinKind::Inner, JoinKind::Left].choose(rng).unwrap();
         Plan::Join { left: input, right: all(), kind, on: vec![(1, 0)], condition: None, strategy: JoinStrategy::ToOne }
@@ -134,7 +134,8 @@ fn a_change_that_ranks_below_the_winners_of_a_top_n_emits_nothing() {
         let put = |cluster: &mut Cluster, key| cluster.put(table, vec![(vec![Some(key), Some(7)], false)]);
         (10..50).for_each(|key| put(&mut cluster, key));
         let (order, ranking) = (vec![SortKey::ascending(0)], Ranking::RowNumber);
-        let best = Box::new(Plan::TopN { input: scan(table), keys: vec![1], order, ranking, limit: 2 });
+        let best =
+            Box::new(Plan::TopN { has_many_rows: false, input: scan(table), keys: vec![1], order, ranking, limit: 2 });
         let counted = Plan::Project(best, vec![Expr::Column(0), Expr::Column(1), Op::Slow(1).of(&[2])]);
         cluster.create_view(counted, None, Placement::Owner);
         cluster.finish_backfills().await;

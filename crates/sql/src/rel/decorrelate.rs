@@ -121,7 +121,7 @@ impl Domain<'_> {
                 windows.iter_mut().for_each(|(_, window)| window.partition.extend(partition()));
                 Rel::Window(Box::new(self.apply(*input)?), windows)
             }
-            Rel::Sort { input, order, offset, limit, rank } => {
+            Rel::Sort { input, order, offset, limit, rank, .. } => {
                 let window = Window::rank(Ranking::RowNumber, partition().collect(), order);
                 self.apply(*input)?.ranked(rank, window, offset, limit)
             }

@@ -66,12 +66,12 @@ impl Rel {
                 }
                 Some((Self::Window(Box::new(input), windows), tests))
             }
-            Self::Sort { input, order, offset: 0, limit: Some(limit), rank }
+            Self::Sort { input, order, offset: 0, limit: Some(limit), rank, .. }
                 if let Some(lifted) = input.clone().lift_as_of(&order, limit, rank, outer, ids) =>
             {
                 Some(lifted)
             }
-            Self::Sort { input, order, offset, limit, rank } => {
+            Self::Sort { input, order, offset, limit, rank, .. } => {
                 input.ranked(rank, Window::rank(Ranking::RowNumber, Vec::new(), order), offset, limit).lift(outer, ids)
             }
             _ => None,

@@ -6,6 +6,7 @@
 
 mod as_of;
 mod decorrelate;
+mod group_early;
 mod guard;
 mod infer;
 mod joins;
@@ -17,6 +18,7 @@ mod push;
 mod range_join;
 mod reach;
 mod reduce;
+mod redundant;
 mod ties;
 mod unique;
 mod view;
@@ -39,7 +41,7 @@ use crate::introspect::system::SystemView;
 use crate::scalar::{Fold, Frame, Function, Id, Ids, Scalar, Sums, Unit, Var, WindowFunction};
 use crate::value::Type;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Rel {
     /// Rows of expressions that read no column.
     Values(Vec<Var>, Vec<Vec<Scalar>>),
@@ -75,6 +77,8 @@ pub enum Rel {
         limit: Option<u64>,
         /// A row's place in the order. It is not among the columns, but identifies the copies of this operator.
         rank: Var,
+        /// Whether the planner expects more rows than one worker should sort.
+        has_many_rows: bool,
     },
 }
 
@@ -91,6 +95,21 @@ pub enum Source {
         stop: i64,
         step: i64,
     },
+}
+
+impl PartialEq for Source {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Relation(ours, _), Self::Relation(theirs, _)) => ours == theirs,
+            (Self::System(ours), Self::System(theirs)) => ours.name() == theirs.name(),
+            (Self::Catalog(ours), Self::Catalog(theirs)) => std::ptr::eq(*ours, *theirs),
+            (Self::Clock, Self::Clock) => true,
+            (Self::Series { start, stop, step }, Self::Series { start: a, stop: b, step: c }) => {
+                (start, stop, step) == (a, b, c)
+            }
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -351,7 +370,11 @@ impl Rel {
     /// with their keys, no column that isn't needed, and every key and operand a plain column.
     pub fn optimize(self, ids: &mut Ids, columns: &[Var], planner: &JoinPlanner) -> Self {
         let mut rel = self.push(Vec::new());
-        planner.plan(&mut rel);
+        rel.remove_redundant();
+        if planner.broadcasts != Broadcasts::Inapplicable {
+            rel.group_early();
+        }
+        planner.plan(&mut rel, ids);
         rel.prune_to(ids, keep(columns.iter().copied()))
     }
 

@@ -127,9 +127,9 @@ impl Rel {
                 let input = if columns == input.columns() { input } else { input.project(keep(columns)) };
                 Self::Window(Box::new(input), windows)
             }
-            Self::Sort { input, mut order, offset, limit, rank } => {
+            Self::Sort { input, mut order, offset, limit, rank, has_many_rows } => {
                 let input = Box::new(input.prune_with(ids, needed, order.iter_mut().map(|sort| &mut sort.key)));
-                Self::Sort { input, order, offset, limit, rank }
+                Self::Sort { input, order, offset, limit, rank, has_many_rows }
             }
         }
     }

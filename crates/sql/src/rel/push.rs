@@ -34,6 +34,7 @@ impl Rel {
     /// The rows of this that pass `tests`.
     #[recursive]
     pub(super) fn push(self, mut tests: Vec<Scalar>) -> Self {
+        let is_inner = self.loses_padding_to(&tests);
         let pushed = match self {
             Self::Values(..) | Self::Scan(..) => self,
             Self::Filter(input, own) => {
@@ -77,13 +78,23 @@ impl Rel {
                 let partition = windows[0].1.partition.iter().filter_map(|key| Some(key.as_var()?.id)).collect();
                 Self::Window(Box::new(input.push(take(&mut tests, &partition))), windows)
             }
-            Self::Sort { input, order, offset, limit, rank } => {
-                Self::Sort { input: Box::new(input.push(Vec::new())), order, offset, limit, rank }
+            Self::Sort { input, order, offset, limit, rank, has_many_rows } => {
+                Self::Sort { input: Box::new(input.push(Vec::new())), order, offset, limit, rank, has_many_rows }
             }
             Self::Join { kind: JoinKind::Inner, .. } => {
                 let (mut inputs, mut own) = (Vec::new(), Vec::new());
                 self.flatten(&mut inputs, &mut own);
                 tests = [own, tests].concat();
+                // A left join is an inner one if the joins above it drop its padded rows.
+                while let Some(place) = inputs.iter().position(|input| input.loses_padding_to(&tests)) {
+                    let Self::Join { left, right, tests: own, .. } = inputs.remove(place) else {
+                        unreachable!("a left join")
+                    };
+                    let (later, mut found) = (inputs.split_off(place), Vec::new());
+                    left.join(JoinKind::Inner, *right, own).flatten(&mut inputs, &mut found);
+                    inputs.extend(later);
+                    tests.splice(..0, found);
+                }
                 tests.extend(across_equalities(&tests));
                 let inputs = inputs.into_iter().map(|input| {
                     let ids = input.ids();
@@ -94,10 +105,7 @@ impl Rel {
                 // The planner of joins finds their keys among the tests that are left.
                 inputs.reduce(|left, right| left.join_on_keys(JoinKind::Inner, right, Vec::new())).expect("two inputs")
             }
-            Self::Join { left, right, kind: JoinKind::Left, tests: own, .. }
-                if tests.iter().any(|test| rejects_nulls(test, &right.ids()))
-                    && !tests.iter().any(Scalar::can_fail) =>
-            {
+            Self::Join { left, right, tests: own, .. } if is_inner => {
                 return left.join(JoinKind::Inner, *right, own).push(tests);
             }
             Self::Join { left, right, kind, tests: mut own, .. } => {
@@ -113,7 +121,14 @@ impl Rel {
         pushed.filter(tests)
     }
 
-    fn flatten(self, inputs: &mut Vec<Self>, tests: &mut Vec<Scalar>) {
+    /// Whether it is a left join, none of whose padded rows pass `tests`.
+    fn loses_padding_to(&self, tests: &[Scalar]) -> bool {
+        matches!(self, Self::Join { right, kind: JoinKind::Left, .. }
+            if tests.iter().any(|test| rejects_nulls(test, &right.ids())) && !tests.iter().any(Scalar::can_fail))
+    }
+
+    /// Adds the inputs and the tests of the inner joins at its top.
+    pub(super) fn flatten(self, inputs: &mut Vec<Self>, tests: &mut Vec<Scalar>) {
         match self {
             Self::Join { left, right, kind: JoinKind::Inner, tests: own, .. } => {
                 left.flatten(inputs, tests);

@@ -56,10 +56,24 @@ fn sort_keys(order: &[Sort], row: &[Var]) -> Vec<SortKey> {
     order.iter().map(sort_key).collect()
 }
 
-fn top_n(input: &Rel, partition: &[Scalar], order: &[Sort], ranking: Ranking, limit: u64) -> Result<Plan> {
+fn top_n(
+    input: &Rel,
+    partition: &[Scalar],
+    order: &[Sort],
+    ranking: Ranking,
+    limit: u64,
+    has_many_rows: bool,
+) -> Result<Plan> {
     let row = input.columns();
     let keys = partition.iter().map(|key| position(key, &row)).collect();
-    Ok(Plan::TopN { input: Box::new(input.to_plan()?), keys, order: sort_keys(order, &row), ranking, limit })
+    Ok(Plan::TopN {
+        input: Box::new(input.to_plan()?),
+        keys,
+        order: sort_keys(order, &row),
+        ranking,
+        limit,
+        has_many_rows,
+    })
 }
 
 fn window(input: &Rel, windows: &[(Var, Window)]) -> Result<Plan> {
@@ -224,7 +238,7 @@ impl Rel {
             }
             Self::Window(input, windows) => window(input, windows)?,
             Self::Sort { input, offset: 0, limit: None, .. } => input.to_plan()?,
-            Self::Sort { input, order, offset, limit, .. } => {
+            Self::Sort { input, order, offset, limit, has_many_rows, .. } => {
                 let limit = &limit.unwrap_or(i64::MAX as u64);
                 let mut row = input.columns();
                 let (width, rank) = (row.len(), Var { id: 0, ty: Type::BigInt });
@@ -232,7 +246,7 @@ impl Rel {
                 let skipped = if *limit == 0 { i64::MAX as u64 } else { *offset };
                 let tests = (skipped > 0)
                     .then(|| Scalar::from(rank).compare(Comparison::Greater, Scalar::literal(rank.ty, skipped)));
-                let ranked = top_n(input, &[], order, Ranking::RowNumber, (offset + limit).max(1))?;
+                let ranked = top_n(input, &[], order, Ranking::RowNumber, (offset + limit).max(1), *has_many_rows)?;
                 project(
                     filter(ranked, tests.into_iter().collect(), &row),
                     (0..width).map(Expr::Column).collect(),
@@ -262,7 +276,7 @@ impl Rel {
             && let Some((limit, _)) = tests.iter().filter_map(|test| worst_rank(test, *rank)).min()
         {
             tests.retain(|test| !matches!(worst_rank(test, *rank), Some((_, true))));
-            return Ok(filter(top_n(input, partition, order, *ranking, limit)?, tests, &self.columns()));
+            return Ok(filter(top_n(input, partition, order, *ranking, limit, false)?, tests, &self.columns()));
         }
         Ok(filter(self.to_plan()?, tests, &self.columns()))
     }

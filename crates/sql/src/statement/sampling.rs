@@ -14,14 +14,15 @@ use crate::statistics::Statistics;
 impl Statement {
     /// The statistics with which it should be planned again, or `None` if they would make no difference.
     pub async fn statistics(&self, snapshot: &dyn Snapshot) -> Option<Statistics> {
-        Statistics::gather(Some(Reads::of(self)).filter(|reads| reads.joins > 0)?.columns, snapshot).await
+        Statistics::gather(Some(Reads::of(self)).filter(|reads| reads.choices > 0)?.columns, snapshot).await
     }
 }
 
-/// The joins of a statement, and the columns that it reads of each relation.
+/// The columns that a statement reads of each relation.
 #[derive(Default)]
 struct Reads {
-    joins: usize,
+    /// How many of its operators are planned from statistics.
+    choices: usize,
     columns: BTreeMap<RelationId, BTreeSet<usize>>,
 }
 
@@ -47,7 +48,8 @@ impl Reads {
     fn add_plan(&mut self, plan: &Plan) {
         match plan {
             Plan::Scan { relation, columns } => self.columns.entry(*relation).or_default().extend(columns),
-            Plan::Join { .. } | Plan::RangeJoin(_) => self.joins += 1,
+            Plan::Join { .. } | Plan::RangeJoin(_) => self.choices += 1,
+            Plan::TopN { keys, .. } if keys.is_empty() => self.choices += 1,
             _ => {}
         }
         plan.inputs().into_iter().for_each(|input| self.add_plan(input));
@@ -59,7 +61,7 @@ impl Reads {
             Rel::Scan(Source::Relation(id, _), columns) => {
                 self.columns.entry(*id).or_default().extend(columns.iter().map(|column| column.1))
             }
-            Rel::Join { .. } => self.joins += 1,
+            Rel::Join { .. } => self.choices += 1,
             _ => {}
         }
         rel.inputs().into_iter().for_each(|input| self.add_rel(input));

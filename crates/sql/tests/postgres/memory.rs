@@ -131,7 +131,7 @@ impl Memory {
                 let overlaps = |a, b| is_ordered(end(0, 0, a), end(1, 1, b)) && is_ordered(end(1, 0, b), end(0, 1, a));
                 join(sides[0].clone(), sides[1].clone(), *kind, on, condition.as_ref(), overlaps)?
             }
-            Plan::TopN { input, keys, order, ranking, limit } => {
+            Plan::TopN { input, keys, order, ranking, limit, .. } => {
                 let rows = self.compute(input)?;
                 let (order, mut kept) = (sort_keys(&rows, order), Vec::new());
                 for group in groups(&rows, keys) {

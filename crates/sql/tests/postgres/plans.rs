@@ -77,6 +77,25 @@ async fn subqueries_and_joins_take_their_cheap_forms() {
             "SELECT name FROM orders JOIN customers c ON c.id = customer WHERE note::date > now() - interval '1 day'",
             "Inner on 1(Compare(orders, now), customers)",
         ),
+        (
+            "SELECT c.id, name, max(region), sum(price) FROM orders JOIN customers c ON c.id = customer GROUP BY 1",
+            "Inner on 1(Aggregate(orders), customers)",
+        ),
+        (
+            "SELECT c.id, sum(price) FROM orders JOIN customers c ON c.id = customer WHERE region = 'x' GROUP BY 1",
+            "Aggregate(Inner on 1(orders, customers))",
+        ),
+        ("SELECT id, sum(price) FROM orders GROUP BY id", "orders"),
+        ("SELECT count(*) FROM orders LIMIT 5", "Aggregate(orders)"),
+        ("SELECT DISTINCT customer FROM orders EXCEPT SELECT id FROM customers", "Aggregate(Union(orders, customers))"),
+        (
+            "SELECT 1 FROM orders o LEFT JOIN customers a ON a.id = o.customer JOIN customers b ON b.id = length(a.name)",
+            "Inner on 1(Left on 1(orders, customers), customers)",
+        ),
+        (
+            "SELECT 1 FROM customers a LEFT JOIN orders o ON a.id = o.id JOIN customers b ON b.id = o.customer",
+            "Inner on 1(Inner on 1(customers, orders), customers)",
+        ),
         // As written, it would pair all customers of a region.
         (
             "SELECT 1 FROM customers a, customers b, orders o WHERE a.region = b.region AND a.id = o.customer AND b.id = o.id",

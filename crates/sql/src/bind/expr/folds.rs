@@ -113,6 +113,8 @@ impl Folds<'_> {
             Type::Interval => {
                 Scalar::call(Function::Calendar(Calendar::Divide), vec![sum, count.cast(Type::Double)], Type::Interval)
             }
+            // The count is 0 only where the sum is NULL. Saying that it can't fail lets the planner move it.
+            Type::Decimal { .. } if !sum.can_fail() => compute(Arithmetic::Divide, sum, count).or_null(),
             _ => compute(Arithmetic::Divide, sum, count),
         }
     }

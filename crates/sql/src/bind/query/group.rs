@@ -1,8 +1,9 @@
 //! `GROUP BY`, with `ROLLUP`, `CUBE` and `GROUPING SETS`.
 //!
 //! Several sets are a union of groupings. Where the aggregates allow, the rows are grouped once, by all keys, and each
-//! set only adds those groups up.
+//! set only adds those groups up; in a view, the groups of the next larger set, which are fewer.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem;
 
@@ -20,6 +21,9 @@ use crate::scalar::{Fold, Id, Scalar, Var, WindowFunction};
 use crate::value::Type;
 
 const MAX_SETS: usize = 256;
+/// The most operators between the finest groups and those that a set adds up: three for each set between. Every set has
+/// its own copy of them, and the coarse sets have too few groups to be worth more.
+const MAX_ROLL_UP_OPERATORS: usize = 9;
 
 /// Some keys, by their indices.
 type Set = BTreeSet<usize>;
@@ -211,7 +215,9 @@ impl Binder<'_> {
         let is_volatile = || rel.clone().aggregate(keys.clone(), aggregates.clone()).is_volatile();
         refuse([(sets.len() > 1 && is_volatile(), "random() below several grouping sets")])?;
         let mut results = keep(aggregates.iter().map(|(var, _)| *var));
-        if aggregates.iter().all(|(_, call)| !call.distinct && !call.function.is_ordered()) {
+        let (partials, mut larger) = (Vec::from_iter(aggregates.iter().map(|(var, _)| *var)), Vec::new());
+        let rolls_up = aggregates.iter().all(|(_, call)| !call.distinct && !call.function.is_ordered());
+        if rolls_up {
             rel = self.group_once(rel, keys.clone(), aggregates.clone());
             keys = keep(keys.iter().map(|key| key.0));
             for ((var, call), (partial, result)) in aggregates.iter_mut().zip(&mut results) {
@@ -222,8 +228,10 @@ impl Binder<'_> {
                 *call = total;
             }
         }
-        let mut inputs = Vec::new();
-        for set in sets {
+        let (mut inputs, mut sets) = (Vec::new(), sets.to_vec());
+        let max_depth = rel.extent().1 + MAX_ROLL_UP_OPERATORS;
+        sets.sort_by_key(|set| Reverse(set.len()));
+        for set in &sets {
             let shown = (0..)
                 .zip(&keys)
                 .map(|(index, (var, _))| if set.contains(&index) { (*var).into() } else { Scalar::null(var.ty) });
@@ -236,7 +244,16 @@ impl Binder<'_> {
             let values = shown.chain(results.iter().map(|result| result.1.clone())).chain(bits);
             let columns = values.map(|value| self.ids.define(value)).collect();
             let own_keys = set.iter().map(|&index| keys[index].clone()).collect();
-            inputs.push(self.group_once(rel.clone(), own_keys, aggregates.clone()).project(columns));
+            let source =
+                larger.iter().rfind(|(other, _): &&(&Set, Rel)| other.is_superset(set)).map_or(&rel, |it| &it.1);
+            let groups = self.group_once(source.clone(), own_keys, aggregates.clone());
+            if rolls_up && self.in_view && !set.is_empty() && set.len() < keys.len() && groups.extent().1 <= max_depth {
+                let sums =
+                    partials.iter().zip(&aggregates).map(|(old, (new, _))| (*old, Scalar::from(*new).cast(old.ty)));
+                let columns = keep(set.iter().map(|&index| keys[index].0)).into_iter().chain(sums);
+                larger.push((set, groups.clone().project(columns.collect())));
+            }
+            inputs.push(groups.project(columns));
         }
         let columns = keys.iter().chain(&results).map(|column| column.0).chain(groupings.iter().map(|it| it.0));
         bounded(Rel::Union(columns.collect(), inputs))

@@ -72,7 +72,10 @@ impl Binder<'_> {
             order = table.rel.expose_order(&mut self.ids);
         }
         let rank = self.ids.var(Type::BigInt);
-        Ok(Table { rel: Rel::Sort { input: Box::new(table.rel), order, offset, limit, rank }, ..table })
+        Ok(Table {
+            rel: Rel::Sort { input: Box::new(table.rel), order, offset, limit, rank, has_many_rows: false },
+            ..table
+        })
     }
 
     pub(super) fn sort(&mut self, item: &OrderByExpr) -> Result<Sort> {
@@ -235,7 +238,7 @@ impl Binder<'_> {
         Ok(Table { rel: bounded(rel)?, columns })
     }
 
-    /// `INTERSECT` or `EXCEPT`: groups both sides' rows together, and sees which sides each group has. With `all`,
+    /// `INTERSECT` or `EXCEPT`: groups both sides' rows together, and counts those of each side. With `all`,
     /// equal rows are numbered first, which makes them distinct.
     fn compare_sets(&mut self, mut keys: Vec<Var>, sides: [Rel; 2], intersect: bool, all: bool) -> Rel {
         let tagged = sides.into_iter().zip(0..).map(|(mut rel, side)| {
@@ -246,19 +249,21 @@ impl Binder<'_> {
                     Window::rank(Ranking::RowNumber, partition, Vec::new()),
                 )]);
             }
-            rel.extend(vec![self.ids.define(Scalar::literal(Type::Int, side))])
+            rel.allow_duplicates();
+            let tag = if side == 0 { Scalar::null(Type::Boolean) } else { Scalar::boolean(true) };
+            rel.extend(vec![self.ids.define(tag)])
         });
         let inputs = tagged.collect();
         keys.extend(all.then(|| self.ids.var(Type::BigInt)));
-        let [side, first, last] = [(); 3].map(|()| self.ids.var(Type::Int));
-        let ends = vec![
-            (first, Aggregate::of(Fold::Min, vec![side.into()])),
-            (last, Aggregate::of(Fold::Max, vec![side.into()])),
+        let (tag, [rows, right_rows]) = (self.ids.var(Type::Boolean), [(); 2].map(|()| self.ids.var(Type::BigInt)));
+        let counts = vec![
+            (rows, Aggregate::of(Fold::Count, Vec::new())),
+            (right_rows, Aggregate::of(Fold::Count, vec![tag.into()])),
         ];
-        let is = |end: Var, side: bool| {
-            Scalar::from(end).compare(Comparison::Equal, Scalar::literal(Type::Int, u8::from(side)))
-        };
-        let union = Rel::Union([keys.clone(), vec![side]].concat(), inputs);
-        union.group(&mut self.ids, keep(keys), ends).filter(vec![is(first, false), is(last, intersect)])
+        let in_left = Scalar::from(rows).compare(Comparison::Greater, right_rows.into());
+        let comparison = if intersect { Comparison::Greater } else { Comparison::Equal };
+        let in_right = Scalar::from(right_rows).compare(comparison, Scalar::literal(Type::BigInt, 0));
+        let union = Rel::Union([keys.clone(), vec![tag]].concat(), inputs);
+        union.group(&mut self.ids, keep(keys), counts).filter(vec![in_left, in_right])
     }
 }

@@ -24,7 +24,7 @@ use super::{Broadcasts, JoinPlanner};
 use crate::rel::keys::split;
 use crate::rel::unique::{self, UniqueKey, covers};
 use crate::rel::{JoinKind, JoinMethod, Rel, Source};
-use crate::scalar::{Fold, Function, Id, Node, Scalar};
+use crate::scalar::{Fold, Function, Id, Ids, Node, Scalar};
 
 /// The cost of a row that is stored on every worker, for each worker. It is held in a hash table too, and takes memory.
 const BROADCAST_ROW: f64 = 2.0;
@@ -49,6 +49,9 @@ const MIN_SCAN_ROWS: f64 = 1e5;
 const MAX_RESCAN_ROWS: f64 = 32e6;
 /// The same where no other view can share the scan: it is of an intermediate result, or the key comes from another join.
 const MAX_PRIVATE_RESCAN_ROWS: f64 = 2e6;
+
+/// The largest share of its rows that a reduced input may keep. A reduced copy of a `WITH` query is computed by itself.
+const MAX_REDUCED_SHARE: f64 = 0.5;
 
 /// A join tree for some inputs.
 pub(super) struct Candidate {
@@ -84,6 +87,7 @@ impl Pairing<'_> {
 }
 
 /// An aggregate of counts and sums, which the engine can compute on one side of a partitioned join, before the join.
+#[derive(Clone, PartialEq)]
 pub(super) struct Grouping {
     /// The columns that its keys read.
     keys: BTreeSet<Id>,
@@ -291,6 +295,9 @@ impl<'a> CostModel<'a> {
         };
         let probe = self.probe(pairing, side, probed, Some(scan))?;
         let share = (small.rows * self.selectivity(pairing.on, pairing.sides[1].set)).min(1.0);
+        if share > MAX_REDUCED_SHARE && self.planner.broadcasts != Broadcasts::Always {
+            return None;
+        }
         let mut rows = pairing.sides.map(|side| side.rows);
         rows[side] *= share;
         // The aggregate's cost is counted nowhere else, so what a reduction saves of it is taken off here.
@@ -336,13 +343,12 @@ impl<'a> CostModel<'a> {
             });
         is_stored.then(|| statistics.rows(*id))
     }
-}
 
-impl Candidate {
-    /// The operators of this tree.
-    pub fn build(&self, graph: &Graph) -> Rel {
-        let Some(([left, right], method)) = &self.join else {
-            return graph.inputs[self.set.trailing_zeros() as usize].rel.clone();
+    /// The operators of a tree.
+    pub fn build(&self, tree: &Candidate, ids: &mut Ids) -> Rel {
+        let graph = self.graph;
+        let Some(([left, right], method)) = &tree.join else {
+            return graph.inputs[tree.set.trailing_zeros() as usize].rel.clone();
         };
         let due = Vec::from_iter(graph.tests_between(left.set, right.set).into_iter().map(|test| test.scalar.clone()));
         let (kind, keys, tests, above) = match graph.lone_outer(right.set) {
@@ -352,7 +358,19 @@ impl Candidate {
                 (JoinKind::Inner, keys, tests, Vec::new())
             }
         };
-        let [left, right] = [left, right].map(|side| Box::new(side.build(graph)));
-        Rel::Join { left, right, kind, keys, tests, method: *method }.filter(above)
+        let is_to_one = covers(&right.unique_keys, keys.iter().map(|pair| &pair.1))
+            || covers(&left.unique_keys, keys.iter().map(|pair| &pair.0));
+        let may_spread = *method == JoinMethod::Partitioned && !is_to_one && tests.len() > 1;
+        // Two rows share a key more often than they would share a thread.
+        let has_hot_key = || self.selectivity(&keys, right.set) * self.planner.statistics.threads() > 1.0;
+        let buckets = match self.planner.broadcasts {
+            Broadcasts::Always => may_spread.then_some(None),
+            Broadcasts::Inapplicable => None,
+            _ => (may_spread && left.rows + right.rows >= MIN_SCAN_ROWS && has_hot_key()).then_some(Some(&self.whole)),
+        };
+        let [left, right] = [left, right].map(|side| Box::new(self.build(side, ids)));
+        let mut join = Rel::Join { left, right, kind, keys, tests, method: *method };
+        buckets.and_then(|estimate| join.spread_by_buckets(estimate, ids));
+        join.filter(above)
     }
 }

@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array};
 use arrow::compute::filter;
+use seamline_core::RelationId;
 use seamline_core::statistics::{SampledKeys, UNKNOWN_ROWS_PER_VALUE, UNKNOWN_SELECTIVITY};
 
 use crate::rel::{JoinKind, Rel, Source};
@@ -44,6 +45,12 @@ struct Sample {
     columns: BTreeMap<Id, ArrayRef>,
     len: usize,
     population: f64,
+    /// The relation that they are of, and the place of each in that relation's sample.
+    origin: (RelationId, UInt32Array),
+    /// The columns as they were sampled, before any filter.
+    unfiltered: BTreeMap<Id, ArrayRef>,
+    /// The share of that relation's rows that its sample has.
+    fraction: f64,
 }
 
 impl Sample {
@@ -59,10 +66,26 @@ impl Sample {
         SampledKeys::of(&scalars.map(|scalar| self.evaluate(scalar)).collect::<Option<Vec<_>>>()?)
     }
 
+    /// How many of its rows are also in `other`, and have the same key in both.
+    fn matches_with_self(&self, [ours, theirs]: [&SampledKeys; 2], other: &Self) -> usize {
+        if self.origin.0 != other.origin.0 {
+            return 0;
+        }
+        let theirs = foldhash::HashMap::from_iter(other.origin.1.values().iter().zip(theirs.iter()));
+        let ours = self.origin.1.values().iter().zip(ours.iter());
+        ours.filter(|(row, key)| key.is_some() && theirs.get(row) == Some(key)).count()
+    }
+
     /// How many distinct values the population has of those `ids` that the sample has; `None` if it has none.
     fn distinct(&self, ids: &BTreeSet<Id>) -> Option<f64> {
         let columns = Vec::from_iter(ids.iter().filter_map(|id| self.columns.get(id).cloned()));
-        Some(SampledKeys::of(&columns)?.distinct_in(self.population))
+        let distinct = SampledKeys::of(&columns)?.distinct_in(self.population);
+        // A filter adds no values, and the whole sample tells more than the few rows that it leaves.
+        let known = ids.iter().filter(|id| self.columns.contains_key(id));
+        let whole: Option<Vec<_>> = known.map(|id| self.unfiltered.get(id).cloned()).collect();
+        let whole = whole.filter(|whole| whole[0].len() > self.len);
+        let most = whole.and_then(|it| Some(SampledKeys::of(&it)?.distinct_in(it[0].len() as f64 / self.fraction)));
+        Some(most.map_or(distinct, |most| distinct.min(most)))
     }
 }
 
@@ -76,7 +99,17 @@ impl Estimate {
                 let sampled = |(var, index): &(Var, usize)| Some((var.id, statistics.sample(*id, *index)?.clone()));
                 let columns = BTreeMap::from_iter(columns.iter().filter_map(sampled));
                 let len = columns.values().next().map(|column| column.len());
-                let samples = Vec::from_iter(len.map(|len| Sample { columns, len, population: rows }));
+                let samples = Vec::from_iter(len.map(|len| {
+                    let origin = (*id, UInt32Array::from_iter_values(0..len as u32));
+                    Sample {
+                        unfiltered: columns.clone(),
+                        columns,
+                        len,
+                        population: rows,
+                        origin,
+                        fraction: (len as f64 / rows).min(1.0),
+                    }
+                }));
                 Self { samples, scan: Some(Scan { rows, is_of_relations: true }), ..Self::exactly(rows) }
             }
             Rel::Scan(Source::Clock, _) => Self::exactly(1.0),
@@ -137,6 +170,8 @@ impl Estimate {
                 // A test that no sampled row passes is taken to pass half a row of the sample.
                 let share = (passes.true_count() as f64).max(0.5) / sample.len as f64;
                 sample.columns.values_mut().for_each(|it| *it = filter(it, passes).expect("a verdict for each row"));
+                sample.origin.1 =
+                    filter(&sample.origin.1, passes).expect("a verdict for each row").as_primitive().clone();
                 (sample.len, sample.population) = (passes.true_count(), sample.population * share);
                 share
             }
@@ -147,11 +182,19 @@ impl Estimate {
 
     fn project(mut self, columns: &[(Var, Scalar)]) -> Self {
         for sample in &mut self.samples {
+            let renamed =
+                |(var, value): &(Var, Scalar)| Some((var.id, sample.unfiltered.get(&value.as_var()?.id)?.clone()));
+            sample.unfiltered = columns.iter().filter_map(renamed).collect();
             sample.columns =
                 columns.iter().filter_map(|(var, value)| Some((var.id, sample.evaluate(value)?))).collect();
         }
         self.samples.retain(|sample| !sample.columns.is_empty());
         self
+    }
+
+    /// The values of `scalar` in the sample that has its columns, if one has.
+    pub fn values(&self, scalar: &Scalar) -> Option<ArrayRef> {
+        self.samples.iter().find_map(|sample| sample.evaluate(scalar))
     }
 
     /// The average bytes of text and other variable-length values in a row, in the sampled columns but `except`.
@@ -177,8 +220,13 @@ impl Estimate {
             false => sides[side].distinct(&values(side).flat_map(Scalar::columns).collect()),
         };
         let guess = || 1.0 / domain(0).max(domain(1));
-        let [left, right] = [0, 1].map(|side| sides[side].samples.iter().find_map(|sample| sample.keys(values(side))));
-        let share = left.zip(right).map_or_else(guess, |(left, right)| left.selectivity(&right, guess));
+        let [left, right] =
+            [0, 1].map(|side| sides[side].samples.iter().find_map(|sample| Some((sample, sample.keys(values(side))?))));
+        let share = left.zip(right).map_or_else(guess, |((left, left_keys), (right, right_keys))| {
+            // In a self-join a sampled row always meets itself, and any other match only if that was sampled too.
+            let own = left.matches_with_self([&left_keys, &right_keys], right) as f64;
+            left_keys.selectivity(&right_keys, own * (1.0 - left.fraction), guess)
+        });
         // A row matches one row at most of a side that is unique.
         (0..2).filter(|&side| are_unique[side]).map(|side| 1.0 / sides[side].rows).fold(share, f64::min)
     }

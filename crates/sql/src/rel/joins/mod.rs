@@ -4,6 +4,7 @@
 //! [`search`] then finds the tree with the least [`cost`], from row counts that are [`estimate`]d on samples of the
 //! tables. Statistics decide only how fast a plan is: every plan gives the same rows, whatever the tables come to hold.
 
+mod buckets;
 mod cost;
 mod estimate;
 mod graph;
@@ -16,7 +17,11 @@ use self::cost::{CostModel, Grouping};
 use self::estimate::Estimate;
 use self::graph::Graph;
 use super::Rel;
+use crate::scalar::Ids;
 use crate::statistics::Statistics;
+
+/// The most rows that a top N sorts on one worker. More are spread over all first, which takes a further stage.
+const MAX_ROWS_IN_ONE_SORT: f64 = 50_000.0;
 
 /// Which joins are broadcast.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,7 +32,7 @@ pub enum Broadcasts {
     Never,
     /// Those for which that is estimated to be cheaper.
     ByCost,
-    /// All that can be, whatever the cost.
+    /// All that can be, whatever the cost. Range joins are then spread by [`buckets`] wherever they can be, too.
     Always,
 }
 
@@ -38,24 +43,53 @@ pub struct JoinPlanner<'a> {
     pub broadcasts: Broadcasts,
 }
 
+/// What the planning of one query has come to so far.
+struct Planning<'a> {
+    ids: &'a mut Ids,
+    /// The joins and aggregates that have been planned: each as it was, with its plan and estimate. A query has a copy of a
+    /// `WITH` query for each reference, and one of its input for each grouping set.
+    planned: Vec<((Rel, Option<Grouping>), Rel, Estimate)>,
+}
+
 impl JoinPlanner<'_> {
     /// Plans all joins in `rel`, whose tests have been pushed down.
-    pub(super) fn plan(&self, rel: &mut Rel) {
-        self.visit(rel, None);
+    pub(super) fn plan(&self, rel: &mut Rel, ids: &mut Ids) {
+        self.visit(rel, None, &mut Planning { ids, planned: Vec::new() });
     }
 
     /// `grouping` is the aggregate right above `rel`, if that can be computed before a join.
     #[recursive]
-    fn visit(&self, rel: &mut Rel, grouping: Option<Grouping>) -> Estimate {
+    fn visit(&self, rel: &mut Rel, grouping: Option<Grouping>, planning: &mut Planning) -> Estimate {
+        if !graph::is_root(rel) && !matches!(rel, Rel::Aggregate { .. }) {
+            return self.visit_anew(rel, grouping, planning);
+        }
+        if let Some((_, plan, estimate)) =
+            planning.planned.iter().find(|(known, ..)| known.0 == *rel && known.1 == grouping)
+        {
+            *rel = plan.clone();
+            return estimate.clone();
+        }
+        let written = (rel.clone(), grouping.clone());
+        let estimate = self.visit_anew(rel, grouping, planning);
+        planning.planned.push((written, rel.clone(), estimate.clone()));
+        estimate
+    }
+
+    fn visit_anew(&self, rel: &mut Rel, grouping: Option<Grouping>, planning: &mut Planning) -> Estimate {
         if !graph::is_root(rel) {
             let mut grouping = Grouping::of(rel);
-            let inputs = rel.inputs_mut().into_iter().map(|input| self.visit(input, grouping.take())).collect();
+            let inputs =
+                Vec::from_iter(rel.inputs_mut().into_iter().map(|input| self.visit(input, grouping.take(), planning)));
+            if let Rel::Sort { has_many_rows, .. } = rel {
+                *has_many_rows = inputs[0].rows > MAX_ROWS_IN_ONE_SORT;
+            }
             return Estimate::of(rel, inputs, self.statistics);
         }
-        let graph = Graph::new(std::mem::replace(rel, Rel::unit()), |input| self.visit(input, None));
-        let best = search::cheapest(&graph, &CostModel::new(self, &graph, grouping));
+        let graph = Graph::new(std::mem::replace(rel, Rel::unit()), |input| self.visit(input, None, planning));
+        let model = CostModel::new(self, &graph, grouping);
+        let best = search::cheapest(&graph, &model);
         let estimate = Estimate::of_joins(best.rows, best.scan, graph.inputs.iter().map(|input| &input.estimate));
-        *rel = best.build(&graph);
+        *rel = model.build(&best, planning.ids);
         estimate
     }
 }
