@@ -42,6 +42,11 @@ pub(crate) fn ranges(sizes: impl Iterator<Item = (Partition, usize)>, count: usi
     starts.iter().zip(ends).map(|(&start, end)| start..end).collect()
 }
 
+/// Cuts all partitions into `count` ranges or fewer, each with about as many of a worker's `own`.
+pub(crate) fn even_ranges(own: &[Partition], count: usize) -> Vec<Range<Partition>> {
+    ranges(own.iter().map(|&partition| (partition, 1)), count)
+}
+
 /// Deals rows to `count` destinations, given that of each partition. Each gets its rows in the order that they came.
 pub(crate) async fn scatter(
     host: &Host,

@@ -38,6 +38,7 @@ pub use block::Block;
 pub use bucket::Bucket;
 pub use layout::Layout;
 pub use order::{Key, Rows, Sorting, sort};
+pub use read::filter::RuntimeFilter;
 pub use read::lookup::{Found, Located};
 pub use read::matches::Matches;
 pub use read::page::{Cut, Page};

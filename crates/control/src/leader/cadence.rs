@@ -59,9 +59,8 @@ pub(crate) struct Cadence {
     committing_since: Option<Duration>,
     /// When all rest that is owed would be over.
     rested_at: Duration,
-    /// How long the last intake took, the last epoch without one, and the last commit after its epoch.
+    /// How long the last intake took, and the last commit after its epoch.
     pub(crate) intake_took: Duration,
-    bare_took: Duration,
     upload_took: Duration,
     /// When the first intake was sent, of the latest that have all left writes waiting.
     backpressure_since: Option<Duration>,

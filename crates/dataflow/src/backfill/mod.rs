@@ -40,6 +40,7 @@
 mod lag;
 mod limiter;
 mod limits;
+mod positions;
 pub(crate) mod step;
 pub(crate) mod sweep;
 
@@ -48,37 +49,14 @@ use std::ops::Range;
 
 use seamline_core::{Epoch, Partition};
 use seamline_store::{Key, Trace};
-use serde::{Deserialize, Serialize};
 
 pub(crate) use self::lag::Lags;
 pub(crate) use self::limiter::RateLimiter;
+use self::positions::Summary;
+pub(crate) use self::positions::{Progress, ScanPositions};
 use self::step::Stepped;
 use self::sweep::Cursor;
 use crate::exchange::Piece;
-
-/// How far a flow has come in one partition. It belongs to the partition, and moves with it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    /// From the position to the end.
-    pub uncovered: Range<Key>,
-    /// V.
-    pub epoch: Epoch,
-    /// If a sweep is under way: the later epoch that the rows before its cursor are as of.
-    pub sweep: Option<(Epoch, Cursor)>,
-    pub rows_scanned: u64,
-}
-
-impl Progress {
-    /// That of a flow that has yet to attach, and so has no end.
-    pub fn unstarted(partition: Partition) -> Self {
-        Self {
-            uncovered: Key::start_of(partition)..Key::start_of(partition + 1),
-            epoch: Epoch::default(),
-            sweep: None,
-            rows_scanned: 0,
-        }
-    }
-}
 
 /// Partitions that are at one epoch, with no other of this worker's between them; or one that is being swept.
 pub(crate) struct Stretch {
@@ -112,11 +90,11 @@ pub(crate) type Ticket = u64;
 /// One flow's backfill of one worker's partitions.
 pub(crate) struct Backfill {
     /// What has been emitted. The invariant is about this.
-    progress: BTreeMap<Partition, Progress>,
+    progress: ScanPositions,
     /// What that becomes once the shipment that is under way is ingested, if it has any steps of this flow.
-    shipped: Option<BTreeMap<Partition, Progress>>,
+    shipped: Option<ScanPositions>,
     /// Where the finished steps have come to, shipped or not.
-    ahead: BTreeMap<Partition, Progress>,
+    ahead: ScanPositions,
     /// Each step that is running, with its S and its partitions. A partition is in one at most.
     running: BTreeMap<Ticket, (Epoch, BTreeSet<Partition>)>,
     /// The output of the steps that have finished since the last shipment began, if any have.
@@ -158,14 +136,27 @@ impl Backfill {
 
     fn new(input_rows: u64, progress: BTreeMap<Partition, Progress>) -> Self {
         let (running, output, shipped, scanners, pairs) = Default::default();
+        let progress = ScanPositions::new(progress);
         let ahead = progress.clone();
         Self { progress, shipped, ahead, running, output, input_rows, pairs, page_rows: usize::MAX, scanners }
     }
 
     /// The partitions that no step is at, and where their next steps start.
-    pub fn free(&self) -> impl Iterator<Item = (Partition, &Progress)> {
+    fn free(&self) -> impl Iterator<Item = (Partition, &Progress)> {
         let is_free = |partition| self.running.values().all(|(_, claimed)| !claimed.contains(partition));
         self.ahead.iter().filter(move |(partition, _)| is_free(*partition)).map(|(&it, progress)| (it, progress))
+    }
+
+    /// The free partitions that have rows left to scan.
+    pub fn unscanned(&self) -> impl Iterator<Item = (Partition, &Progress)> {
+        let free = self.ahead.summary().has_uncovered.then(|| self.free());
+        free.into_iter().flatten().filter(|(_, it)| !it.uncovered.is_empty())
+    }
+
+    /// The free partitions whose V is before `epoch`.
+    pub fn behind(&self, epoch: Epoch) -> impl Iterator<Item = (Partition, &Progress)> {
+        let free = (self.ahead.summary().epoch < Some(epoch)).then(|| self.free());
+        free.into_iter().flatten().filter(move |(_, it)| it.epoch < epoch)
     }
 
     /// Starts a step of some free partitions to `sealed`, between two epochs.
@@ -176,26 +167,28 @@ impl Backfill {
     /// Takes a step's result. It may have stopped short, and then leaves its other partitions as they were.
     pub fn finish(&mut self, ticket: Ticket, stepped: Stepped) {
         let (sealed, _) = self.running.remove(&ticket).expect("a step that is awaited");
-        for (partition, scanned, rows) in stepped.reached {
-            let progress = self.ahead.get_mut(&partition).expect("a partition of this worker");
-            assert_eq!(progress.uncovered.start, scanned.start, "a range was skipped, or scanned twice");
-            match stepped.scanner.clone() {
-                _ if scanned.is_empty() => None,
-                Some(scanner) => self.scanners.insert(partition, scanner),
-                None => self.scanners.remove(&partition),
-            };
-            progress.uncovered.start = scanned.end;
-            progress.epoch = sealed;
-            progress.rows_scanned += rows;
-        }
-        for (partition, cursor) in stepped.swept {
-            let progress = self.ahead.get_mut(&partition).expect("a partition of this worker");
-            let goal = progress.sweep.take().map_or(sealed, |(goal, _)| goal);
-            match cursor {
-                Some(cursor) => progress.sweep = Some((goal, cursor)),
-                None => progress.epoch = goal,
+        self.ahead.update(|ahead| {
+            for (partition, scanned, rows) in stepped.reached {
+                let progress = ahead.get_mut(&partition).expect("a partition of this worker");
+                assert_eq!(progress.uncovered.start, scanned.start, "a range was skipped, or scanned twice");
+                match stepped.scanner.clone() {
+                    _ if scanned.is_empty() => None,
+                    Some(scanner) => self.scanners.insert(partition, scanner),
+                    None => self.scanners.remove(&partition),
+                };
+                progress.uncovered.start = scanned.end;
+                progress.epoch = sealed;
+                progress.rows_scanned += rows;
             }
-        }
+            for (partition, cursor) in stepped.swept {
+                let progress = ahead.get_mut(&partition).expect("a partition of this worker");
+                let goal = progress.sweep.take().map_or(sealed, |(goal, _)| goal);
+                match cursor {
+                    Some(cursor) => progress.sweep = Some((goal, cursor)),
+                    None => progress.epoch = goal,
+                }
+            }
+        });
         (self.pairs, self.page_rows) = (self.pairs + stepped.pairs, stepped.page_rows);
         self.output.get_or_insert_default().extend(stepped.pieces);
     }
@@ -236,7 +229,13 @@ impl Backfill {
 
     /// Whether the finished steps, emitted or not, have covered everything and seen all changes through `epoch`.
     pub fn has_stepped_through(&self, epoch: Epoch) -> bool {
-        self.ahead.values().all(|it| it.uncovered.is_empty() && it.sweep.is_none() && it.epoch >= epoch)
+        let Summary { has_uncovered, is_sweeping, epoch: lowest, .. } = self.ahead.summary();
+        !has_uncovered && !is_sweeping && lowest.is_none_or(|lowest| lowest >= epoch)
+    }
+
+    /// A cheap copy of [`Self::progress`].
+    pub fn positions(&self) -> ScanPositions {
+        self.progress.clone()
     }
 
     pub fn ahead(&self) -> &BTreeMap<Partition, Progress> {
@@ -264,21 +263,26 @@ impl Backfill {
 
     /// The lowest V. The backlogs must have all that is later.
     pub fn epoch(&self) -> Option<Epoch> {
-        self.progress.values().map(|progress| progress.epoch).min()
+        self.progress.summary().epoch
     }
 
     /// Whether any partition is being swept.
     pub fn is_sweeping(&self) -> bool {
-        self.progress.values().any(|progress| progress.sweep.is_some())
+        self.progress.summary().is_sweeping
+    }
+
+    /// The same, once the finished steps count.
+    pub fn is_sweeping_ahead(&self) -> bool {
+        self.ahead.summary().is_sweeping
     }
 
     /// Whether everything is covered.
     pub fn is_scanned(&self) -> bool {
-        self.progress.values().all(|progress| progress.uncovered.is_empty())
+        !self.progress.summary().has_uncovered
     }
 
     pub fn rows_scanned(&self) -> u64 {
-        self.progress.values().map(|progress| progress.rows_scanned).sum()
+        self.progress.summary().rows_scanned
     }
 
     /// An estimate of what [`Self::rows_scanned`] will come to.

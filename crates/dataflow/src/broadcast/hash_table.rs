@@ -1,14 +1,16 @@
 //! Rows that can be found by key, a column of keys at a time.
 
+use std::sync::OnceLock;
+
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::row::{RowConverter, SortField};
 use foldhash::HashMap;
 use seamline_core::Changes;
+use seamline_store::RuntimeFilter;
 
-/// The row number that stands for no row.
-pub(crate) const NO_MATCH: u32 = u32::MAX;
+use super::integer_index::{IntegerIndex, NO_MATCH};
 
 /// Integer keys are looked up in an array if it has at most this many slots, or this many for each row. Such an array is
 /// no larger than the processor's cache, or than a hash table.
@@ -25,15 +27,16 @@ pub(crate) struct HashTable {
     pub is_unique: bool,
     /// The size of its widest row, in bytes.
     pub widest: usize,
+    key: Vec<usize>,
+    /// For each column of the key, once it has been asked for.
+    filters: Vec<OnceLock<Option<RuntimeFilter>>>,
 }
 
 enum Index {
     /// For one integer column of a small range: a slot for each value from `least` up, and a last one that is empty.
     Dense { least: i64, slots: Vec<u32> },
-    /// For any other integer column.
-    Integers(HashMap<i64, u32>),
-    /// For two integer columns.
-    Pairs(HashMap<(i64, i64), u32>),
+    /// For any other key of integer columns.
+    Integers(IntegerIndex),
     /// For any other key, in Arrow's row format.
     Bytes(RowConverter, HashMap<Box<[u8]>, u32>),
 }
@@ -53,6 +56,18 @@ fn map_integers<T>(column: &ArrayRef, each: impl FnMut(i64) -> T) -> Option<Vec<
     }
 }
 
+/// The values of each column, if all are of integers.
+fn integer_columns(keys: &Changes) -> Option<Vec<Vec<i64>>> {
+    keys.columns.iter().map(|column| map_integers(column, |value| value)).collect()
+}
+
+/// The least of `values` and the number of integers from there to the greatest, if that is few enough for an array.
+fn dense_range(values: &[i64]) -> Option<(i64, usize)> {
+    let [least, most] = [values.iter().min(), values.iter().max()].map(|it| it.copied().unwrap_or(0));
+    let is_dense = most.abs_diff(least) < DENSE_SLOTS.max(DENSE_SLOTS_PER_ROW * values.len() as u64);
+    is_dense.then(|| (least, most.abs_diff(least) as usize + 1))
+}
+
 /// Calls `each` on the key of every row, as bytes. With no columns, every row has the empty key.
 fn map_bytes<T>(converter: &RowConverter, keys: &Changes, mut each: impl FnMut(&[u8]) -> T) -> Vec<T> {
     if keys.columns.is_empty() {
@@ -67,25 +82,16 @@ impl HashTable {
     pub fn new(rows: Changes, key: &[usize]) -> Self {
         let (keys, mut numbers) = (rows.project(key), 0..);
         let mut link = |first: &mut u32| std::mem::replace(first, numbers.next().expect("endless numbers"));
-        let integers: Option<Vec<_>> = keys.columns.iter().map(|column| map_integers(column, |value| value)).collect();
+        let integers = integer_columns(&keys);
         let (firsts, mut nexts): (_, Vec<u32>) = match integers.as_deref() {
-            Some([values]) => {
-                let [least, most] = [values.iter().min(), values.iter().max()].map(|it| it.copied().unwrap_or(0));
-                if most.abs_diff(least) < DENSE_SLOTS.max(DENSE_SLOTS_PER_ROW * values.len() as u64) {
-                    let mut slots = vec![NO_MATCH; most.abs_diff(least) as usize + 2];
-                    let nexts = values.iter().map(|value| link(&mut slots[value.abs_diff(least) as usize])).collect();
-                    (Index::Dense { least, slots }, nexts)
-                } else {
-                    let mut map = HashMap::with_capacity_and_hasher(values.len(), Default::default());
-                    let nexts = values.iter().map(|&value| link(map.entry(value).or_insert(NO_MATCH))).collect();
-                    (Index::Integers(map), nexts)
-                }
+            Some([values]) if let Some((least, span)) = dense_range(values) => {
+                let mut slots = vec![NO_MATCH; span + 1];
+                let nexts = values.iter().map(|value| link(&mut slots[value.abs_diff(least) as usize])).collect();
+                (Index::Dense { least, slots }, nexts)
             }
-            Some([firsts, seconds]) => {
-                let mut map = HashMap::with_capacity_and_hasher(firsts.len(), Default::default());
-                let nexts =
-                    firsts.iter().zip(seconds).map(|(&a, &b)| link(map.entry((a, b)).or_insert(NO_MATCH))).collect();
-                (Index::Pairs(map), nexts)
+            Some([_, ..]) => {
+                let (index, nexts) = IntegerIndex::new(integers.expect("just matched"), link);
+                (Index::Integers(index), nexts)
             }
             _ => {
                 let fields = keys.columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
@@ -98,7 +104,14 @@ impl HashTable {
             nexts = Vec::new();
         }
         let is_unique = nexts.is_empty() && rows.weights.iter().all(|&weight| weight == 1);
-        Self { widest: rows.row_bytes().into_iter().max().unwrap_or(0), rows, firsts, nexts, is_unique }
+        let (widest, filters) = (rows.row_bytes().into_iter().max().unwrap_or(0), key.iter().map(|_| OnceLock::new()));
+        Self { widest, rows, firsts, nexts, is_unique, key: key.to_vec(), filters: filters.collect() }
+    }
+
+    /// A filter that passes all values of the column at this `place` in the key, if that is of integers.
+    pub fn filter(&self, place: usize) -> Option<&RuntimeFilter> {
+        let values = || map_integers(&self.rows.columns[self.key[place]], |value| value);
+        self.filters[place].get_or_init(|| Some(RuntimeFilter::new(&values()?))).as_ref()
     }
 
     /// For each of `keys`, the first row that has it, or [`NO_MATCH`]. A key with a NULL matches nothing.
@@ -111,15 +124,7 @@ impl HashTable {
                     slots[(value.wrapping_sub(least) as u64).min(last) as usize]
                 })
             }
-            Index::Integers(map) => {
-                map_integers(&keys.columns[0], |value| map.get(&value).copied().unwrap_or(NO_MATCH))
-            }
-            Index::Pairs(map) => map_integers(&keys.columns[0], |value| value).and_then(|firsts| {
-                let mut firsts = firsts.into_iter();
-                map_integers(&keys.columns[1], |second| {
-                    map.get(&(firsts.next().expect("columns of one length"), second)).copied().unwrap_or(NO_MATCH)
-                })
-            }),
+            Index::Integers(index) => integer_columns(keys).map(|columns| index.find(&columns)),
             Index::Bytes(converter, map) => {
                 Some(map_bytes(converter, keys, |key| map.get(key).copied().unwrap_or(NO_MATCH)))
             }
@@ -168,6 +173,20 @@ mod tests {
             let rows = table.find(&asked).into_iter().map(|first| Vec::from_iter(table.chain(first)));
             assert_eq!(Vec::from_iter(rows), [vec![3, 1], vec![], vec![2], vec![], vec![], vec![], vec![0]]);
             assert!(!table.is_unique);
+        }
+    }
+
+    #[test]
+    fn keys_of_several_integers_are_found_among_many_or_none() {
+        let triples = |numbers: std::ops::Range<i64>| {
+            let column =
+                |part: fn(i64) -> i64| Arc::new(Int64Array::from_iter_values(numbers.clone().map(part))) as ArrayRef;
+            let columns = vec![column(|it| it % 7), column(|it| (it / 7 % 11) << 40), column(|it| -(it / 77))];
+            Changes { weights: vec![1; columns[0].len()].into(), columns }
+        };
+        for rows in [0, 1, 5000] {
+            let expected = (0..10_000).map(|number| if number < rows { number as u32 } else { NO_MATCH });
+            assert!(HashTable::new(triples(0..rows), &[0, 1, 2]).find(&triples(0..10_000)).into_iter().eq(expected));
         }
     }
 }

@@ -4,6 +4,7 @@
 //! run at the same time merely share the work.
 
 mod hash_table;
+mod integer_index;
 mod rescan;
 
 use std::sync::{Arc, Weak};
@@ -13,14 +14,20 @@ use seamline_core::{Changes, Result};
 use seamline_store::{Cut, Key, Sorted, Store, Trace};
 use tokio::sync::OnceCell;
 
-pub(crate) use self::hash_table::{HashTable, NO_MATCH};
+pub(crate) use self::hash_table::HashTable;
+pub(crate) use self::integer_index::NO_MATCH;
 pub(crate) use self::rescan::Rescan;
 use self::rescan::SharedRescan;
+
+/// With more than one row in this many to keep, it is quicker to unpack all and then filter them.
+pub(crate) const SPARSE: usize = 5;
 
 /// The hash tables and the rescans that a worker's tasks are sharing at the moment.
 #[derive(Clone, Default)]
 pub struct Broadcasts {
     tables: Arc<Mutex<Vec<Weak<Loaded>>>>,
+    /// Whether this handle is a background task's. Epochs share nothing with those, whose threads may starve.
+    is_background: bool,
     /// Those that have yet to start, and so can take on more keys.
     rescans: Arc<Mutex<Vec<Weak<SharedRescan>>>>,
 }
@@ -28,6 +35,7 @@ pub struct Broadcasts {
 /// A replicated input, with the hash table of all its rows once some task has built that.
 pub(crate) struct Loaded {
     trace: Trace,
+    is_background: bool,
     table: OnceCell<Arc<HashTable>>,
 }
 
@@ -41,13 +49,22 @@ pub(crate) enum BuildSide {
 }
 
 impl Broadcasts {
+    /// The same, for work that no epoch may wait for.
+    pub(crate) fn in_background(&self) -> Self {
+        Self { is_background: true, ..self.clone() }
+    }
+
     /// `trace`, to be probed through a hash table: the one that other tasks are using, if any are.
     pub(crate) fn load(&self, trace: &Trace) -> BuildSide {
         let mut tables = self.tables.lock();
         tables.retain(|table| table.strong_count() > 0);
-        let known = tables.iter().filter_map(Weak::upgrade).find(|loaded| loaded.trace.is_same(trace));
+        let known = tables
+            .iter()
+            .filter_map(Weak::upgrade)
+            .find(|it| it.is_background == self.is_background && it.trace.is_same(trace));
         BuildSide::Loaded(known.unwrap_or_else(|| {
-            let loaded = Arc::new(Loaded { trace: trace.clone(), table: OnceCell::new() });
+            let loaded =
+                Arc::new(Loaded { trace: trace.clone(), is_background: self.is_background, table: OnceCell::new() });
             tables.push(Arc::downgrade(&loaded));
             loaded
         }))
@@ -55,6 +72,12 @@ impl Broadcasts {
 }
 
 impl BuildSide {
+    /// The hash table of all its rows, if it is probed through one.
+    pub async fn whole_table(&self, store: &Store) -> Result<Option<Arc<HashTable>>> {
+        let Self::Loaded(loaded) = self else { return Ok(None) };
+        self.table_for(store, &loaded.trace.layout().of_key().nothing()).await.map(Some)
+    }
+
     /// A hash table that has all matches of `keys`, at least.
     pub async fn table_for(&self, store: &Store, keys: &Changes) -> Result<Arc<HashTable>> {
         match self {

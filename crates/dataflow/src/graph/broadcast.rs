@@ -10,7 +10,7 @@ use seamline_store::{ArrangementId, Layout};
 
 use super::lower::{Lowering, Stream};
 use crate::operator::{Operator, Pipeline, Probed};
-use crate::output::{Probe, Sink, Transform};
+use crate::output::{Probe, ProbeId, Sink, Transform};
 use crate::scalar::Scalar;
 
 impl Lowering<'_> {
@@ -37,15 +37,17 @@ impl Lowering<'_> {
         rows
     }
 
-    /// The rows of `plan`, from scans. If any come from another operator, all are stored first.
+    /// The rows of `plan`, from scans. Those that come from another operator are stored first.
     fn scannable(&mut self, plan: &Plan) -> Stream {
-        let rows = self.lower(plan);
-        if rows.branches.iter().all(|(flow, _)| matches!(self.flows[*flow].operator, Operator::Pass(_))) {
-            return rows;
+        let mut rows = self.lower(plan);
+        let is_computed = |(flow, _): &mut (usize, _)| !matches!(self.flows[*flow].operator, Operator::Pass(_));
+        let computed = Stream { branches: rows.branches.extract_if(.., is_computed).collect(), ..rows.clone() };
+        if !computed.branches.is_empty() {
+            let columns = Vec::from_iter(0..rows.types.len());
+            let stored = self.arrange_once(&computed, Layout::new(rows.types.clone(), &columns, &[]));
+            rows.branches.extend(self.flow(Operator::Pass(columns), vec![stored], computed.types, None).branches);
         }
-        let columns = Vec::from_iter(0..rows.types.len());
-        let stored = self.arrange(&rows, Layout::new(rows.types.clone(), &columns, &[]));
-        self.flow(Operator::Pass(columns), vec![stored], rows.types, rows.key)
+        rows
     }
 
     /// The rows of `plan` on every worker, by `key`. Joins that need the same rows share them.
@@ -64,7 +66,7 @@ impl Lowering<'_> {
     pub(super) fn pipeline_for(&mut self, flow: usize, sink: &Sink) -> usize {
         let scanned = self.flows[flow].inputs[0];
         let inputs = Vec::from_iter([scanned].into_iter().chain(sink.probes().map(|probe| probe.right)));
-        let operator = Operator::Pipeline(Pipeline { columns: Vec::new(), probes: Vec::new() });
+        let operator = Operator::Pipeline(Pipeline::default());
         self.flow(operator, inputs, Vec::new(), None);
         let mut new = self.flows.pop().expect("just added");
         let known = self.flows.iter().position(|it| {
@@ -78,6 +80,7 @@ impl Lowering<'_> {
         });
         let flow = &mut self.flows[index];
         let Operator::Pipeline(pipeline) = &mut flow.operator else { unreachable!("found or made above") };
+        pipeline.semi_joins.push(first_semi_join(&sink.transforms));
         for (place, transform) in sink.transforms.iter().enumerate() {
             if let Transform::Probe(probe) = transform
                 && pipeline.probes.iter().all(|known| known.id != probe.id)
@@ -85,11 +88,25 @@ impl Lowering<'_> {
                 let key = probe.key.iter().map(|&column| origin(&sink.transforms[..place], Expr::Column(column)));
                 let key = key.map(|value| Some(Scalar::from(&value?))).collect();
                 let is_test_of_existence = probe.kind == JoinKind::Mark && probe.condition.is_none();
-                pipeline.probes.push(Probed { id: probe.id, key, is_test_of_existence });
+                pipeline.probes.push(Probed { id: probe.id, key, kind: probe.kind, is_test_of_existence });
                 flow.inputs.push(probe.right);
             }
         }
         index
+    }
+}
+
+/// The first probe that drops the rows without a match, unless something before it can fail.
+fn first_semi_join(transforms: &[Transform]) -> Option<ProbeId> {
+    match transforms {
+        [Transform::Probe(probe), ..] if probe.kind == JoinKind::Inner => Some(probe.id),
+        [Transform::Probe(probe), Transform::Filter(test), ..]
+            if probe.kind == JoinKind::Mark && *test.expr() == Expr::Column(probe.width) =>
+        {
+            Some(probe.id)
+        }
+        [first, rest @ ..] if !first.can_fail() => first_semi_join(rest),
+        _ => None,
     }
 }
 

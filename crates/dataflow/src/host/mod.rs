@@ -50,7 +50,7 @@ pub struct Host {
 impl Host {
     /// The same, for work on its `background`: see [`Store::in_background`].
     pub(crate) fn in_background(&self) -> Self {
-        Self { store: self.store.in_background(), ..self.clone() }
+        Self { store: self.store.in_background(), broadcasts: self.broadcasts.in_background(), ..self.clone() }
     }
 }
 

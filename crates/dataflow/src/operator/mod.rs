@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use futures::future::try_join_all;
 use seamline_core::plan::JoinKind;
-use seamline_core::{Result, batches};
+use seamline_core::{Partition, Result, batches};
 use seamline_store::{ArrangementId, Cut, Key, Located, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ pub(crate) use self::region::Region;
 pub(crate) use self::top_n::{TopN, Winners};
 pub(crate) use self::window::{Window, measures as window_measures};
 use crate::output::{Output, ProbeInputs};
-use crate::shard;
+use crate::{Host, shard};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Operator {
@@ -75,11 +75,20 @@ impl Update {
     }
 
     /// Cuts an epoch's update into `count` [shards](shard) or fewer, whose outputs add up to its own. A change to a replicated
-    /// input bears on every partition, so such an update stays whole.
-    pub fn split(self, count: usize) -> Vec<Self> {
+    /// input bears on all of the worker's `own` partitions, so such an update is cut by the size of its rescan instead.
+    pub fn split(self, count: usize, host: &Host, own: &[Partition]) -> Vec<Self> {
         let is_replicated =
             |(input, changes): (&Trace, &Vec<Sorted>)| input.layout().is_replicated() && !changes.is_empty();
-        if count == 1 || self.before.iter().zip(&self.changes).any(is_replicated) {
+        if self.before.iter().zip(&self.changes).any(is_replicated) {
+            let shard = |Range { start, end }| {
+                let region = Region::inside(vec![Key::start_of(start)..Key::start_of(end)]);
+                Self { before: self.before.clone(), changes: self.changes.clone(), region }
+            };
+            return shard::even_ranges(own, Pipeline::rescan_shards(host, &self.before[0]))
+                .into_iter()
+                .map(shard)
+                .collect();
+        } else if count == 1 {
             return vec![self];
         }
         let sizes = self.changes.iter().flatten().flat_map(Sorted::by_partition);

@@ -10,20 +10,24 @@
 //! ```
 //!
 //! Each of those differences is zero but for the rows of `L` that reach a changed key of `Ri`. Nothing is stored by that
-//! key, so they are found by a [`Rescan`].
+//! key, so they are found by a [`Rescan`]. An inner join is linear in `Ri`, so its difference takes one pass and not two:
+//! `F(L, R1..ri, Ri+1'..Rn')`, with the changes `ri` in the place of `Ri`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
+use seamline_core::expr::Expr;
+use seamline_core::plan::JoinKind;
 use seamline_core::{Changes, Result};
-use seamline_store::{Cut, Found, Key, Page, Sorted, Trace};
+use seamline_store::{Cut, Found, Key, Page, Sorted, Store, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::Update;
 use super::scan::emit_page;
 use crate::Host;
-use crate::broadcast::{BuildSide, HashTable, Rescan};
+use crate::broadcast::{BuildSide, HashTable, Rescan, SPARSE};
 use crate::output::{Output, ProbeId, ProbeInputs};
 use crate::scalar::Scalar;
 
@@ -34,12 +38,14 @@ const PAGES_PER_STEP: usize = 8;
 /// One hash table, or the rows that a shared rescan finds, may take this fraction of the memory for output.
 const MEMORY_FRACTION: u64 = 16;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Pipeline {
     /// The columns of the first input that its sinks read.
     pub columns: Vec<usize>,
     /// One for each further input.
     pub probes: Vec<Probed>,
+    /// For each sink, the first probe that drops its rows without a match; unless an error could be missed by dropping them first.
+    pub semi_joins: Vec<Option<ProbeId>>,
 }
 
 /// What a pipeline knows of one of its sinks' probes.
@@ -49,6 +55,7 @@ pub(crate) struct Probed {
     /// Its key, as functions of the first input that can't fail, if it is such. If not, a rescan must run every row through
     /// the transforms before the probe.
     pub key: Option<Vec<Scalar>>,
+    pub kind: JoinKind,
     /// Whether it asks only if a key has any rows.
     pub is_test_of_existence: bool,
 }
@@ -63,13 +70,42 @@ fn build_side(host: &Host, trace: &Trace, rows: usize) -> BuildSide {
 }
 
 impl Pipeline {
+    /// Over how many threads to spread a rescan of `scanned`. It doesn't depend on the view, so that views can share each part.
+    pub fn rescan_shards(host: &Host, scanned: &Trace) -> usize {
+        (scanned.stored_rows() as usize / host.tuning.batch_rows).clamp(1, host.threads)
+    }
+
     pub(super) async fn scan(&self, inputs: &[Trace], page: &Page, output: &mut Output<'_>) -> Result<()> {
         let probed = self.probed(output.host, inputs[1..].iter(), page.rows().saturating_mul(PAGES_PER_STEP));
         output.keep_loaded(&probed);
+        if let Some(narrowed) = self.narrow(&output.host.store, page, &probed).await? {
+            return output.emit_probing(&narrowed.changes(Some(&self.columns)), &probed).await;
+        }
         // A lookup in runs costs less for each key if it has many.
         let has_lookups = probed.build_sides.values().any(|side| matches!(side, BuildSide::Stored(_)));
         let max_rows = if has_lookups { usize::MAX } else { output.host.tuning.vector_rows() };
         emit_page(page, &self.columns, max_rows, &probed, output).await
+    }
+
+    /// The rows of `page` that may pass some sink's first join, if those joins are all on one column and few rows do. The
+    /// sinks still probe them, so this only saves unpacking the others.
+    async fn narrow(&self, store: &Store, page: &Page, probed: &ProbeInputs) -> Result<Option<Page>> {
+        let Some(ids) = self.semi_joins.iter().copied().collect::<Option<BTreeSet<_>>>() else { return Ok(None) };
+        let (mut keys, mut tables) = (Vec::new(), Vec::new());
+        for probe in self.probes.iter().filter(|probe| ids.contains(&probe.id)) {
+            let (Some(key), Some(table)) = (&probe.key, probed.build_sides[&probe.id].whole_table(store).await?) else {
+                return Ok(None);
+            };
+            keys.push(key);
+            tables.push(table);
+        }
+        let narrow_by = |value: &Scalar| {
+            let &Expr::Column(column) = value.expr() else { return None };
+            let filters =
+                keys.iter().zip(&tables).map(|(key, table)| table.filter(key.iter().position(|it| it == value)?));
+            page.passing(column, &filters.collect::<Option<Vec<_>>>()?, SPARSE)
+        };
+        Ok(keys[0].iter().find_map(narrow_by))
     }
 
     pub(super) async fn update(&self, update: &Update, output: &mut Output<'_>) -> Result<()> {
@@ -89,8 +125,10 @@ impl Pipeline {
         let rescan = |index: usize| {
             Some(Rescan { store, compiler, trace: left, key: self.probes[index].key.as_deref()?, page_rows })
         };
+        let ranges = region.clip(&Key::everything());
         let share = |(index, keys): &(usize, Changes)| {
-            Some(rescan(*index).filter(|_| region.is_everything())?.share(&host.broadcasts, keys, &self.columns))
+            let [range] = &ranges[..] else { return None };
+            rescan(*index)?.share(&host.broadcasts, range, keys, &self.columns)
         };
         let shared = Vec::from_iter(changed.iter().map(share));
 
@@ -101,15 +139,17 @@ impl Pipeline {
             // Lets the epoch's other flows join the shared rescan before it starts.
             tokio::task::yield_now().await;
             let keys = Arc::new(HashTable::new(keys.clone(), &Vec::from_iter(0..keys.columns.len())));
-            let difference = Difference { pipeline: self, old, new: &new, index, keys };
+            let changes = old[index].blank().with(&right_changes[index]);
+            let difference = Difference { pipeline: self, old, new: &new, index, changes, keys };
             let max_bytes = (host.tuning.output_bytes / MEMORY_FRACTION) as usize;
             if let Some((shared, rescan)) = shared.as_ref().zip(rescan(index))
                 && let Some(found) = shared.rows(&rescan, max_bytes).await?
             {
-                difference.emit_all(found.to_vec(), output).await?;
+                let own = found.iter().map(|rows| rescan.matching(rows, &self.columns, &difference.keys));
+                difference.emit_all(own.collect::<Result<_>>()?, output).await?;
                 continue;
             }
-            for range in region.clip(&Key::everything()) {
+            for range in ranges.clone() {
                 difference.emit_range(left, range, rescan(index), page_rows, output).await?;
             }
         }
@@ -145,8 +185,9 @@ struct Difference<'a> {
     /// The replicated inputs, as they were and as they are.
     old: &'a [Trace],
     new: &'a [Trace],
-    /// Which of them has changed, and in which keys.
+    /// Which of them has changed, how, and in which keys.
     index: usize,
+    changes: Trace,
     keys: Arc<HashTable>,
 }
 
@@ -179,12 +220,18 @@ impl Difference<'_> {
 
     /// Emits its part for some rows of the first input. Small batches are put together, as each costs lookups.
     async fn emit_all(&self, batches: Vec<Changes>, output: &mut Output<'_>) -> Result<()> {
-        let host = output.host;
+        let (host, &Self { old, new, index, .. }) = (output.host, self);
+        let probe = &self.pipeline.probes[index];
+        let terms: &[_] = match probe.kind {
+            JoinKind::Inner => &[(false, &self.changes)],
+            _ => &[(true, &old[index]), (false, &new[index])],
+        };
         for group in seamline_core::batches::cut(batches.iter().map(Changes::bytes), host.tuning.batch_bytes / 4) {
             let rows = Changes::concat(&batches[group]);
-            for (rows, first_new) in [(rows.negated(), self.index + 1), (rows, self.index)] {
-                let traces = self.old[..first_new].iter().chain(&self.new[first_new..]);
-                let only = Some((self.pipeline.probes[self.index].id, self.keys.clone()));
+            for &(is_negated, changed) in terms.iter().filter(|_| !rows.is_empty()) {
+                let rows = if is_negated { rows.negated() } else { rows.clone() };
+                let traces = old[..index].iter().chain([changed]).chain(&new[index + 1..]);
+                let only = Some((probe.id, self.keys.clone()));
                 let probed = ProbeInputs { only, ..self.pipeline.probed(host, traces, rows.len()) };
                 output.keep_loaded(&probed);
                 output.emit_probing(&rows, &probed).await?;

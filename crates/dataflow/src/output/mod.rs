@@ -395,7 +395,7 @@ impl Sink {
 
 impl Transform {
     /// Whether it evaluates an expression that may fail.
-    fn can_fail(&self) -> bool {
+    pub fn can_fail(&self) -> bool {
         match self {
             Self::Filter(test) | Self::Probe(Probe { condition: Some(test), .. }) => test.expr().can_fail(),
             Self::Project(values) | Self::Unnest(_, values) => values.iter().any(|value| value.expr().can_fail()),

@@ -183,13 +183,16 @@ impl Rounds<'_> {
         updates: Vec<(&Arc<Flow>, Update)>,
     ) -> Vec<(RelationId, impl Future<Output = Budgeted<Vec<Piece>>> + use<>)> {
         let all_rows = updates.iter().map(|(_, update)| update.rows()).sum();
+        let own = Vec::from_iter(self.exchange.ownership.partitions_of(self.exchange.me));
         let shards = |update: &Update| shard::count(self.host, update.rows(), all_rows);
         let whole = updates.iter().filter(|(_, update)| shards(update) == 1).map(|(flow, _)| &***flow);
         let (lookups, mut tasks) = (SharedLookups::start(self.host, self.state, whole), Vec::new());
         for (flow, update) in updates {
-            match shards(&update) {
-                1 => tasks.push((flow, update, lookups.handles(flow))),
-                count => tasks.extend(update.split(count).into_iter().map(|shard| (flow, shard, Handles::default()))),
+            let count = shards(&update);
+            let mut parts = update.split(count, self.host, &own);
+            match count == 1 && parts.len() == 1 {
+                true => tasks.push((flow, parts.remove(0), lookups.handles(flow))),
+                false => tasks.extend(parts.into_iter().map(|shard| (flow, shard, Handles::default()))),
             }
         }
         // Those that share go first, so that the others keep the threads busy while the shared lookups run.

@@ -1,6 +1,7 @@
 //! Where a worker's scans stand, for `seamline.backfill_partitions`. It is noted after each epoch, and made into rows
 //! only if anyone asks.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use seamline_core::cluster::PartitionScan;
 use seamline_store::{Key, Layout};
 
 use super::{Dataflow, next_worker};
-use crate::backfill::Progress;
+use crate::backfill::{Backfill, Progress, ScanPositions};
 
 /// The scan positions of one worker at one moment.
 #[derive(Clone, Default)]
@@ -23,7 +24,7 @@ struct UpstreamScan {
     worker: String,
     scanners: BTreeMap<Partition, String>,
     layout: Arc<Layout>,
-    progress: BTreeMap<Partition, Progress>,
+    progress: ScanPositions,
 }
 
 impl Scans {
@@ -52,6 +53,9 @@ impl Dataflow {
     /// Where this worker's scans stand now.
     pub fn scans(&self) -> Scans {
         let name = |id| self.catalog.get(id).expect("a relation that is in use").name.clone();
+        let unstarted = LazyCell::new(|| {
+            ScanPositions::new(self.partitions.iter().map(|&it| (it, Progress::unstarted(it))).collect())
+        });
         let mut scans = Vec::new();
         for (id, view) in self.views.iter().filter(|(_, view)| view.overrun().is_none()) {
             let worker = match view.build.as_ref().map(|build| build.placement) {
@@ -61,14 +65,13 @@ impl Dataflow {
             for (index, flow) in view.graph.flows.iter().enumerate() {
                 let (Some(build), Some(upstream)) = (&view.build, flow.upstream()) else { continue };
                 let backfill = build.backfills.get(&index);
-                let unstarted = || self.partitions.iter().map(|&it| (it, Progress::unstarted(it))).collect();
                 scans.push(UpstreamScan {
                     view: name(*id),
                     upstream: name(upstream),
                     worker: self.names[worker].clone(),
                     scanners: backfill.map(|backfill| backfill.scanners.clone()).unwrap_or_default(),
                     layout: self.state.trace(flow.inputs[0]).layout().clone(),
-                    progress: backfill.map_or_else(unstarted, |backfill| backfill.progress().clone()),
+                    progress: backfill.map_or_else(|| unstarted.clone(), Backfill::positions),
                 });
             }
         }

@@ -208,7 +208,7 @@ impl Scheduler {
     /// step later on costs less than many.
     fn catch_up(&self, view: &View, state: &State) -> Option<Choice> {
         let build = view.build.as_ref().filter(|build| build.hopeless.is_none())?;
-        let is_scanning = build.backfills.values().flat_map(Backfill::free).any(|(_, it)| !it.uncovered.is_empty());
+        let is_scanning = build.backfills.values().flat_map(Backfill::unscanned).next().is_some();
         let awaits_shipment = build.is_scanned() && build.backfills.values().any(Backfill::is_shipping);
         let due = match (is_scanning, awaits_shipment) {
             (true, _) => self.lags.ripe(),
@@ -218,7 +218,8 @@ impl Scheduler {
         let behind = build.backfills.iter().filter_map(|(&index, backfill)| {
             let needed = view.graph.flows[index].needed_epoch(state, due);
             // A sweep has to be finished even if it has come here from another worker with no changes left to apply.
-            let behind = backfill.free().filter(|(_, it)| it.epoch < if it.sweep.is_some() { due } else { needed });
+            let behind = backfill.behind(if backfill.is_sweeping_ahead() { due } else { needed });
+            let behind = behind.filter(|(_, it)| it.sweep.is_some() || it.epoch < needed);
             let mut behind: Vec<_> = behind.map(|(partition, progress)| (progress.epoch, partition)).collect();
             behind.sort();
             let (epoch, flow) = (behind.first()?.0, &view.graph.flows[index]);
@@ -227,16 +228,16 @@ impl Scheduler {
             let urgency = Reverse(if rows >= self.host.tuning.step_rows as u64 { flow.stage } else { 0 });
             Some((urgency, epoch, index, rows, behind))
         });
-        let (_, _, flow, rows, behind) = behind.min()?;
+        let (_, epoch, flow, rows, behind) = behind.min()?;
         let (backfill, mut behind) = (&build.backfills[&flow], behind.into_iter().map(|(_, it)| it).peekable());
+        let shards = view.graph.flows[flow].catch_up_shards(&self.host, state, epoch);
+        let count =
+            partitions_with(self.host.tuning.step_rows, rows, backfill).min(backfill.progress().len().div_ceil(shards));
         // A partition that is being swept has a step to itself.
         let is_swept = |partition: &Partition| backfill.ahead()[partition].sweep.is_some();
         let partitions = match behind.next_if(is_swept) {
             Some(swept) => [swept].into(),
-            None => behind
-                .filter(|it| !is_swept(it))
-                .take(partitions_with(self.host.tuning.step_rows, rows, backfill))
-                .collect(),
+            None => behind.filter(|it| !is_swept(it)).take(count).collect(),
         };
         Some(Choice { flow, partitions, max_rows: 0 })
     }
@@ -248,7 +249,8 @@ impl Scheduler {
             let flow = &view.graph.flows[index];
             let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
             let all_rows = state.trace(flow.inputs[0]).stored_rows();
-            let unscanned = || backfill.free().filter(|(_, it)| !it.uncovered.is_empty() && it.sweep.is_none());
+            let unscanned = || backfill.unscanned().filter(|(_, it)| it.sweep.is_none());
+            unscanned().next()?;
             // Large steps add up more rows before they send them. So those that run together share out all that is left.
             let unfinished = backfill.ahead().values().filter(|it| !it.uncovered.is_empty()).count();
             let rows_left = all_rows as usize * unfinished / backfill.progress().len().max(1);

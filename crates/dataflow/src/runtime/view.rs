@@ -19,13 +19,14 @@ use seamline_core::catalog::Placement;
 use seamline_core::{BuildProgress, Epoch, Error, Overrun, Ownership, Partition, RelationId};
 use seamline_store::{ArrangementId, State};
 
-use crate::Host;
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter};
 use crate::exchange::Piece;
 use crate::graph::{Flow, Graph, rows_of};
 use crate::host::budget::{Budget, Budgeted};
 use crate::host::run_on;
+use crate::operator::Pipeline;
+use crate::{Host, shard};
 
 pub(crate) struct View {
     pub graph: Arc<Graph>,
@@ -90,6 +91,15 @@ impl Flow {
     /// The V that a partition needs, to have seen all changes through `epoch`.
     pub fn needed_epoch(&self, state: &State, epoch: Epoch) -> Epoch {
         self.inputs.iter().filter_map(|&input| state.last_change(input, epoch)).max().unwrap_or_default()
+    }
+
+    /// Into how many steps, at least, to cut its catching up on the changes after `epoch`.
+    pub fn catch_up_shards(&self, host: &Host, state: &State, epoch: Epoch) -> usize {
+        let mut changes = self.inputs.iter().map(|&input| state.changes_since(input, epoch));
+        match changes.any(|changes| changes.layout().is_replicated() && !changes.is_blank()) {
+            true => Pipeline::rescan_shards(host, &state.trace(self.inputs[0])),
+            false => 1,
+        }
     }
 }
 
@@ -183,8 +193,14 @@ impl View {
         if build.backfills.values().any(Backfill::is_sweeping) {
             return Ok(Err(build.overrun.unwrap_or(Overrun::Time)));
         }
-        let last_steps = build.backfills.iter().map(|(&index, backfill)| {
-            let step = Step::new(self.graph.flows[index].clone(), backfill, |_| true, state, ownership.clone());
+        let steps = build.backfills.iter().flat_map(|(&index, backfill)| {
+            let (flow, partitions) = (&self.graph.flows[index], Vec::from_iter(backfill.progress().keys().copied()));
+            let count = backfill.epoch().map_or(1, |epoch| flow.catch_up_shards(host, state, epoch));
+            shard::even_ranges(&partitions, count).into_iter().map(move |shard| {
+                Step::new(flow.clone(), backfill, |partition| shard.contains(&partition), state, ownership.clone())
+            })
+        });
+        let last_steps = steps.map(|step| {
             let (host, budget) = (host.clone(), budget.clone());
             run_on(&host.foreground.clone(), async move {
                 Ok(step.run_whole(&host, &budget).await?.map(|stepped| (step.flow.round, stepped.pieces)))

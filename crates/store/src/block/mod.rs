@@ -220,6 +220,11 @@ impl Block {
         last_rows.max_by(|&a, &b| keys.compare(a, &keys, b)).map(|row| keys.key(0, row))
     }
 
+    /// A column's values, if they are packed as integers.
+    pub(crate) fn integers(&self, column: usize) -> Option<Integers<'_>> {
+        if let Values::Packed(integers) = self.values(column) { Some(integers) } else { None }
+    }
+
     /// The sum of some rows' weights, at a cost that doesn't grow with their number.
     #[inline]
     pub(crate) fn weight_of(&self, rows: Range<usize>) -> i64 {

@@ -1,5 +1,6 @@
 //! The two ways to read a trace: in order, a `page` at a time, or by a `lookup` of many keys at once.
 
+pub mod filter;
 pub mod lookup;
 pub mod matches;
 pub mod page;

@@ -12,6 +12,7 @@ use arrow::buffer::BooleanBuffer;
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::{Changes, Partition, Result};
 
+use super::filter::{self, RuntimeFilter};
 use super::gap::Gaps;
 use super::probes::{Probes, Stretch};
 use super::vector::{Bounds, Vector};
@@ -193,6 +194,12 @@ impl Page {
             (!ranges.is_empty()).then(|| Pick { block: block.clone(), ranges })
         });
         Self { picks: picks.collect(), ..Self::new(&self.layout, &(self.start.clone()..self.end.clone()), self.cut) }
+    }
+
+    /// Just the rows whose `column` of integers may pass any of `filters`; or `None` if over one in `selective` does.
+    pub fn passing(&self, column: usize, filters: &[&RuntimeFilter], selective: usize) -> Option<Self> {
+        let picks = filter::narrow(&self.picks, column, filters, selective)?;
+        Some(Self { picks, ..Self::new(&self.layout, &(self.start.clone()..self.end.clone()), self.cut) })
     }
 
     /// Just the rows of these `keys`, which have the layout [`Layout::of_key`]. They are found in place.
