@@ -4,6 +4,7 @@
 //! `chaos` are clients, and use only what any client can.
 
 mod access;
+mod backup;
 mod demo;
 mod flags;
 mod lock;
@@ -34,6 +35,10 @@ enum Command {
     Worker(node::worker::Options),
     /// Show a running cluster's nodes, views and latest commits
     Status(status::Options),
+    /// Copy one committed epoch of a running cluster
+    Backup(backup::BackupOptions),
+    /// Make the store of a new cluster from a backup
+    Restore(backup::RestoreOptions),
     /// Restore a commit log that was lost, or put back from a backup, from its copy in the store
     RebuildLog(rebuild::Options),
     /// Watch a view being added to live data, and checked
@@ -57,6 +62,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Coordinator(options) => node::coordinator::run(options)?,
         Command::Worker(options) => node::worker::run(options)?,
         Command::Status(options) => status::run(options)?,
+        Command::Backup(options) => backup::back_up(options)?,
+        Command::Restore(options) => backup::restore(options)?,
         Command::RebuildLog(options) => rebuild::run(options)?,
         Command::Demo(options) => demo::run(options)?,
         Command::Bench(options) => return seamline_bench::bench(options),

@@ -244,6 +244,14 @@ impl Bucket {
         }
     }
 
+    /// The whole of an object. The caller must check its contents.
+    pub(crate) async fn get_whole(&self, object: ObjectName) -> Result<Bytes> {
+        match async { self.objects.get(&path(object)).await?.bytes().await }.await {
+            Ok(bytes) => Ok(bytes),
+            Err(error) => Err(self.diagnose(Extent { object, offset: 0, len: 0, checksum: 0 }, error).await),
+        }
+    }
+
     /// The whole of a small file. The caller must check its contents.
     pub(crate) async fn get_file(&self, folder: &str, name: &str) -> Result<Bytes> {
         let path = Path::from_iter([folder, name]);

@@ -14,6 +14,7 @@
 //! Each folder builds on those before it: `packed` columns, the `order` of rows, a sorted `batch`, a `block`, a `segment`
 //! of blocks, a `trace` of runs of segments, their `storage`, the ways to `read` them, and a worker's `state`. The [`log`] comes last.
 
+pub mod backup;
 pub mod log;
 
 mod batch;

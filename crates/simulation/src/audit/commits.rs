@@ -86,7 +86,7 @@ impl Audit {
         let traces = manifests.iter().flat_map(|manifest| manifest.traces.values()).map(Arc::as_ref);
         let traces = traces.chain(backlogs().flatten().map(|(_, trace)| trace));
         let documents = commit.members.iter().map(|member| &member.manifest).chain(&commit.catalog).map(|it| it.object);
-        let bases = manifests.iter().filter_map(|manifest| manifest.base);
+        let bases = manifests.iter().filter_map(|manifest| Some(manifest.base?.object));
         let earlier = commit.trailing.earlier().flat_map(|earlier| self.at(earlier.epoch).own_objects.clone());
         let own_objects: BTreeSet<_> = traces.flat_map(|trace| trace.objects()).chain(documents).chain(bases).collect();
         let objects = earlier.chain(own_objects.iter().copied()).collect();

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::{Commit, Generation, ObjectName, Result, SqlState};
+use seamline_core::{Commit, Epoch, Generation, ObjectName, Result, SqlState};
 
 use super::{CommitLog, Entry, decode, encode};
 use crate::{Bucket, Catalogs, Manifest};
@@ -83,6 +83,21 @@ impl Mirror {
             }
             _ => Ok(latest),
         }
+    }
+
+    /// The copy in `bucket` of an entry with the commit of `epoch`, which the caller knows to be a recent one of the log.
+    pub(crate) async fn copy_of(bucket: &Bucket, epoch: Epoch) -> Result<Entry> {
+        let mut names = bucket.list_files(FOLDER).await?;
+        names.sort();
+        for name in names.iter().rev() {
+            // It may have been trimmed since it was listed.
+            let Ok(bytes) = bucket.get_file(FOLDER, name).await else { continue };
+            let entry = decode(&bytes)?;
+            if entry.commit.as_ref().is_some_and(|commit| commit.epoch == epoch) {
+                return Ok(entry);
+            }
+        }
+        Err(SqlState::MISSING.error(format!("the store has no record of epoch {epoch}; is it this cluster's?")))
     }
 
     /// The highest number among the copies, or 0. It rises for as long as any coordinator leads from this bucket.

@@ -139,12 +139,12 @@ impl CommitLog {
     }
 }
 
-fn encode(entry: &Entry) -> Vec<u8> {
+pub(crate) fn encode(entry: &Entry) -> Vec<u8> {
     let body = postcard::to_stdvec(entry).expect("writing to memory");
     [&FORMAT[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
 }
 
-fn decode(bytes: &[u8]) -> Result<Entry> {
+pub(crate) fn decode(bytes: &[u8]) -> Result<Entry> {
     let damaged = || SqlState::CORRUPT.error("an entry of the commit log is damaged");
     let (format, rest) = bytes.split_first_chunk().ok_or_else(damaged)?;
     let (checksum, body) = rest.split_first_chunk().ok_or_else(damaged)?;

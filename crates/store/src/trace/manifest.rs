@@ -51,7 +51,7 @@ pub struct Manifest {
     pub scans: Bytes,
     /// The whole one that it was read on top of, if it was.
     #[serde(skip)]
-    pub base: Option<ObjectName>,
+    pub base: Option<Extent>,
 }
 
 /// A manifest as it is stored.
@@ -158,7 +158,7 @@ impl Manifest {
             let whole: Abridged = bucket.get_document(base).await?;
             manifest.traces.extend(whole.short.traces.into_iter().filter(|(id, _)| !changed.contains(id)));
             long.extend(whole.long.into_iter().filter(|(id, _)| !changed.contains(id)));
-            manifest.base = Some(base.object);
+            manifest.base = Some(base);
         }
         let listings: BTreeSet<_> = long.iter().map(|(_, listed)| listed.listing).collect();
         let fetch = |listing| async move { bucket.get_document(listing).await.map(|runs| (listing, runs)) };

@@ -109,8 +109,13 @@ impl Trace {
 
     /// The objects that its stored rows lie in, or are listed in.
     pub fn objects(&self) -> impl Iterator<Item = ObjectName> {
+        self.extents().map(|extent| extent.object)
+    }
+
+    /// The parts of those objects that it needs.
+    pub(crate) fn extents(&self) -> impl Iterator<Item = Extent> {
         let blocks = self.runs.iter().flat_map(|run| &run.entries).filter_map(Entry::extent);
-        blocks.chain(self.runs.iter().filter_map(|run| Some(run.listed.get()?.0.listing))).map(|extent| extent.object)
+        blocks.chain(self.runs.iter().filter_map(|run| Some(run.listed.get()?.0.listing)))
     }
 
     /// About how many rows its runs hold, whatever their weights.

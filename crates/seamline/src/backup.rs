@@ -1,0 +1,128 @@
+//! `seamline backup` and `seamline restore`. The copying is the store's; this finds the cluster, and pins a commit.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use seamline_client::Target;
+use seamline_core::{Epoch, SqlState};
+use seamline_store::Bucket;
+use seamline_store::backup::{self, Copied};
+use seamline_store::log::CommitLog;
+use tokio_postgres::Client;
+
+use crate::access::Access;
+use crate::up::listing::Listing;
+
+/// How many commits a backup tries. A transaction pins one for ten minutes, and each attempt keeps what it has copied.
+const MAX_ATTEMPTS: usize = 100;
+/// The pause before another worker is asked for a commit.
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct BackupOptions {
+    /// Where the backups go: s3://bucket/prefix, or a folder. Only what earlier backups there lack is copied
+    #[arg(long, value_name = "URL")]
+    to: String,
+    /// The folder of a cluster that `seamline up` runs
+    #[arg(long, default_value = ".seamline")]
+    dir: PathBuf,
+    /// The PostgreSQL URL of any worker, instead. Either way, PGPASSWORD can give the password
+    #[arg(long, value_name = "URL", conflicts_with = "dir", requires = "store")]
+    connect: Option<String>,
+    /// The cluster's store [default: that of the cluster in --dir]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreOptions {
+    /// Where the backups are
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// The epoch of the backup [default: the latest]
+    #[arg(long)]
+    epoch: Option<u64>,
+    /// The folder for `seamline up` to run the new cluster in
+    #[arg(long, default_value = ".seamline")]
+    dir: PathBuf,
+    /// The new cluster's store, which must be empty [default: one inside --dir]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// Its commit log: etcd://host:port,.../prefix (etcds:// for TLS), or a folder [default: one inside the store's]
+    #[arg(long, value_name = "URL")]
+    meta: Option<String>,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[tokio::main]
+pub async fn back_up(BackupOptions { to, dir, connect, store }: BackupOptions) -> Result<()> {
+    let (workers, store) = match connect.zip(store.clone()) {
+        Some((worker, store)) => (vec![worker], store),
+        None => {
+            let advice =
+                || format!("no cluster is running in {}; give its --dir, or --connect and --store", dir.display());
+            let nodes = Listing::read(&dir).with_context(advice)?.nodes;
+            let mut after_flag = nodes.iter().flat_map(|node| &node.argv).skip_while(|word| *word != "--store").skip(1);
+            let store = store.or_else(|| after_flag.next().cloned()).context("give the cluster's --store")?;
+            (nodes.into_iter().filter_map(|node| node.sql).collect(), store)
+        }
+    };
+    let (store, to) = (open(&store)?, open(&to)?);
+    let mut failure = anyhow!("the cluster has no workers");
+    for worker in workers.iter().cycle().take(MAX_ATTEMPTS) {
+        let (_transaction, epoch) = match pin(worker).await {
+            Ok(pinned) => pinned,
+            Err(error) => {
+                failure = error;
+                tokio::time::sleep(RETRY_AFTER).await;
+                continue;
+            }
+        };
+        match backup::back_up(&store, epoch, &to).await {
+            Ok(copied) => {
+                report("Backed up", epoch, &copied);
+                return Ok(());
+            }
+            // The pin has ended, with its time or with its worker.
+            Err(error) if error.state == SqlState::MISSING => failure = error.into(),
+            Err(error) => return Err(error).context("the backup has failed"),
+        }
+    }
+    Err(failure.context("the backup has failed"))
+}
+
+/// Opens a transaction, which keeps the objects of its epoch from being collected for as long as the client lives.
+async fn pin(worker: &str) -> Result<(Client, Epoch)> {
+    let client = Target::parse(worker)?.sql().await?;
+    client.batch_execute("BEGIN READ ONLY").await?;
+    let epoch: i64 = client.query_one("SELECT current_epoch()", &[]).await?.get(0);
+    Ok((client, Epoch(epoch as u64)))
+}
+
+#[tokio::main]
+pub async fn restore(RestoreOptions { from, epoch, dir, store, meta, access }: RestoreOptions) -> Result<()> {
+    let backups = open(&from)?;
+    let epochs = backup::epochs(&backups).await?;
+    let epoch = epoch.map(Epoch).or(epochs.last().copied()).filter(|epoch| epochs.contains(epoch));
+    let listed = Vec::from_iter(epochs.iter().map(Epoch::to_string)).join(", ");
+    let epoch = epoch.with_context(|| format!("{from} has no such backup; it has the epochs [{listed}]"))?;
+
+    let (store, tls) = (store.unwrap_or_else(|| dir.join("store").to_string_lossy().into()), access.keys()?.tls);
+    let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref().map(|tls| &*tls.client));
+    let copied = backup::restore(&backups, epoch, &open(&store)?, log.context("can't open the commit log")?).await;
+    report("Restored", epoch, &copied.context("the restore has failed")?);
+    println!(
+        "Start a cluster on that store, with any number of workers. It leaves the original's sources and sinks alone."
+    );
+    Ok(())
+}
+
+fn open(url: &str) -> Result<Bucket> {
+    Bucket::open(url).with_context(|| format!("can't open {url}"))
+}
+
+fn report(done: &str, epoch: Epoch, Copied { needed, objects, bytes }: &Copied) {
+    println!("{done} epoch {epoch}: copied {objects} of its {needed} objects, {bytes} bytes.");
+}
