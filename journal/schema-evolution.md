@@ -47,3 +47,16 @@ refused. That refuses some that would be right.
 
 `CREATE TABLE AS` writes to a staging table in ordinary epochs, and moves its runs at the end. Building it as a view would be quicker, but a
 table without a key needs a unique hidden one, which no maintainable query gives.
+
+## Retention
+
+A timer that runs `DELETE ... WHERE at < cutoff` fails once a backlog exceeds what one statement may change, and no cutoff splits the rows of one
+`date`. Dropping rows in compaction, as RocksDB's TTL does, would hide the deletions from views. So a pass reads the expired keys like any query, and
+deletes them 65,536 at a time, testing each again (`connectors/expiry.rs`). The price is a scan of the time column for each pass.
+
+## Backup
+
+A commit names all that it needs, and objects never change, so a backup is a copy of those objects and of the commit's record (`store/backup.rs`).
+Copying the latest commit without a pin races the collector, which deletes an object about a second after its last use. So the command holds an
+ordinary `READ ONLY` transaction. If that ends first, it pins a newer commit and keeps what it has copied, which is most of it.
+Object names are unique only within one store, so a destination records whose backups it has, and refuses another's.

@@ -105,6 +105,35 @@ def test_create_table_as_takes_more_rows_than_a_write_may_and_is_all_or_nothing(
     until(lambda: tables() == 3, "the load that was interrupted has left nothing")
 
 
+def test_an_update_finds_its_rows_in_a_large_table_just_after_a_column_is_added(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT i, 0 AS n FROM generate_series(1, 140000) i")
+    update = "UPDATE t SET n = n + 1 WHERE i = 5"
+    cluster.sql(update, "ALTER TABLE t ADD a text DEFAULT 'x'", update, update)
+    assert cluster.sql("SELECT * FROM t WHERE n > 0") == [(5, 3, "x")]
+
+
+@pytest.mark.parametrize("key, kind", [(", PRIMARY KEY (id, g)", "timestamptz"), ("", "date")])
+def test_a_retention_deletes_old_rows_as_views_see_it(cluster, key, kind):
+    create = f"CREATE TABLE t (id int, g int, at {kind}{key}) WITH (retention = '{{}}', retention_column = '{{}}')".format
+    for options, sqlstate in [(("soon", "at"), "22007"), (("-1 day", "at"), "22023"), (("1 day", "g"), "22023")]:
+        with refused(sqlstate):
+            cluster.sql(create(*options))
+    cluster.sql(create("90 days", "at"), "CREATE MATERIALIZED VIEW v AS SELECT g, count(*) FROM t GROUP BY g")
+    assert "retention = '90 days', retention_column = 'at'" in cluster.value("SHOW CREATE TABLE t")
+    # More than one epoch deletes, all with one time.
+    ages = "(VALUES (1, 100, 70000), (2, 50, 10), (3, NULL, 1)) ages (g, days, n), generate_series(1, 70000) i WHERE i <= n"
+    cluster.sql(f"INSERT INTO t SELECT i, g, now() - days * interval '1 day' FROM {ages}")
+    counts = lambda: dict(patiently(cluster.sql, "SELECT * FROM v"))  # noqa: E731
+    until(lambda: counts() == {2: 10, 3: 1}, "the old rows are gone")
+    with refused("2BP01", "retention"):
+        cluster.sql("ALTER TABLE t DROP at")
+    cluster.sql("ALTER TABLE t ADD n int", "ALTER TABLE t SET (retention = '1 month', retention_column = 'at')")
+    restart(cluster)
+    until(lambda: counts() == {3: 1}, "the shorter retention is in force")
+    cluster.sql("ALTER TABLE t RESET (retention)", "ALTER TABLE t DROP at")
+
+
 class Subscriber:
     """Adds up a relation's changes, and goes on from its last epoch each time that it is asked."""
 

@@ -8,6 +8,7 @@
 //! 3. Upstream hears of an offset only after that commit.
 //! 4. Only the cluster that owns a source touches its upstream. A copy of that cluster doesn't own it.
 
+mod expiry;
 mod job;
 mod kafka;
 mod options;

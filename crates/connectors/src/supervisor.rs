@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
+use seamline_core::cluster::Cluster;
 use seamline_core::inlet::Inlet;
 use seamline_core::source::Source;
 use seamline_core::{Epoch, RelationId, Result};
@@ -16,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::job::Job;
 use crate::ownership::disown_others;
 use crate::vault::Vault;
-use crate::{kafka, postgres};
+use crate::{expiry, kafka, postgres};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
@@ -26,20 +27,27 @@ enum Work {
     Topic(RelationId),
     /// All tables that follow a slot.
     Slot(String),
+    /// Deleting a table's expired rows.
+    Expiry(RelationId),
 }
 
 /// Runs a worker's connectors, in one generation after another. Large transactions wait in files under `scratch`.
-pub async fn run(inlets: impl Stream<Item = Arc<dyn Inlet>>, vault: Vault, scratch: PathBuf) {
+pub async fn run(
+    inlets: impl Stream<Item = Arc<dyn Inlet>>,
+    cluster: Arc<dyn Cluster>,
+    vault: Vault,
+    scratch: PathBuf,
+) {
     let mut inlets = pin!(inlets);
     while let Some(inlet) = inlets.next().await {
         tokio::select! {
             () = inlet.ended() => {}
-            () = supervise(&inlet, &vault, &scratch) => {}
+            () = supervise(&inlet, &cluster, &vault, &scratch) => {}
         }
     }
 }
 
-async fn supervise(inlet: &Arc<dyn Inlet>, vault: &Vault, scratch: &Path) {
+async fn supervise(inlet: &Arc<dyn Inlet>, cluster: &Arc<dyn Cluster>, vault: &Vault, scratch: &Path) {
     let mut jobs = BTreeMap::new();
     loop {
         let Ok((epoch, wanted)) = assigned_work(&**inlet, vault).await else {
@@ -52,6 +60,7 @@ async fn supervise(inlet: &Arc<dyn Inlet>, vault: &Vault, scratch: &Path) {
                 let job = Job::new(inlet.clone(), vault.clone());
                 AbortOnDropHandle::new(match work {
                     Work::Topic(table) => tokio::spawn(kafka::run(job, table)),
+                    Work::Expiry(table) => tokio::spawn(expiry::run(cluster.clone(), table)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),
                 })
             });
@@ -63,8 +72,10 @@ async fn supervise(inlet: &Arc<dyn Inlet>, vault: &Vault, scratch: &Path) {
 /// This worker's work as of the latest commit, whose epoch is returned too. The first worker also disowns others' sources.
 async fn assigned_work(inlet: &dyn Inlet, vault: &Vault) -> Result<(Epoch, Vec<Work>)> {
     let (epoch, catalog) = inlet.snapshot().await.map(|it| (it.epoch(), it.catalog().clone()))?;
+    let expiring = catalog.iter().filter(|(id, table)| table.expiry.is_some() && inlet.is_mine(id.0.into()));
+    let mut work = Vec::from_iter(expiring.map(|(id, _)| Work::Expiry(id)));
     if catalog.slots().is_empty() && catalog.iter().all(|(_, table)| table.source.is_none()) {
-        return Ok((epoch, Vec::new()));
+        return Ok((epoch, work));
     }
     let owner = vault.owner().await?;
     if inlet.is_mine(0) {
@@ -76,5 +87,6 @@ async fn assigned_work(inlet: &dyn Inlet, vault: &Vault) -> Result<(Epoch, Vec<W
     });
     let slots = catalog.slots().iter();
     let slots = slots.filter(|(name, slot)| slot.owner == owner && inlet.is_mine(name.bytes().map(u64::from).sum()));
-    Ok((epoch, topics.map(|(id, _)| Work::Topic(id)).chain(slots.map(|(name, _)| Work::Slot(name.clone()))).collect()))
+    work.extend(topics.map(|(id, _)| Work::Topic(id)).chain(slots.map(|(name, _)| Work::Slot(name.clone()))));
+    Ok((epoch, work))
 }

@@ -76,6 +76,14 @@ pub struct Edit {
 pub enum Action {
     /// `DELETE`.
     Delete(Selection),
+    /// A `DELETE` that looks only at some keys, and so needs no scan.
+    DeleteAmong {
+        /// The values of the table's key, which may be a hidden one.
+        #[serde(with = "crate::ipc::batch")]
+        keys: RecordBatch,
+        /// Which of their rows go.
+        selection: Selection,
+    },
     /// `UPDATE`, with the new row in terms of the old.
     Update(Selection, Vec<Expr>),
     /// `INSERT ... ON CONFLICT`, into a table with a primary key.

@@ -21,7 +21,7 @@ mod statement;
 mod statistics;
 mod value;
 
-pub use bind::Context;
+pub use bind::{Context, expired_rows};
 pub use effect::Effect;
 pub use introspect::sources::{Rejected, rejected, unreadable};
 pub use parse::{Control, TransactionMode};

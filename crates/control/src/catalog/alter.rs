@@ -61,6 +61,9 @@ pub(super) fn alter_table(catalog: &Catalog, id: RelationId, change: ColumnChang
             if table.key().contains(&index) || table.visible() == [index] {
                 let message = format!("cannot drop column {column}: it is in the key of {name}, or is its only column");
                 return Err(SqlState::NOT_SUPPORTED.error(message));
+            } else if table.expiry.as_ref().is_some_and(|expiry| expiry.column == index) {
+                let message = format!("cannot drop column {column}: the retention of {name} goes by it");
+                return Err(SqlState::HAS_DEPENDENTS.error(message));
             } else if !cascade {
                 check_unused(catalog, users(catalog, id, index), &format!("drop column {column} of table {name}"))?;
             }

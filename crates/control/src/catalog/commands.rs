@@ -74,10 +74,17 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             Err(error) if if_exists && error.state == SqlState::UNDEFINED_RELATION => Ok(skipped(&error.message)),
             found => alter_table(catalog, found?, change),
         },
+        Command::SetExpiry(id, expiry) => {
+            let fits = |table: &Arc<Relation>| expiry.iter().all(|it| table.visible().contains(&it.column));
+            match catalog.get(id).is_some_and(fits) {
+                true => Ok((vec![Definition::SetExpiry(id, expiry)], Outcome::default())),
+                false => Err(SqlState::CONFLICT.error("the table has just been altered or dropped")),
+            }
+        }
         Command::Truncate(name) => truncate(catalog, &name),
         Command::Stage(table) => {
             let name = temporary_name(catalog, &table.name);
-            create(catalog, Relation { name, is_staging: true, ..*table }, false)
+            create(catalog, Relation { name, is_staging: true, expiry: None, ..*table }, false)
         }
         Command::Load { staging, table } => load(catalog, staging, &table),
         Command::Together(commands) => together(catalog, commands),

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::alter::ColumnChange;
 pub use self::evolution::{Constant, Evolution};
-pub use self::relation::{Column, Kind, Noun, Relation};
+pub use self::relation::{Column, Expiry, Kind, Noun, Relation};
 pub use self::view::{Placement, Reference, Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Supply;
@@ -46,6 +46,8 @@ pub enum Definition {
     RenameColumn(RelationId, usize, String),
     /// Gives a table these columns: its own, of which some may be dropped or widened, and any new ones.
     SetColumns(RelationId, Vec<Column>, Evolution),
+    /// Sets or lifts a table's retention.
+    SetExpiry(RelationId, Option<Expiry>),
     /// Removes all rows of a table.
     Truncate(RelationId),
     /// Moves all rows of the second table into the first, which has the same layout and none of their keys.
@@ -252,6 +254,7 @@ impl Catalog {
                 (table.columns, table.evolution) = (columns.clone(), evolution.clone());
                 self.update_indexes(*id);
             }
+            Definition::SetExpiry(id, expiry) => self.relation_mut(*id).expiry.clone_from(expiry),
             Definition::Truncate(_) | Definition::Load(..) => {}
             Definition::Swap(old, new) => {
                 let (name, new_view) = (self.relations[old].name.clone(), self.relations.remove(new));

@@ -42,6 +42,17 @@ pub struct Relation {
     pub evolution: Evolution,
     /// Whether it is a table that gathers the rows of a bulk load. It is dropped when its generation ends.
     pub is_staging: bool,
+    /// When its rows are deleted, if it is a table with a retention.
+    pub expiry: Option<Expiry>,
+}
+
+/// A table's retention.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// The index of the column with each row's time. A row that has NULL there is kept.
+    pub column: usize,
+    /// For how long after that time a row is kept, as an SQL interval.
+    pub after: String,
 }
 
 /// Where a relation's rows come from.
@@ -85,7 +96,7 @@ impl fmt::Display for Noun {
 impl Relation {
     /// A relation without a source.
     pub fn new(name: String, columns: Vec<Column>, kind: Kind) -> Self {
-        Self { name, columns, kind, source: None, evolution: Evolution::default(), is_staging: false }
+        Self { name, columns, kind, source: None, evolution: Evolution::default(), is_staging: false, expiry: None }
     }
 
     /// An index on `upstream` that is yet to be built.

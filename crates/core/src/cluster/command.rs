@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{ColumnChange, Noun, Relation};
+use crate::catalog::{ColumnChange, Expiry, Noun, Relation};
 use crate::source::{Secret, Slot, SourceState, UpstreamTypes};
 use crate::subscription::Retention;
 use crate::user::{Role, UserChange};
@@ -69,6 +69,8 @@ pub enum Command {
         /// What to do.
         change: ColumnChange,
     },
+    /// Sets or lifts a table's retention.
+    SetExpiry(RelationId, Option<Expiry>),
     /// Removes all rows of the table with this name.
     Truncate(String),
     /// Adds a staging table that is like this one, under a name of its own.
@@ -126,6 +128,7 @@ impl Command {
             Self::Refresh(_) | Self::Truncate(_) | Self::Stage(_) | Self::Load { .. } => Role::Writer,
             Self::Create { .. }
             | Self::AlterTable { .. }
+            | Self::SetExpiry(..)
             | Self::HoldCommits(_)
             | Self::DetachSource(..)
             | Self::AdoptSources

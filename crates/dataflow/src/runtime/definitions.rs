@@ -23,10 +23,14 @@ impl Dataflow {
             Definition::SetColumns(id, ..) => {
                 // Its older changes are stored in the old layout.
                 self.state.end_history(rows_of(id));
+                self.searches.forget_table(id);
                 self.evolve(id);
             }
             Definition::Truncate(id) => self.state.truncate(rows_of(id), epoch),
-            Definition::Load(table, staging) => self.state.move_rows(rows_of(staging), rows_of(table), epoch),
+            Definition::Load(table, staging) => {
+                self.searches.forget_table(table);
+                self.state.move_rows(rows_of(staging), rows_of(table), epoch);
+            }
             Definition::Swap(old, new) => self.swap(old, new, epoch),
             Definition::Drop(id) => self.remove(id),
             Definition::Supply(view, want, _) => self.resupply(view, want, None),
@@ -41,6 +45,7 @@ impl Dataflow {
             | Definition::SetSourceSettings(..)
             | Definition::SetUpstreamTypes(..)
             | Definition::Retype(..)
+            | Definition::SetExpiry(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),

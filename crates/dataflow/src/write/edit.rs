@@ -80,7 +80,7 @@ impl Editor<'_> {
     async fn propose(&self, action: &Action) -> Result<Proposal> {
         let count = |rows: &[Changes]| rows.iter().map(|rows| rows.len() as u64).sum();
         Ok(match action {
-            Action::Delete(_) => {
+            Action::Delete(_) | Action::DeleteAmong { .. } => {
                 let old = self.select(1).await?;
                 Proposal { row_count: count(&old), old, new: Vec::new() }
             }

@@ -174,6 +174,10 @@ impl Writer<'_> {
     async fn selector(&self, edit: &Edit, changes: &[Sorted], searches: &mut Searches) -> Result<Result<Selector>> {
         let (table, before) = (edit.table, self.state.trace(rows_of(edit.table)));
         let (layout, partition_count) = (before.layout().clone(), self.exchange.ownership.partition_count());
+        if let Action::DeleteAmong { keys, selection } = &edit.action {
+            let selector = Selector::new(selection, &layout, partition_count);
+            return Ok(Ok(selector.among(Some(Changes::of(keys, 1)), &layout, partition_count)));
+        }
         let (Action::Delete(selection) | Action::Update(selection, _)) = &edit.action else {
             return Ok(Ok(Selector::default()));
         };

@@ -73,6 +73,11 @@ impl Searches {
         }
     }
 
+    /// Forgets the searches of a table whose layout or rows have changed other than by an epoch's writes.
+    pub fn forget_table(&mut self, table: RelationId) {
+        self.0.retain(|search| search.table != table);
+    }
+
     pub fn forget(&mut self, table: RelationId, filter: &Option<Expr>) {
         self.0.retain(|search| !search.is_for(table, filter));
     }

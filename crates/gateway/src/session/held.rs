@@ -123,6 +123,7 @@ impl Session {
     async fn forecast(&mut self, edit: &Edit) -> Result<u64> {
         match &edit.action {
             Action::Insert { rows, on_conflict: Some(update) } if update.filter.is_none() => Ok(rows.num_rows() as u64),
+            Action::DeleteAmong { .. } => unreachable!("only a retention deletes by keys"),
             Action::Insert { .. } => Err(refusal("have an ON CONFLICT that may skip rows")),
             Action::Delete(selection) | Action::Update(selection, _) => {
                 let read = Read { relation: edit.table, selection: selection.clone(), columns: Vec::new() };

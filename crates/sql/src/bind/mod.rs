@@ -23,6 +23,8 @@ use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 use self::expr::coerce::Value;
 use self::expr::subquery::Subquery;
 use self::statement::copy;
+pub use self::statement::expiry::expired_rows;
+use self::statement::expiry::take_expiry;
 use crate::effect::Effect;
 use crate::error::{INVALID_COLUMN_REFERENCE, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
 use crate::parse::{Syntax, fold, is_reserved};
@@ -247,13 +249,18 @@ impl<'a> Binder<'a> {
             }
             Syntax::Verify(name) => Statement::Verify(self.verify(name)?),
             Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {
-                let relation = if columns.is_empty() && constraints.is_empty() && !source.is_empty() {
+                let mut relation = if columns.is_empty() && constraints.is_empty() && !source.is_empty() {
                     let kind = Kind::Table { key: Vec::new() };
                     Relation::new(self.own_name(name)?, Vec::new(), kind)
                 } else {
                     self.create_table(name, columns, constraints)?
                 };
-                match (*if_not_exists, source.clone()) {
+                let mut options = source.clone();
+                relation.expiry = take_expiry(&relation, &mut options)?;
+                match (*if_not_exists, options) {
+                    (_, options) if !options.is_empty() && options.iter().all(|(name, _)| name != "connector") => {
+                        return Err(unsupported("CREATE TABLE ... WITH, other than for a connector or a retention,"));
+                    }
                     (if_not_exists, options) if options.is_empty() => {
                         Statement::Command(Command::Create { relation, if_not_exists })
                     }
@@ -299,6 +306,17 @@ impl<'a> Binder<'a> {
             }
             Syntax::AlterTable { name, if_exists, alterations } => {
                 Statement::Command(self.alter_table(name, *if_exists, alterations)?)
+            }
+            Syntax::SetRetention(name, options) => {
+                let (target, mut options) = (self.existing(name)?, options.clone());
+                if target.1.noun() != Noun::Table || self.context.catalog.lists_unheld_values(target.0) {
+                    return Err(SqlState::WRONG_KIND.error(format!("\"{}\" can't have a retention", target.1.name)));
+                }
+                let expiry = take_expiry(target.1, &mut options)?;
+                if !options.is_empty() {
+                    return Err(unsupported("an option of a table other than its retention"));
+                }
+                Statement::Command(Command::SetExpiry(target.0, expiry))
             }
             Syntax::Truncate(names) => {
                 let commands = names.iter().map(|name| self.own_name(name).map(Command::Truncate));

@@ -1,7 +1,7 @@
 //! Definitions as SQL again, for `SHOW CREATE` and `pg_catalog`.
 
 use seamline_core::Catalog;
-use seamline_core::catalog::{Kind, Relation, Sql};
+use seamline_core::catalog::{Expiry, Kind, Relation, Sql};
 
 use crate::parse::quote;
 
@@ -52,6 +52,10 @@ pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
         )
     });
     let key = (!key.is_empty()).then(|| format!("PRIMARY KEY ({})", columns(relation, key.iter().copied())));
-    let source = relation.source.as_ref().map(|source| format!(" WITH ({source})")).unwrap_or_default();
+    let expiry = relation.expiry.iter().map(|Expiry { column, after }| {
+        format!("retention = '{after}', retention_column = '{}'", relation.columns[*column].name.replace('\'', "''"))
+    });
+    let options = Vec::from_iter(relation.source.iter().map(|source| source.to_string()).chain(expiry)).join(", ");
+    let source = if options.is_empty() { options } else { format!(" WITH ({options})") };
     format!("{start} (\n    {}\n){source}", Vec::from_iter(lines.chain(key)).join(",\n    "))
 }

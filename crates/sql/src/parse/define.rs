@@ -48,10 +48,7 @@ impl Reader<'_> {
         read().ok_or_else(|| {
             SqlState::SYNTAX_ERROR.error("syntax error in the options: write WITH (name = 'value', ...)")
         })?;
-        match options.iter().any(|(name, _)| name == "connector") {
-            true => Ok(options),
-            false => Err(unsupported("CREATE TABLE ... WITH, other than for a connector,")),
-        }
+        Ok(options)
     }
 
     pub(super) fn create_view(&mut self, noun: Noun, replace: bool) -> Result<Syntax> {
@@ -150,6 +147,13 @@ impl Reader<'_> {
             }
             self.no_more("ALTER TABLE")?;
             return Ok(Syntax::AlterTable { name, if_exists, alterations });
+        } else if noun == Noun::Table && self.parser.peek_nth_token_ref(1).token == Token::LParen && self.eat("set") {
+            return Ok(Syntax::SetRetention(name, self.source_options()?));
+        } else if noun == Noun::Table && self.parser.peek_nth_token_ref(1).token == Token::LParen && self.eat("reset") {
+            if !self.column_list()?.iter().all(|option| fold(option).starts_with("retention")) {
+                return Err(unsupported("an option of a table other than its retention"));
+            }
+            return Ok(Syntax::SetRetention(name, Vec::new()));
         } else if self.eat("rename to") {
             return Ok(Syntax::Rename { name, noun, if_exists, column: None, to: self.identifier()? });
         } else if self.word(1).as_deref() != Some("constraint") && (self.eat("rename column") || self.eat("rename")) {

@@ -90,6 +90,8 @@ pub enum Syntax {
         if_exists: bool,
         alterations: Vec<Alteration>,
     },
+    /// With no options, it lifts the retention.
+    SetRetention(ObjectName, Vec<(String, Secret)>),
     Truncate(Vec<ObjectName>),
     Refresh(ObjectName),
     RefreshTable(ObjectName),

@@ -53,6 +53,7 @@ impl Memory {
         let old = &self.tables[&table];
         let without = |rows: &[usize]| pick(old, (0..old.num_rows()).filter(|row| !rows.contains(row)).map(Some));
         let new = match action {
+            Action::DeleteAmong { .. } => unreachable!("no statement deletes by keys"),
             Action::Delete(selection) => without(&selected(old, &selection)?),
             Action::Update(selection, row) => {
                 let rows = selected(old, &selection)?;

@@ -4,4 +4,5 @@ pub mod alter;
 pub mod copy;
 pub mod define;
 pub mod edit;
+pub mod expiry;
 pub mod watch;

@@ -1,0 +1,62 @@
+//! A table's retention: its options, and the test for the rows that it no longer keeps.
+
+use std::time::SystemTime;
+
+use seamline_core::catalog::{Expiry, Relation};
+use seamline_core::expr::Selection;
+use seamline_core::source::Secret;
+use seamline_core::{Catalog, Epoch, Result, SqlState};
+
+use crate::bind::{Binder, Context};
+use crate::error::refuse;
+use crate::scalar::Scalar;
+use crate::value::Type;
+
+/// The rows of a table with a retention that have expired at `now`.
+pub fn expired_rows(table: &Relation, now: SystemTime) -> Result<Selection> {
+    let Expiry { column, after } = table.expiry.as_ref().expect("a table with a retention");
+    let catalog = Catalog::default();
+    let context = Context {
+        catalog: &catalog,
+        epoch: Epoch::default(),
+        epoch_time: now,
+        now,
+        setting: &|_| None,
+        pid: 0,
+        user: "",
+    };
+    let mut binder = Binder::new(&context, "", Vec::new(), false);
+    let row = Vec::from_iter(table.columns.iter().map(|column| binder.ids.var(Type::of(column))));
+    // A date expires with the end of its day. In the column's own type, the bound lets a scan skip blocks.
+    let cutoff = binder.substitute("now() - a", vec![Scalar::literal(Type::Interval, after)])?.cast(row[*column].ty);
+    let cutoff = Scalar::of_value(cutoff.ty, &cutoff.constant()?);
+    Scalar::selection(vec![binder.substitute("a < b", vec![row[*column].into(), cutoff])?], &row)
+}
+
+/// Takes the options of a retention out of those of a table, if there are any.
+pub(in crate::bind) fn take_expiry(table: &Relation, options: &mut Vec<(String, Secret)>) -> Result<Option<Expiry>> {
+    let mut take = |name: &str| options.extract_if(.., |option| option.0 == name).last().map(|(_, value)| value.0);
+    let invalid = |message: String| SqlState::INVALID_ARGUMENT.error(message);
+    let (after, name) = match (take("retention"), take("retention_column")) {
+        (None, None) => return Ok(None),
+        (Some(after), Some(name)) => (after, name),
+        _ => return Err(invalid("the options retention and retention_column go together".into())),
+    };
+    // Its log may omit an updated row's large values, which are then taken from the row that has been deleted here.
+    let is_postgres =
+        |(name, value): &(String, Secret)| name == "connector" && value.0.eq_ignore_ascii_case("postgres");
+    refuse([(
+        table.follows_database() || options.iter().any(is_postgres),
+        "a retention on a table that follows PostgreSQL",
+    )])?;
+    let column = table.position(&name);
+    let column = column.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))?;
+    if !matches!(Type::of(&table.columns[column]), Type::Date | Type::Timestamp | Type::TimestampTz) {
+        return Err(invalid(format!("the retention_column \"{name}\" must be a date or a timestamp")));
+    }
+    let parsed = Type::Interval.parse([Some(after.as_str())]).map_err(|(_, error)| error)?;
+    let after = Type::Interval.to_text(&parsed, 0).filter(|text| !text.contains('-'));
+    let expiry = Expiry { column, after: after.ok_or_else(|| invalid("a retention can't be negative".into()))? };
+    expired_rows(&Relation { expiry: Some(expiry.clone()), ..table.clone() }, SystemTime::UNIX_EPOCH)?;
+    Ok(Some(expiry))
+}
