@@ -27,8 +27,9 @@ use super::producers::Key;
 use super::recovering;
 use super::reporter::Reporter;
 
-/// The most bytes of writes in one worker's epoch while the cluster keeps up, unless one write alone is larger.
-const BASE_CAPACITY_BYTES: u64 = 16 << 20;
+/// The most bytes of writes in one worker's epoch while the cluster keeps up, for each of its threads and for two at
+/// least, unless one write alone is larger. So an epoch takes about as long on a worker of any size.
+const BASE_BYTES_PER_THREAD: u64 = 8 << 20;
 /// The capacity doubles in this time while intakes find it full, and halves as fast while they find it half empty. That is
 /// slow, as an epoch twice as long also makes every statement wait twice as long, which a short burst isn't worth.
 const DOUBLING_TIME: Duration = Duration::from_secs(20);
@@ -90,14 +91,15 @@ struct Admitted {
 }
 
 impl Inbox {
-    pub(super) fn new(start: Epoch, memory_bytes: u64, leader: Reporter) -> Self {
-        let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, BASE_CAPACITY_BYTES) as usize;
+    pub(super) fn new(start: Epoch, memory_bytes: u64, threads: usize, leader: Reporter) -> Self {
+        let base_bytes = BASE_BYTES_PER_THREAD * threads.max(2) as u64;
+        let capacity = (memory_bytes / 64).clamp(BYTES_PER_WRITE as u64, base_bytes) as usize;
         Self {
             row_sizes: RowSizes::default(),
             leader,
             room: Arc::new(Semaphore::new(capacity)),
             capacity,
-            max_capacity: capacity.max((memory_bytes / 32).min(MAX_GROWTH * BASE_CAPACITY_BYTES) as usize),
+            max_capacity: capacity.max((memory_bytes / 32).min(MAX_GROWTH * base_bytes) as usize),
             congested: watch::Sender::new(false),
             state: Mutex::new(Some(State { taken: start, ..State::default() })),
         }

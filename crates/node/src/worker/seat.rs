@@ -50,7 +50,7 @@ impl Seat {
         let (barriers, to_run) = mpsc::unbounded_channel();
         let (arrivals, arriving) = Arrivals::for_both_lanes(me);
         let seat = Arc::new(Self {
-            inbox: Inbox::new(terms.epoch(), worker.host.memory_bytes, leader.clone()),
+            inbox: Inbox::new(terms.epoch(), worker.host.memory_bytes, worker.host.threads, leader.clone()),
             committed: watch::Sender::new(terms.epoch()),
             defined: watch::Sender::new(terms.epoch()),
             terms,
