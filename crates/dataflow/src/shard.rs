@@ -20,9 +20,14 @@ const TASKS_PER_THREAD: usize = 2;
 /// A shard has no fewer rows than a full sort's over this: 4,096, which take ten times a task's fixed cost.
 const SHARDS_PER_SORT: usize = 16;
 
-/// Into how many shards to cut work on `rows`, in a phase that has `all_rows`.
+/// Into how many shards to cut work on `rows`, in a phase whose `all_rows` cost about the same each.
 pub(crate) fn count(host: &Host, rows: usize, all_rows: usize) -> usize {
-    let fair = (TASKS_PER_THREAD * host.threads * rows).div_ceil(all_rows.max(1));
+    count_by_share(host, rows, rows as f64 / all_rows.max(1) as f64)
+}
+
+/// Into how many shards to cut work on `rows` that is expected to take this `share` of its phase's time.
+pub(crate) fn count_by_share(host: &Host, rows: usize, share: f64) -> usize {
+    let fair = ((TASKS_PER_THREAD * host.threads) as f64 * share).ceil() as usize;
     fair.min(host.threads).min(rows / (host.tuning.sort_rows / SHARDS_PER_SORT).max(1)).max(1)
 }
 

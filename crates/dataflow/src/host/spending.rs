@@ -69,6 +69,12 @@ impl Spending {
         self.0.lock().get(&view).map(|account| account.flows.clone()).unwrap_or_default()
     }
 
+    /// The nanoseconds that a flow has taken for each change in epochs; 1 at least, and while that isn't known.
+    pub(crate) fn nanos_per_change(&self, view: RelationId, flow: FlowNumber) -> f64 {
+        let work = self.0.lock().get(&view).and_then(|account| Some(account.flows.get(&flow)?.maintenance));
+        work.map_or(0.0, |work| work.time.as_nanos() as f64 / work.rows.max(1) as f64).max(1.0)
+    }
+
     pub(crate) fn add(&self, view: RelationId, flow: FlowNumber, work: FlowWork) {
         let time = work.backfill.time + work.maintenance.time;
         self.update(view, time, |account| *account.flows.entry(flow).or_default() += work);

@@ -178,17 +178,23 @@ impl Rounds<'_> {
 
     /// Starts the tasks of a round, each with its view. A flow that is large enough to be cut into shards shares no lookups,
     /// as those run on one thread.
-    fn start_all(
+    fn start_all<'a>(
         &self,
-        updates: Vec<(&Arc<Flow>, Update)>,
+        updates: Vec<(&'a Arc<Flow>, Update)>,
     ) -> Vec<(RelationId, impl Future<Output = Budgeted<Vec<Piece>>> + use<>)> {
-        let all_rows = updates.iter().map(|(_, update)| update.rows()).sum();
         let own = Vec::from_iter(self.exchange.ownership.partitions_of(self.exchange.me));
-        let shards = |update: &Update| shard::count(self.host, update.rows(), all_rows);
-        let whole = updates.iter().filter(|(_, update)| shards(update) == 1).map(|(flow, _)| &***flow);
+        // One change costs a join or a top-N a hundred times what it costs a filter, so flows are weighed by their past.
+        let weigh = |(flow, update): (&'a Arc<Flow>, Update)| {
+            (update.rows() as f64 * self.host.spending.nanos_per_change(flow.view(), flow.number), flow, update)
+        };
+        let mut updates = Vec::from_iter(updates.into_iter().map(weigh));
+        updates.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let all_nanos: f64 = updates.iter().map(|(nanos, ..)| nanos).sum();
+        let shards = |nanos: f64, update: &Update| shard::count_by_share(self.host, update.rows(), nanos / all_nanos);
+        let whole = updates.iter().filter(|(nanos, _, update)| shards(*nanos, update) == 1).map(|it| &**it.1);
         let (lookups, mut tasks) = (SharedLookups::start(self.host, self.state, whole), Vec::new());
-        for (flow, update) in updates {
-            let count = shards(&update);
+        for (nanos, flow, update) in updates {
+            let count = shards(nanos, &update);
             let mut parts = update.split(count, self.host, &own);
             match count == 1 && parts.len() == 1 {
                 true => tasks.push((flow, parts.remove(0), lookups.handles(flow))),

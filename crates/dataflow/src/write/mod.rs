@@ -144,7 +144,11 @@ impl Writer<'_> {
         let changes = try_join_all(Vec::from_iter(tasks)).await?.concat();
         // Hundreds of flows may read them, and each has a fixed cost for every part.
         let groups = batches::cut(changes.iter().map(Sorted::bytes), 4 * max_bytes);
-        Ok(groups.map(|group| Sorted::merge(layout, &changes[group])).collect())
+        let joins = groups.map(|group| {
+            let (layout, parts) = (layout.clone(), changes[group].to_vec());
+            run_on(&self.host.foreground, async move { Ok(Sorted::merge(&layout, &parts)) })
+        });
+        try_join_all(Vec::from_iter(joins)).await
     }
 
     /// Takes away the tables' old rows. Returns those that are left to be [restarted](Written::restarted) instead.
