@@ -31,14 +31,24 @@ The commit clock changed after the first row, so compare only along a row.
 
 With `--standing 1`, one worker carried 5.15 against 5.85 for three before, and 5.73 against 5.51 after.
 
-## Sixteen threads fall short
+## Sixteen threads
 
-At `467e93a`, on 32 quiet cores, with `--standing 100 --producers 2` and 32 GiB in all, three runs each, alternately:
+One worker of 16 threads at first carried half of what 8 workers of 2 did, with threads idle. Timing each phase of an epoch showed three causes, none of them a lock.
 
-| | millions of changes a second | processor time of the whole run, s | the standing views' backfills, s |
-| --- | --- | --- | --- |
-| 8 workers of 2 threads | 3.48, 3.98, 4.27 | 434, 392, 416 | 3.2, 2.9, 3.0 |
-| 1 worker of 16 | 1.92, 1.99, 2.01 | 268, 276 | 4.8, 4.8, 4.8 |
+- **Its epochs were an eighth as large,** as the inbox didn't follow the threads. It is now 8 MiB for each.
+- **Flows were cut by their rows.** A change costs a join or a top-N a hundred times what it costs a filter, so among 100 views no flow was cut, and the dearest
+  was a round's tail. Flows are now weighed by the time that each has taken for a change, and the longest start first.
+- **One task stored a whole shipment.** It found each page among all the shipment's pieces, and appended it, so its work grew with the square of the worker's size. A shipment
+  is now stored in shards, as one layer, and holds more on a larger worker.
 
-That is **50%**, where the aim is 85%, and threads are idle. It has not been profiled. The suspects are an inbox whose size doesn't follow the threads, so that
-the one worker's epochs are an eighth as large; and the single tasks that find and append the pages of a flush and of the small merges.
+On 32 quiet cores, with 32 GiB in all and `--check-one-copy`, three runs each, alternately:
+
+| | 8 workers of 2 threads | 1 worker of 16 |
+| --- | --- | --- |
+| millions of changes a second (`--rows 20000000 --scenario heavy-load --views speeding --standing 100 --producers 2`), at `467e93a` | 3.48, 3.98, 4.27 | 1.92, 1.99, 2.01 |
+| the same, with the first two changes | 3.17, 3.55, 3.53 | **4.30, 4.84, 3.99** |
+| the eight new views, s (`--rows 100000000`), with the first two | 2.95, 2.99, 3.09 | 4.92, 4.80, 5.78 |
+| the same at 200M rows, with all three, on a noisier host | 8.52, 8.28, 8.90 | **7.02, 9.26, 8.87** |
+| most staleness in those last runs, s | 1.9, 1.9, 1.9 | 3.0, 3.0, 3.1 |
+
+So the large worker now carries 122% in maintenance and 96% in backfills, by the medians. It is a second staler during backfills, which we have not profiled.

@@ -34,14 +34,17 @@ pub(crate) fn count_by_share(host: &Host, rows: usize, share: f64) -> usize {
 /// Cuts all partitions into `count` ranges or fewer, with about as many rows each. `sizes` has rows by partition, in any
 /// order and with repeats.
 pub(crate) fn ranges(sizes: impl Iterator<Item = (Partition, usize)>, count: usize) -> Vec<Range<Partition>> {
-    let mut sizes = Vec::from_iter(sizes);
-    sizes.sort();
-    let (total, mut before, mut starts) = (sizes.iter().map(|(_, rows)| rows).sum::<usize>(), 0, vec![0]);
-    for same in sizes.chunk_by(|a, b| a.0 == b.0) {
-        if before * count >= total * starts.len() && before < total {
-            starts.push(same[0].0);
+    let mut totals = Vec::new();
+    for (partition, rows) in sizes.take_while(|_| count > 1) {
+        totals.resize(totals.len().max(usize::from(partition) + 1), 0);
+        totals[usize::from(partition)] += rows;
+    }
+    let (total, mut before, mut starts) = (totals.iter().sum::<usize>(), 0, vec![0]);
+    for (rows, partition) in totals.into_iter().zip(0..).filter(|(rows, _)| *rows > 0) {
+        if before * count >= total * starts.len() {
+            starts.push(partition);
         }
-        before += same.iter().map(|(_, rows)| rows).sum::<usize>();
+        before += rows;
     }
     let ends = starts.iter().skip(1).copied().chain([Partition::MAX]);
     starts.iter().zip(ends).map(|(&start, end)| start..end).collect()

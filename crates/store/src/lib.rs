@@ -44,7 +44,7 @@ pub use read::lookup::{Found, Located};
 pub use read::matches::Matches;
 pub use read::page::{Cut, Page};
 pub use read::vector::Vector;
-pub use state::{RunWriter, Sizes, State};
+pub use state::{Bulk, RunWriter, Sizes, State};
 pub use storage::catalogs::Catalogs;
 pub use storage::prefetcher::Prefetcher;
 pub use storage::store::Store;

@@ -429,7 +429,12 @@ async fn an_ingested_run_is_read_at_once_is_not_written_again_and_is_in_no_earli
     let (mut state, rows) = (state_in(&store), [((1, 2), 1), ((3, 4), 1)]);
     state.keep_backlogs(&[(ID, Epoch(0))].into());
     let blocks = rows.iter().map(|row| Block::pack(&sorted(&[*row]))).collect();
-    let stored = state.run_writer().write(vec![(Arc::new(layout()), blocks)]).await.unwrap().remove(0);
+    let stored = state
+        .run_writer()
+        .write(vec![seamline_store::Bulk { layout: Arc::new(layout()), blocks, shards: vec![0..2, 2..u16::MAX] }])
+        .await
+        .unwrap()
+        .remove(0);
 
     let earlier = state.checkpoint(Default::default(), Vec::new());
     state.ingest(ID, Epoch(2), stored);

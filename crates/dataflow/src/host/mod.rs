@@ -104,12 +104,13 @@ impl Tuning {
     }
 
     /// The defaults, with flushes, objects and output so small that those under way take a fraction of `memory_bytes`.
-    pub fn within(memory_bytes: u64) -> Self {
+    /// Flushes grow with the `threads`, so that a shipment holds about as long a stretch of their work on any worker.
+    pub fn within(memory_bytes: u64, threads: usize) -> Self {
         let output_bytes = memory_bytes.max(64 << 20);
         let mut tuning = Self { output_bytes, edit_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };
         tuning.batch_bytes = tuning.batch_bytes.min(output_bytes as usize / 128);
         let Sizes { flush_bytes, object_bytes, .. } = &mut tuning.sizes;
-        *flush_bytes = (memory_bytes / 32).min(*flush_bytes);
+        *flush_bytes = (memory_bytes / 32).min(*flush_bytes * threads.div_ceil(2) as u64);
         *object_bytes = (memory_bytes as usize / 64).min(*object_bytes);
         tuning
     }

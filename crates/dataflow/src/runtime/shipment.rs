@@ -17,16 +17,16 @@ use std::task::{Context, Poll, ready};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::{Epoch, RelationId, Result};
-use seamline_store::{ArrangementId, Block, Layout, RunWriter, State, Trace};
+use seamline_store::{ArrangementId, Block, Bulk, Layout, RunWriter, State, Trace};
 use tokio::time::Instant;
 
-use crate::Host;
 use crate::backfill::Lags;
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus, ShipmentStatus};
 use crate::graph::Graph;
 use crate::host::budget::Budget;
 use crate::host::run_on;
 use crate::runtime::view::View;
+use crate::{Host, shard};
 
 type Views = BTreeMap<RelationId, View>;
 
@@ -190,7 +190,14 @@ impl Transfer {
 
     async fn store(&self, arrived: BTreeMap<ArrangementId, Arrived>) -> Result<Vec<(ArrangementId, Trace)>> {
         let ids = Vec::from_iter(arrived.keys().copied());
-        let sums = arrived.into_iter().map(|(id, it)| (self.layout(id).clone(), it.into_blocks(self.layout(id), 0)));
+        let sums = arrived.into_iter().map(|(id, pieces)| {
+            let blocks = pieces.into_blocks(self.layout(id), 0);
+            // A shard has objects of its own, which should not be small.
+            let bytes: usize = blocks.iter().map(|block| block.bytes().len()).sum();
+            let count = (bytes / (self.host.tuning.sizes.object_bytes / 4).max(1)).clamp(1, self.host.threads);
+            let sizes = blocks.iter().flat_map(Block::partitions).map(|(partition, rows)| (partition, rows.len()));
+            Bulk { layout: self.layout(id).clone(), shards: shard::ranges(sizes, count), blocks }
+        });
         let (writer, sums) = (self.writer.clone(), sums.collect());
         let stored = run_on(&self.host.background, async move { writer.write(sums).await }).await?;
         Ok(ids.into_iter().zip(stored).collect())

@@ -3,32 +3,60 @@
 //! A manifest must list just the runs of its epoch. So a run that is ingested while a checkpoint is under way is readable
 //! at once, but joins the stored runs only after that checkpoint's manifest.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_core::{Epoch, Result};
+use seamline_core::{Epoch, Partition, Result};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::writer::Errand;
 use super::{Shared, State};
 use crate::trace::run::Run;
-use crate::{ArrangementId, Block, Key, Layout, Trace};
+use crate::{ArrangementId, Block, Key, Layout, Trace, joined};
 
 /// Stores runs that are not yet part of any arrangement. Their objects are spared for as long as their traces live.
 #[derive(Clone)]
 pub struct RunWriter(Arc<Shared>);
 
+/// Rows to be added up and stored.
+pub struct Bulk {
+    /// That of the blocks.
+    pub layout: Arc<Layout>,
+    /// The rows.
+    pub blocks: Vec<Block>,
+    /// Ranges that cover all partitions, in order.
+    pub shards: Vec<Range<Partition>>,
+}
+
 impl RunWriter {
-    /// Stores the sum of each list of blocks. The merging runs on the caller's pool.
-    pub async fn write(&self, sums: Vec<(Arc<Layout>, Vec<Block>)>) -> Result<Vec<Trace>> {
-        let in_memory = |(layout, blocks): (_, Vec<Block>)| {
-            let runs = blocks.into_iter().filter(|block| block.rows() > 0).map(Run::in_memory).map(Arc::new);
-            Trace::new(layout, runs.collect())
-        };
-        let traces = Vec::from_iter(sums.into_iter().map(in_memory));
-        let layouts = Vec::from_iter(traces.iter().map(|trace| trace.layout.clone()));
-        let (objects, parts) = (&self.0.objects, traces.into_iter().map(|trace| (trace, Key::everything())).collect());
-        let written = objects.write_ranges(&objects.store, parts, Errand::Flush).await?;
-        let trace = |(layout, run): (_, Option<Run>)| Trace::new(layout, Vec::from_iter(run.map(Arc::new)));
-        Ok(layouts.into_iter().zip(written).map(trace).collect())
+    /// Stores each sum as one layer, with a run for each of its shards.
+    ///
+    /// Finding a run's pages and appending them to objects is sequential. So the nth shards of all sums are a task of their
+    /// own on the caller's pool, with its own objects.
+    pub async fn write(&self, sums: Vec<Bulk>) -> Result<Vec<Trace>> {
+        let mut shards = vec![Vec::new(); sums.iter().map(|bulk| bulk.shards.len()).max().unwrap_or(0)];
+        for (index, Bulk { layout, blocks, shards: ranges }) in sums.iter().enumerate() {
+            let runs =
+                Vec::from_iter(blocks.iter().filter(|it| it.rows() > 0).cloned().map(Run::in_memory).map(Arc::new));
+            for (shard, range) in shards.iter_mut().zip(ranges) {
+                let range = Key::start_of(range.start)..Key::start_of(range.end);
+                let within = runs.iter().filter(|run| !run.entries_within(&range).is_empty()).cloned();
+                shard.push((index, (Trace::new(layout.clone(), within.collect()), range)));
+            }
+        }
+        let tasks = Vec::from_iter(shards.into_iter().map(|shard| {
+            let (shared, (indices, parts)): (_, (Vec<_>, _)) = (self.0.clone(), shard.into_iter().unzip());
+            let writing = async move { shared.objects.write_ranges(&shared.objects.store, parts, Errand::Flush).await };
+            (indices, AbortOnDropHandle::new(tokio::spawn(writing)))
+        }));
+        let mut layers = vec![Vec::<Arc<Run>>::new(); sums.len()];
+        for (indices, task) in tasks {
+            for (index, run) in indices.into_iter().zip(joined(task.await)?) {
+                let layer = layers[index].first().map(|first| first.layer());
+                layers[index].extend(run.map(|run| Arc::new(Run { layer, ..run })));
+            }
+        }
+        Ok(sums.into_iter().zip(layers).map(|(bulk, runs)| Trace::new(bulk.layout, runs)).collect())
     }
 }
 

@@ -32,7 +32,7 @@ use tokio::task::JoinSet;
 use self::backlog::{Backlog, Slot};
 use self::compaction::Lane;
 use self::flush::{Checkpoint, Flush};
-pub use self::ingest::RunWriter;
+pub use self::ingest::{Bulk, RunWriter};
 use self::writer::Objects;
 use crate::trace::run::{Layer, Merge, Run};
 use crate::{ArrangementId, Block, Chapter, History, Layout, Manifest, Milestone, Store, Trace, joined};
