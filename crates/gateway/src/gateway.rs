@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use seamline_connectors::Vault;
 use seamline_core::cluster::Cluster;
+use seamline_sql::Serials;
 use tokio::runtime::Handle;
 
 use crate::login::Gate;
@@ -17,6 +18,7 @@ pub struct Gateway {
     pub(crate) gate: Gate,
     pub(crate) progress: Arc<Progress>,
     pub(crate) sessions: Arc<Registry>,
+    pub(crate) serials: Arc<Serials>,
     pub(crate) vault: Vault,
     pub(crate) memory_bytes: u64,
 }
@@ -36,6 +38,6 @@ impl Gateway {
         let (gate, progress) = (Gate::new(cluster.clone(), admin_password), Arc::default());
         let sessions = Arc::new(Registry::default());
         cluster.publish_sessions(sessions.clone());
-        Arc::new(Self { gate, progress, sessions, cluster, queries, vault, memory_bytes })
+        Arc::new(Self { gate, progress, sessions, serials: Arc::default(), cluster, queries, vault, memory_bytes })
     }
 }

@@ -30,6 +30,8 @@ pub use read::{Effort, Field, Query, limit_reads, move_long_reads};
 pub use scalar::SqlCompiler;
 pub use statement::claim::{Claim, limit_writes};
 pub use statement::explain::Explain;
+pub use statement::returning::Returning;
+pub use statement::serial::Serials;
 pub use statement::verify::Verification;
 pub use statement::write::{CopyFormat, CopyIn, CopyStyle, Mutation, Target};
 pub use statement::{Statement, Subscription};

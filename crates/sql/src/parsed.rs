@@ -77,7 +77,8 @@ impl Parsed {
 
     /// Whether it is an `INSERT` that looks at no rows, and so comes to a `Put` whatever was written before it.
     pub fn is_blind_insert(&self) -> bool {
-        matches!(&*self.syntax, Syntax::Insert(insert) if insert.on.is_none()) && !self.reads_relations()
+        matches!(&*self.syntax, Syntax::Insert(insert) if insert.on.is_none() && insert.returning.is_none())
+            && !self.reads_relations()
     }
 
     /// Whether it has a query with a `FROM` that names anything.
@@ -105,6 +106,7 @@ impl Parsed {
         let mut binder = Binder::new(context, &self.text, unset, true);
         let fields = match binder.statement(&self.syntax)? {
             Statement::Query(query) => Some(query.fields),
+            Statement::Returning(returning) => Some(returning.fields),
             Statement::Explain(_) => Some(Explain::fields()),
             Statement::Subscribe(subscription) => Some(subscription.fields),
             Statement::Verify(verification) => Some(verification.fields().to_vec()),

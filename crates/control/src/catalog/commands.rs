@@ -103,6 +103,11 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let retention = catalog.retentions().get(&id).map_or(asked, |held| held.renewed(asked));
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::Retain(id, retention))), Outcome::default()))
         }
+        Command::AdvanceSerial { table, from, to } => match catalog.get(table) {
+            None => Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")),
+            Some(_) if catalog.next_serial(table) != from => Err(SqlState::CONFLICT.error("the numbers are taken")),
+            Some(_) => Ok((vec![Definition::SetNextSerial(table, to)], Outcome::default())),
+        },
         Command::Flush | Command::HoldCommits(_) | Command::HoldForSource(..) => Ok(Decision::default()),
         Command::User(name, change) => change_user(catalog, name, change),
     }

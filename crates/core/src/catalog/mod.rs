@@ -64,6 +64,8 @@ pub enum Definition {
     SetSlot(String, Option<Slot>),
     /// Adds, replaces or removes the user with this name.
     SetUser(String, Option<User>),
+    /// Sets the first number for a table's serial columns that no worker has reserved.
+    SetNextSerial(RelationId, i64),
     /// Has a relation's changes kept for subscribers.
     Retain(RelationId, Retention),
     /// Replaces what a table's connector knows of its source.
@@ -89,6 +91,7 @@ pub struct Catalog {
     next_id: RelationId,
     users: Arc<BTreeMap<String, User>>,
     retentions: Arc<BTreeMap<RelationId, Retention>>,
+    next_serials: Arc<BTreeMap<RelationId, i64>>,
 }
 
 /// What it takes to make one catalog from an earlier one.
@@ -114,6 +117,7 @@ impl Default for Catalog {
             next_id: RelationId::FIRST_OF_USERS,
             users: Arc::default(),
             retentions: Arc::default(),
+            next_serials: Arc::default(),
         }
     }
 }
@@ -205,6 +209,11 @@ impl Catalog {
         &self.retentions
     }
 
+    /// The first number for a table's serial columns that no worker has reserved.
+    pub fn next_serial(&self, table: RelationId) -> i64 {
+        self.next_serials.get(&table).copied().unwrap_or(1)
+    }
+
     /// Makes the change.
     pub fn apply(&mut self, definition: &Definition) {
         match definition {
@@ -216,7 +225,9 @@ impl Catalog {
             Definition::Drop(id) => {
                 self.relations.remove(id);
                 Arc::make_mut(&mut self.retentions).remove(id);
+                Arc::make_mut(&mut self.next_serials).remove(id);
             }
+            Definition::SetNextSerial(id, next) => _ = Arc::make_mut(&mut self.next_serials).insert(*id, *next),
             Definition::Retain(id, retention) => _ = Arc::make_mut(&mut self.retentions).insert(*id, *retention),
             Definition::SetState(id, state) => {
                 let view = self.view_mut(*id);

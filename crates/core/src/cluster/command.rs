@@ -103,6 +103,15 @@ pub enum Command {
     SetRateLimit(String, Option<u64>),
     /// Begins or renews the keeping of a relation's changes. One that is gone is skipped.
     Retain(RelationId, Retention),
+    /// Reserves numbers for a table's serial columns. Fails with `CONFLICT` unless its counter is at `from`.
+    AdvanceSerial {
+        /// The table.
+        table: RelationId,
+        /// The first of the numbers.
+        from: i64,
+        /// The first number after them.
+        to: i64,
+    },
     /// Commits an epoch that ends after this call.
     Flush,
     /// Stops or resumes commits while barriers go on, as a stalled store would. For drills; a recovery resumes them.
@@ -125,7 +134,9 @@ impl Command {
             Self::Drop { .. } | Self::Rename { .. } | Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => {
                 Role::Writer
             }
-            Self::Refresh(_) | Self::Truncate(_) | Self::Stage(_) | Self::Load { .. } => Role::Writer,
+            Self::AdvanceSerial { .. } | Self::Refresh(_) | Self::Truncate(_) | Self::Stage(_) | Self::Load { .. } => {
+                Role::Writer
+            }
             Self::Create { .. }
             | Self::AlterTable { .. }
             | Self::SetExpiry(..)

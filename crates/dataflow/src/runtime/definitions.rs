@@ -47,7 +47,8 @@ impl Dataflow {
             | Definition::Retype(..)
             | Definition::SetExpiry(..)
             | Definition::SetSlot(..)
-            | Definition::SetUser(..) => {}
+            | Definition::SetUser(..)
+            | Definition::SetNextSerial(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),
         }
     }

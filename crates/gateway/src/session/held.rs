@@ -112,6 +112,9 @@ impl Session {
         let rows = match &mut write {
             Write::Edit(edit) => {
                 let rows = self.forecast(edit).await?;
+                if edit.promised.is_some_and(|returned| returned != rows) {
+                    return Err(SqlState::CONFLICT.error("another write has changed the rows to return; try again"));
+                }
                 *edit.promised.insert(rows)
             }
             Write::Put(put) => put.rows.num_rows() as u64,

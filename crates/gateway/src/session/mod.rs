@@ -21,13 +21,16 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use arrow::array::ArrayRef;
+use futures::{StreamExt, stream};
 use seamline_connectors::Vault;
 use seamline_core::cancel::Cancel;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::user::Role;
 use seamline_core::write::{Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
-use seamline_sql::{Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Parsed, Statement, Type};
+use seamline_sql::{
+    Claim, Context, Control, CopyIn, CopyStyle, Description, Explain, Parsed, Serials, Statement, Type,
+};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -77,6 +80,7 @@ pub struct Session {
     cluster: Arc<dyn Cluster>,
     queries: Handle,
     progress: Arc<Progress>,
+    serials: Arc<Serials>,
     vault: Vault,
     login: Login,
     registration: Registration,
@@ -102,6 +106,7 @@ impl Session {
             cluster,
             queries,
             progress: gateway.progress.clone(),
+            serials: gateway.serials.clone(),
             vault: gateway.vault.clone(),
             login,
             registration,
@@ -216,10 +221,18 @@ impl Session {
                 self.cursors.declare(name, hold, rows.with_plan(plan_bytes)?.open_ended()?);
             }
             Statement::Mutation(mutation) => {
-                let (write, claim) =
-                    interrupt.guard(self.evaluate(mutation.into_write(self.cluster.clone(), snapshot))).await?;
+                let (write, claim) = interrupt
+                    .guard(self.evaluate(mutation.into_write(self.cluster.clone(), snapshot, self.serials.clone())))
+                    .await?;
                 let rows = self.write(write, claim, 1, interrupt).await?;
                 return Ok(Response::Done(counted(tag, rows)));
+            }
+            Statement::Returning(returning) => {
+                let fields = returning.fields.clone();
+                let computing = returning.into_write(self.cluster.clone(), snapshot, self.serials.clone());
+                let (write, claim, rows) = interrupt.guard(self.evaluate(computing)).await?;
+                self.write(write, claim, 1, interrupt).await?;
+                return Ok(Response::Rows(Rows::new(fields, stream::iter([Ok(rows)]).boxed(), None)));
             }
             Statement::CopyIn(copy) => return Ok(Response::CopyIn(copy)),
             Statement::CreateSource { .. } if self.is_atomic() => {
@@ -300,11 +313,18 @@ impl Session {
     pub async fn rows_of_insert(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Put, Claim)> {
         self.admit(parsed)?;
         if let (Statement::Mutation(insert), snapshot, _) = self.plan(parsed, parameters).await?
-            && let (Write::Put(put), claim) = self.evaluate(insert.into_write(self.cluster.clone(), snapshot)).await?
+            && let (Write::Put(put), claim) =
+                self.evaluate(insert.into_write(self.cluster.clone(), snapshot, self.serials.clone())).await?
         {
             return Ok((put, claim));
         }
         unreachable!("an INSERT that reads nothing is a Put")
+    }
+
+    /// The write of a `COPY`'s rows, with numbers in its serial columns.
+    pub async fn with_serials(&mut self, put: Put) -> Result<Write> {
+        let (mut write, snapshot) = (Write::Put(put), self.snapshot().await?);
+        self.serials.assign(&mut write, &*self.cluster, &*snapshot).await.map(|()| write)
     }
 
     /// Applies the write of one or more `statements`, and returns how many rows it wrote.

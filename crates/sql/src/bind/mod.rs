@@ -232,9 +232,9 @@ impl<'a> Binder<'a> {
                 query.effects.iter().for_each(|&(index, effect)| query.fields[index].ty = effect.result_type());
                 Statement::Query(query)
             }
-            Syntax::Insert(insert) => Statement::Mutation(self.insert(insert)?),
-            Syntax::Update(update) => Statement::Mutation(self.update(update)?),
-            Syntax::Delete(delete) => Statement::Mutation(self.delete(delete)?),
+            Syntax::Insert(insert) => self.insert(insert)?,
+            Syntax::Update(update) => self.update(update)?,
+            Syntax::Delete(delete) => self.delete(delete)?,
             Syntax::Copy { table, columns, options } => {
                 let (style, mut target) = (copy::style(options)?, self.target(table, columns)?);
                 self.add_defaults(&mut target)?;

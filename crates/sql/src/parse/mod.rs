@@ -22,7 +22,7 @@ use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
-pub use self::quote::quote;
+pub use self::quote::{KEYWORDS, quote};
 use crate::error::{locate, too_complex, unsupported};
 use crate::value::{MAX_NAME_BYTES, parse_boolean};
 

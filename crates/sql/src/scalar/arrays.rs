@@ -38,6 +38,8 @@ pub enum Arrays {
     Series,
     /// The text that follows another in a constant array of pairs.
     Lookup,
+    /// `parse_ident`, with whether anything may follow the name.
+    ParseIdent,
 }
 
 /// The keys of the elements of a column or a constant.
@@ -60,6 +62,35 @@ impl Keys {
     }
 }
 
+/// The identifiers in a qualified name, unquoted or folded to lower case. Unless `is_strict`, other text may follow it.
+fn parts_of_name(name: &str, is_strict: bool) -> Result<Vec<String>> {
+    let invalid = || SqlState::INVALID_ARGUMENT.error(format!("string is not a valid identifier: \"{name}\""));
+    let is_space = |c| matches!(c, ' ' | '\t' | '\n' | '\r' | '\x0c');
+    let is_start = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    let (mut rest, mut parts) = (name, Vec::new());
+    loop {
+        rest = rest.trim_start_matches(is_space);
+        let mut quoted = Vec::new();
+        while let Some(inside) = rest.strip_prefix('"') {
+            let piece;
+            (piece, rest) = inside.split_once('"').ok_or_else(invalid)?;
+            quoted.push(piece);
+        }
+        let mut part = quoted.join("\"");
+        if quoted.is_empty() && rest.starts_with(is_start) {
+            let after = rest.trim_start_matches(|c: char| is_start(c) || c.is_ascii_digit() || c == '$');
+            (part, rest) = (rest[..rest.len() - after.len()].to_ascii_lowercase(), after);
+        }
+        parts.push(Some(part).filter(|part| !part.is_empty()).ok_or_else(invalid)?);
+        rest = rest.trim_start_matches(is_space);
+        match rest.strip_prefix('.') {
+            Some(next) => rest = next,
+            None if rest.is_empty() || !is_strict => return Ok(parts),
+            None => return Err(invalid()),
+        }
+    }
+}
+
 impl Arrays {
     pub(super) fn apply<'a>(self, first: Type, rows: Rows<'a>) -> Result<ArrayRef> {
         let Rows(arguments, ty) = rows;
@@ -70,6 +101,9 @@ impl Arrays {
         };
         match self {
             Self::Make => rows.each(|row| join(arguments.iter().map(|values| printed(values, row))).map(Some)),
+            Self::ParseIdent => {
+                rows.map2(|name, is_strict| join(parts_of_name(name, is_strict)?.into_iter().map(Some)))
+            }
             Self::Quote => rows.each(|row| {
                 let mut out = String::new();
                 quote(printed(&arguments[0], row).as_deref(), &mut out);

@@ -2,7 +2,9 @@
 
 pub mod claim;
 pub mod explain;
+pub mod returning;
 mod sampling;
+pub mod serial;
 pub mod verify;
 pub mod write;
 
@@ -15,6 +17,7 @@ use seamline_core::user::Role;
 use seamline_core::{Epoch, RelationId};
 
 use self::explain::Explain;
+use self::returning::Returning;
 use self::verify::Verification;
 use self::write::{Change, CopyIn, CopyStyle, Mutation};
 use crate::read::{Field, Query};
@@ -38,6 +41,8 @@ pub enum Statement {
     Query(Query),
     /// `INSERT`, `UPDATE` or `DELETE`.
     Mutation(Mutation),
+    /// The same, with `RETURNING`.
+    Returning(Box<Returning>),
     /// Take rows from the client.
     CopyIn(CopyIn),
     /// Send the client the rows of this query or subscription, as the data of a `COPY`.
@@ -83,6 +88,7 @@ impl Statement {
             Self::Query(query)
             | Self::CreateTableAs(_, query)
             | Self::Mutation(Mutation(Change::Insert(_, query, _))) => query,
+            Self::Returning(returning) if let Change::Insert(_, query, _) = &returning.mutation.0 => query,
             Self::Verify(verification) => &verification.differences,
             Self::CopyOut(rows, _) | Self::Declare { rows, .. } => return rows.relations(),
             _ => return BTreeSet::new(),
@@ -111,7 +117,7 @@ impl Statement {
         match self {
             Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => Role::Reader,
             Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => Role::Reader,
-            Self::Mutation(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
+            Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
             Self::CreateSource { .. } | Self::CreateTableAs(..) | Self::RefreshTable(_) => Role::Admin,
             Self::Command(command) => command.role(user),
         }

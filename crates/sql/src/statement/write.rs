@@ -11,6 +11,7 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, ConflictUpdate, Edit, Put, Write};
 use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
+use super::serial::{Serials, is_serial};
 use crate::Claim;
 use crate::read::Query;
 use crate::scalar::{Scalar, Var};
@@ -27,6 +28,8 @@ pub struct Target {
     pub columns: Vec<usize>,
     /// The values of those other columns that are not to be NULL.
     pub(crate) defaults: Vec<(usize, Scalar)>,
+    /// Whether a NULL in a serial column is left for [`Serials`] to replace. A stream's is an error.
+    pub(crate) defers_serials: bool,
 }
 
 impl Target {
@@ -48,7 +51,7 @@ impl Target {
 
     /// All columns of a table.
     pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
-        Self { table, columns: relation.visible(), relation, defaults: Vec::new() }
+        Self { table, columns: relation.visible(), relation, defaults: Vec::new(), defers_serials: false }
     }
 
     /// The same table, for a writer that lacks some of the columns that were added to it. They get their missing values.
@@ -80,7 +83,7 @@ impl Target {
                 (None, None) => new_null_array(&column.data_type, rows),
             };
             let (ty, is_key) = (Type::of(column), self.key().contains(&index));
-            if column.not_null && array.null_count() > 0 {
+            if column.not_null && array.null_count() > 0 && !(self.defers_serials && is_serial(column)) {
                 let is_missing = |&row: &usize| array.is_null(row) && (is_key || deletes.get(row) != Some(&true));
                 if let Some(row) = (0..rows).find(is_missing) {
                     return Err((row, SqlState::NOT_NULL_VIOLATION.error(self.null_message(index))));
@@ -121,7 +124,18 @@ pub enum OnConflict {
 
 impl Mutation {
     /// The write that carries it out. An `INSERT`'s rows are computed now, at the snapshot, and held under the claim.
-    pub async fn into_write(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<(Write, Claim)> {
+    pub async fn into_write(
+        self,
+        cluster: Arc<dyn Cluster>,
+        snapshot: Arc<dyn Snapshot>,
+        serials: Arc<Serials>,
+    ) -> Result<(Write, Claim)> {
+        let (mut write, claim) = self.without_serials(cluster.clone(), snapshot.clone()).await?;
+        serials.assign(&mut write, &*cluster, &*snapshot).await?;
+        Ok((write, claim))
+    }
+
+    async fn without_serials(self, cluster: Arc<dyn Cluster>, snapshot: Arc<dyn Snapshot>) -> Result<(Write, Claim)> {
         let mut claim = Claim::default();
         let (target, query, on_conflict) = match self.0 {
             Change::Edit(edit) => return Ok((Write::Edit(edit), claim)),

@@ -291,7 +291,8 @@ impl<'a> Connection<'a> {
             }
         }
         let put = compute(move || Ok(loader.finish())).await??;
-        let rows = self.session.write(Write::Put(put), claim, 1, interrupt).await?;
+        let write = interrupt.guard(self.session.with_serials(put)).await?;
+        let rows = self.session.write(write, claim, 1, interrupt).await?;
         self.complete(counted("COPY", rows));
         Ok(())
     }

@@ -68,6 +68,10 @@ pub fn signatures(name: &str) -> Vec<Signature> {
             vec![Signature::sql(&[BigInt], "pg_size_pretty(a::numeric)"), Signature::sql(&[Type::Numeric], SIZE_PRETTY)]
         }
         "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8' END"),
+        "pg_my_temp_schema" => sql(&[&[]], "0::oid"),
+        "pg_is_other_temp_schema" => sql(&[&[OID]], "false"),
+        // There are no advisory locks to release. Connection pools call it all the same.
+        "pg_advisory_unlock_all" => sql(&[&[]], "''::text"),
         "pg_is_in_recovery" => sql(&[&[]], "false"),
         "current_schemas" => sql(&[&[Boolean]], "CASE WHEN a THEN '{pg_catalog,public}' ELSE '{public}'::text[] END"),
         _ => Vec::new(),

@@ -135,6 +135,10 @@ fn scalars(name: &str) -> Vec<Signature> {
             time(&[Interval, TimestampTz], Timestamp, Calendar::Zone),
             time(&[Interval, Timestamp], TimestampTz, Calendar::Zone),
         ],
+        "parse_ident" => {
+            let parse = |takes: &[Type]| Signature::new(takes, Type::TEXTS, Function::Arrays(Arrays::ParseIdent));
+            vec![parse(&[Text]).implying(Boolean, "t"), parse(&[Text, Boolean])]
+        }
         "string_to_array" => [&[Text; 2][..], &[Text; 3]]
             .map(|takes| Signature::new(takes, Type::TEXTS, Function::Arrays(Arrays::Split)))
             .into(),

@@ -179,7 +179,12 @@ impl Binder<'_> {
         Ok(true)
     }
 
-    fn select_item(&mut self, item: &SelectItem, outputs: &mut Outputs, series: &mut Option<Rel>) -> Result<()> {
+    pub(in crate::bind) fn select_item(
+        &mut self,
+        item: &SelectItem,
+        outputs: &mut Outputs,
+        series: &mut Option<Rel>,
+    ) -> Result<()> {
         let (expr, name) = match item {
             SelectItem::UnnamedExpr(expr) => (expr, None),
             SelectItem::ExprWithAlias { expr, alias } => (expr, Some(fold(alias))),

@@ -12,10 +12,10 @@ use crate::bind::expr::coerce::{Value, common_type};
 use crate::bind::expr::signature::undefined;
 use crate::bind::{Binder, Clause};
 use crate::error::{refuse, unmaintainable, unsupported};
-use crate::parse::fold;
+use crate::parse::{KEYWORDS, fold};
 use crate::rel::{Rel, Source};
 use crate::scalar::{Arrays, Documents, Function, Scalar, Var};
-use crate::value::Type;
+use crate::value::{Type, array};
 
 /// The columns of a set: each one's name, if it has its own, and its values as an array.
 type Set = Vec<(Option<&'static str>, Scalar)>;
@@ -56,6 +56,20 @@ impl Binder<'_> {
             ],
             ("information_schema._pg_expandarray", [value @ Value::Typed(array)]) if is_array(value) => {
                 EXPANDED_FIELDS.map(Some).into_iter().zip([array.clone(), array.positions(Type::Int)]).collect()
+            }
+            ("pg_get_keywords", []) if !self.in_view => {
+                let words = Vec::from_iter(KEYWORDS.split_whitespace());
+                let each = |value| {
+                    Result::<_>::Ok(Scalar::literal(
+                        Type::TEXTS,
+                        array::join(words.iter().map(|&word| Some(Option::unwrap_or(value, word))))?,
+                    ))
+                };
+                vec![
+                    (Some("word"), each(None)?),
+                    (Some("catcode"), each(Some("R"))?),
+                    (Some("catdesc"), each(Some("reserved"))?),
+                ]
             }
             ("generate_subscripts", [_, _, _]) => return Err(unsupported("generate_subscripts in reverse")),
             ("unnest" | "generate_subscripts", _) => return Err(undefined(name, arguments)),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
-    self, ColumnDef, ColumnOption, Expr, ObjectName, PrimaryKeyConstraint, TableConstraint,
+    self, ColumnDef, ColumnOption, Expr, GeneratedAs, ObjectName, PrimaryKeyConstraint, TableConstraint,
 };
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
@@ -21,6 +21,7 @@ use crate::read::Query;
 use crate::rel::Rel;
 use crate::scalar::{Scalar, Var};
 use crate::statement::Statement;
+use crate::statement::serial::serial_default;
 use crate::value::Type;
 
 fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> {
@@ -35,6 +36,16 @@ fn columns(fields: impl Iterator<Item = (String, Type)>) -> Result<Vec<Column>> 
     }
     refuse([(columns.is_empty(), "a relation without columns")])?;
     Ok(columns)
+}
+
+/// The type of a column that is declared as `serial` or one of its kin.
+fn serial_type(written: &ast::DataType) -> Option<Type> {
+    match written.to_string().to_ascii_lowercase().as_str() {
+        "smallserial" | "serial2" => Some(Type::SmallInt),
+        "serial" | "serial4" => Some(Type::Int),
+        "bigserial" | "serial8" => Some(Type::BigInt),
+        _ => None,
+    }
 }
 
 fn check_plain(key: &PrimaryKeyConstraint) -> Result<()> {
@@ -65,26 +76,46 @@ impl<'a> Binder<'a> {
         constraints: &[TableConstraint],
     ) -> Result<Relation> {
         let name = self.own_name(name)?;
-        let types = definitions.iter().map(|column| sql_type(&column.data_type)).collect::<Result<Vec<_>>>()?;
+        let ty = |column: &ColumnDef| serial_type(&column.data_type).map_or_else(|| sql_type(&column.data_type), Ok);
+        let types = definitions.iter().map(ty).collect::<Result<Vec<_>>>()?;
         let (mut columns, mut keys) =
             (columns(definitions.iter().map(|column| fold(&column.name)).zip(types.clone()))?, Vec::new());
         for (index, definition) in definitions.iter().enumerate() {
+            let serial = serial_default(&name, &columns[index].name);
+            let mut is_serial = serial_type(&definition.data_type).is_some();
             for option in &definition.options {
                 match &option.option {
                     ColumnOption::Null => {}
                     ColumnOption::NotNull => columns[index].not_null = true,
                     ColumnOption::PrimaryKey(key) => keys.push(check_plain(key).map(|()| vec![index])?),
                     ColumnOption::Default(Expr::Value(literal)) if literal.value == ast::Value::Null => {}
+                    ColumnOption::Default(default) if default.to_string().eq_ignore_ascii_case(&serial) => {
+                        is_serial = true
+                    }
+                    ColumnOption::Default(default) if default.to_string().starts_with("nextval(") => {
+                        return Err(unsupported("a sequence other than a serial column's own"));
+                    }
+                    ColumnOption::Generated { generated_as: GeneratedAs::ByDefault, sequence_options, .. }
+                        if sequence_options.iter().flatten().next().is_none() =>
+                    {
+                        is_serial = true
+                    }
                     ColumnOption::Default(default) => {
                         columns[index].default = Some(default.to_string());
                         self.default(&columns[index])?;
                     }
                     ColumnOption::ForeignKey(_) => return Err(unsupported("REFERENCES (a FOREIGN KEY)")),
                     ColumnOption::Check(_) => return Err(unsupported("CHECK")),
-                    ColumnOption::Generated { .. } => return Err(unsupported("GENERATED")),
+                    ColumnOption::Generated { .. } => {
+                        return Err(unsupported("GENERATED, other than BY DEFAULT AS IDENTITY,"));
+                    }
                     ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
                     other => return Err(unsupported(other)),
                 }
+            }
+            if is_serial {
+                refuse([(!types[index].is_integer(), &format!("an identity column of type {}", types[index]))])?;
+                (columns[index].default, columns[index].not_null) = (Some(serial), true);
             }
         }
         for constraint in constraints {

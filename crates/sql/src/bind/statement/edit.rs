@@ -4,20 +4,21 @@
 
 use datafusion::sql::sqlparser::ast::{
     self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
-    SetExpr, TableFactor, TableObject, TableWithJoins,
+    SelectItem, SetExpr, TableFactor, TableObject, TableWithJoins,
 };
 use seamline_core::catalog::Column;
-use seamline_core::expr::{self, Selection};
 use seamline_core::write::{Action, ConflictUpdate, Edit};
 use seamline_core::{Result, SqlState};
 
 use crate::bind::Table;
 use crate::bind::expr::coerce::Value;
-use crate::bind::{Binder, Clause, Name};
+use crate::bind::{Binder, Clause, Name, shown_columns};
 use crate::error::{INVALID_COLUMN_REFERENCE, refuse, unsupported};
 use crate::parse::{fold, reparse};
 use crate::rel::Rel;
 use crate::scalar::{Function, Scalar, Var};
+use crate::statement::Statement;
+use crate::statement::serial::is_serial;
 use crate::statement::write::{Change, Mutation, OnConflict, Target};
 use crate::value::Type;
 
@@ -72,7 +73,11 @@ impl Binder<'_> {
         let mismatch = |given| {
             format!("column \"{}\" is of type {} but expression is of type {given}", column.name, ty.unbounded())
         };
-        self.assign(value, ty, mismatch)
+        let value = self.assign(value, ty, mismatch)?;
+        // In a serial column, NULL is reserved for `DEFAULT`.
+        let message = format!("null value in column \"{}\" violates not-null constraint", column.name);
+        let required = |value| Scalar::call(Function::Required, vec![value, Scalar::literal(Type::Text, message)], ty);
+        Ok(if is_serial(column) { required(value) } else { value })
     }
 
     /// An expression, or the word `DEFAULT`, as the column holds it.
@@ -85,7 +90,9 @@ impl Binder<'_> {
     }
 
     pub(in crate::bind) fn default(&mut self, column: &Column) -> Result<Scalar> {
-        let Some(text) = &column.default else { return Ok(Scalar::null(Type::of(column))) };
+        let Some(text) = column.default.as_ref().filter(|_| !is_serial(column)) else {
+            return Ok(Scalar::null(Type::of(column)));
+        };
         let expr = reparse(text, |parser| parser.parse_expr())?;
         self.apart(text, |binder| {
             let value = binder.within(Clause::Row("DEFAULT expressions"), |binder| binder.expr(&expr))?;
@@ -96,6 +103,7 @@ impl Binder<'_> {
 
     /// Gives a target the defaults of the columns that it leaves out.
     pub(in crate::bind) fn add_defaults(&mut self, target: &mut Target) -> Result<()> {
+        target.defers_serials = true;
         for (index, column) in target.relation.columns.iter().enumerate() {
             if column.default.is_some() && !target.columns.contains(&index) {
                 target.defaults.push((index, self.default(column)?));
@@ -106,24 +114,27 @@ impl Binder<'_> {
 
     /// Brings a row of the table into scope.
     fn row(&mut self, target: &Target, alias: String) -> Vec<Var> {
-        let columns = target.relation.columns.iter().map(|column| {
-            let var = self.ids.var(Type::of(column));
+        let row = Vec::from_iter(target.relation.columns.iter().map(|column| self.ids.var(Type::of(column))));
+        for (index, column) in shown_columns(&target.relation) {
             self.scope().names.push(Name {
                 table: Some(alias.clone()),
-                column: column.name.clone(),
-                value: var.into(),
+                column,
+                value: row[index].into(),
                 merged: false,
             });
-            var
-        });
-        columns.collect()
+        }
+        row
     }
 
-    pub(in crate::bind) fn insert(&mut self, insert: &ast::Insert) -> Result<Mutation> {
+    pub(in crate::bind) fn insert(&mut self, insert: &ast::Insert) -> Result<Statement> {
         refuse([
-            (insert.returning.is_some() || insert.output.is_some(), "RETURNING"),
+            (insert.returning.is_some() && insert.on.is_some(), "RETURNING with ON CONFLICT"),
             (
-                insert.or.is_some() || insert.ignore || insert.overwrite || insert.partitioned.is_some(),
+                insert.or.is_some()
+                    || insert.output.is_some()
+                    || insert.ignore
+                    || insert.overwrite
+                    || insert.partitioned.is_some(),
                 "this form of INSERT",
             ),
         ])?;
@@ -135,16 +146,16 @@ impl Binder<'_> {
         }
         target.columns.truncate(table.columns.len());
         self.add_defaults(&mut target)?;
+        let alias = insert.table_alias.as_ref().map_or(target.relation.name.clone(), |alias| fold(&alias.alias));
         let on_conflict = match &insert.on {
             None => OnConflict::Replace,
-            Some(OnInsert::OnConflict(clause)) => {
-                let alias =
-                    insert.table_alias.as_ref().map_or(target.relation.name.clone(), |alias| fold(&alias.alias));
-                self.on_conflict(&target, alias, clause)?
-            }
+            Some(OnInsert::OnConflict(clause)) => self.on_conflict(&target, alias.clone(), clause)?,
             Some(_) => return Err(unsupported("ON DUPLICATE KEY")),
         };
-        Ok(Mutation(Change::Insert(target, self.finish(table), on_conflict)))
+        let mutation = Mutation(Change::Insert(target.clone(), self.finish(table), on_conflict));
+        let Some(items) = &insert.returning else { return Ok(Statement::Mutation(mutation)) };
+        let row = self.row(&target, alias);
+        self.returning(mutation, items, row, None)
     }
 
     /// The rows of an `INSERT`, with the types of the target's first columns.
@@ -205,8 +216,9 @@ impl Binder<'_> {
             return Ok(if key.is_empty() { OnConflict::Replace } else { OnConflict::Skip });
         };
         let both = [self.row(target, alias), self.row(target, "excluded".into())].concat();
-        let filter = self.selection(update.selection.as_ref(), &both)?.filter;
-        Ok(OnConflict::Update(ConflictUpdate { filter, row: self.new_row(target, &update.assignments, &both)? }))
+        let filter = Scalar::selection(self.tests(update.selection.as_ref())?, &both)?.filter;
+        let row = self.new_row(target, &update.assignments, &both)?.iter().map(|value| value.encode(&both)).collect();
+        Ok(OnConflict::Update(ConflictUpdate { filter, row }))
     }
 
     /// The table of an `UPDATE` or a `DELETE`, with its row in scope.
@@ -221,43 +233,57 @@ impl Binder<'_> {
         Ok((target, row))
     }
 
-    pub(in crate::bind) fn update(&mut self, update: &ast::Update) -> Result<Mutation> {
+    pub(in crate::bind) fn update(&mut self, update: &ast::Update) -> Result<Statement> {
         refuse([
-            (update.returning.is_some() || update.output.is_some(), "RETURNING"),
             (update.from.is_some(), "UPDATE ... FROM"),
-            (update.or.is_some() || update.limit.is_some() || !update.order_by.is_empty(), "this form of UPDATE"),
+            (
+                update.or.is_some() || update.output.is_some() || update.limit.is_some() || !update.order_by.is_empty(),
+                "this form of UPDATE",
+            ),
         ])?;
         let (target, row) = self.edited(&update.table)?;
-        let action = Action::Update(
-            self.selection(update.selection.as_ref(), &row)?,
-            self.new_row(&target, &update.assignments, &row)?,
-        );
-        Ok(Mutation(Change::Edit(Edit {
-            table: target.table,
-            version: target.relation.evolution.version,
-            promised: None,
-            action,
-        })))
+        let tests = self.tests(update.selection.as_ref())?;
+        let new_row = self.new_row(&target, &update.assignments, &row)?;
+        self.edit(&target, row, tests, Some(new_row), update.returning.as_deref())
     }
 
-    pub(in crate::bind) fn delete(&mut self, delete: &ast::Delete) -> Result<Mutation> {
+    pub(in crate::bind) fn delete(&mut self, delete: &ast::Delete) -> Result<Statement> {
         let (FromTable::WithFromKeyword(tables) | FromTable::WithoutKeyword(tables)) = &delete.from;
         refuse([
-            (delete.returning.is_some() || delete.output.is_some(), "RETURNING"),
             (delete.using.is_some(), "DELETE ... USING"),
             (
-                tables.len() != 1 || !delete.tables.is_empty() || delete.limit.is_some() || !delete.order_by.is_empty(),
+                tables.len() != 1
+                    || delete.output.is_some()
+                    || !delete.tables.is_empty()
+                    || delete.limit.is_some()
+                    || !delete.order_by.is_empty(),
                 "this form of DELETE",
             ),
         ])?;
         let (target, row) = self.edited(&tables[0])?;
-        let action = Action::Delete(self.selection(delete.selection.as_ref(), &row)?);
-        Ok(Mutation(Change::Edit(Edit {
-            table: target.table,
-            version: target.relation.evolution.version,
-            promised: None,
-            action,
-        })))
+        let tests = self.tests(delete.selection.as_ref())?;
+        self.edit(&target, row, tests, None, delete.returning.as_deref())
+    }
+
+    /// The statement that gives a `new_row` to each row that passes `tests`, or else deletes it.
+    fn edit(
+        &mut self,
+        target: &Target,
+        row: Vec<Var>,
+        tests: Vec<Scalar>,
+        new_row: Option<Vec<Scalar>>,
+        returning: Option<&[SelectItem]>,
+    ) -> Result<Statement> {
+        let selection = Scalar::selection(tests.clone(), &row)?;
+        let action = match &new_row {
+            Some(values) => Action::Update(selection, values.iter().map(|value| value.encode(&row)).collect()),
+            None => Action::Delete(selection),
+        };
+        let (table, version) = (target.table, target.relation.evolution.version);
+        let mutation = Mutation(Change::Edit(Edit { table, version, promised: None, action }));
+        let Some(items) = returning else { return Ok(Statement::Mutation(mutation)) };
+        let matching = self.matching(target, &row, tests, new_row)?;
+        self.returning(mutation, items, row, Some(matching))
     }
 
     fn of_one_row<T>(&mut self, clause: &'static str, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -266,13 +292,14 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    fn selection(&mut self, test: Option<&Expr>, row: &[Var]) -> Result<Selection> {
+    /// The conjuncts of a `WHERE`.
+    fn tests(&mut self, test: Option<&Expr>) -> Result<Vec<Scalar>> {
         let test = test.map(|test| self.of_one_row("WHERE", |binder| binder.condition(test, "WHERE"))).transpose()?;
-        Scalar::selection(test.map(Scalar::conjuncts).unwrap_or_default(), row)
+        Ok(test.map(Scalar::conjuncts).unwrap_or_default())
     }
 
     /// The table's columns after `SET`, over a `row` that starts with their old values.
-    fn new_row(&mut self, target: &Target, assignments: &[Assignment], row: &[Var]) -> Result<Vec<expr::Expr>> {
+    fn new_row(&mut self, target: &Target, assignments: &[Assignment], row: &[Var]) -> Result<Vec<Scalar>> {
         let mut pairs = Vec::new();
         for Assignment { target, value } in assignments {
             match (target, value) {
@@ -301,6 +328,6 @@ impl Binder<'_> {
                 return Err(SqlState::SYNTAX_ERROR.error(format!("multiple assignments to same column \"{name}\"")));
             }
         }
-        Ok(new.into_iter().zip(row).map(|(new, &old)| new.unwrap_or(old.into()).encode(row)).collect())
+        Ok(new.into_iter().zip(row).map(|(new, &old)| new.unwrap_or(old.into())).collect())
     }
 }

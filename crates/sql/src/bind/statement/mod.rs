@@ -5,4 +5,5 @@ pub mod copy;
 pub mod define;
 pub mod edit;
 pub mod expiry;
+mod returning;
 pub mod watch;

@@ -3,7 +3,7 @@
 
 use seamline_core::Catalog;
 
-use super::objects::{ARRAY_IN, Class, SCHEMAS, classes, indexes, relations, roles};
+use super::objects::{ARRAY_IN, Class, SCHEMAS, classes, indexes, receiver, relations, roles};
 use crate::introspect::definition;
 use crate::parse::quote;
 use crate::value::{Object, Type};
@@ -24,12 +24,14 @@ fn qualified(class: &Class) -> String {
 pub fn shown(kind: Object, catalog: &Catalog) -> Entries {
     let class =
         |class: &Class| entry(class.oid, if class.is_visible() { quote(&class.name) } else { qualified(class) });
-    let mut entries = match kind {
+    let mut entries: Entries = match kind {
         Object::Any => return Vec::new(),
         Object::Relation => classes(catalog).iter().map(class).collect(),
-        Object::Type => Type::all().map(|ty| entry(ty.oid(), ty)).chain([entry(19, "name")]).collect(),
+        Object::Type => Type::all().map(|ty| entry(ty.oid(), ty)).collect(),
         Object::Schema => SCHEMAS.map(|(oid, name)| entry(oid, name)).into(),
-        Object::Function => vec![entry(ARRAY_IN, "array_in")],
+        Object::Function => {
+            Type::all().map(receiver).map(|(oid, name)| entry(oid, name)).chain([entry(ARRAY_IN, "array_in")]).collect()
+        }
     };
     entries.push(entry(0, "-"));
     entries

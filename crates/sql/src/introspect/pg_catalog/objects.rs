@@ -19,6 +19,8 @@ pub const PG_CLASS: u32 = 1259;
 pub const PG_REWRITE: u32 = 2618;
 pub const ARRAY_IN: u32 = 750;
 
+const ARRAY_RECV: u32 = 2400;
+const FIRST_OF_RECEIVERS: u32 = 5000;
 const OWNER: u32 = 10;
 const FIRST_OF_SYSTEM: u32 = 12_000;
 const FIRST_OF_USERS: u32 = 16_384;
@@ -26,6 +28,18 @@ const FIRST_OF_USERS: u32 = 16_384;
 /// The OID of a user's relation. The next three are for its primary key's index, that constraint, and a view's rule.
 pub fn oid(id: RelationId) -> u32 {
     FIRST_OF_USERS + 4 * id.0
+}
+
+/// The OID and the name of PostgreSQL's function that reads a type's binary format. ADBC identifies types by those names.
+pub fn receiver(ty: Type) -> (u32, String) {
+    use Type::*;
+    match ty {
+        Array(_) => (ARRAY_RECV, "array_recv".into()),
+        Numeric | Date | Timestamp | TimestampTz | Interval | Uuid | Json | Jsonb => {
+            (FIRST_OF_RECEIVERS + ty.oid(), format!("{}_recv", ty.short_name()))
+        }
+        _ => (FIRST_OF_RECEIVERS + ty.oid(), format!("{}recv", ty.short_name())),
+    }
 }
 
 /// A row of `pg_class`.

@@ -8,7 +8,9 @@ use seamline_core::catalog::Relation;
 use seamline_core::{Catalog, Result};
 
 use super::CatalogTable;
-use super::objects::{ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SCHEMAS, classes, indexes, oid, relations, roles};
+use super::objects::{
+    ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SCHEMAS, classes, indexes, oid, receiver, relations, roles,
+};
 use crate::introspect::system::parse_rows;
 use crate::value::{Type, array};
 
@@ -55,10 +57,7 @@ fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
                 }),
             )
         }
-        // Drivers read the length of `name` to learn how long a name may be.
-        "pg_type" => {
-            Type::all().map(type_row).chain([row![oid: 19, typname: "name", typlen: 64, typcategory: 'S']]).collect()
-        }
+        "pg_type" => Type::all().map(type_row).collect(),
         "pg_index" => indexes(catalog).map(index).collect(),
         "pg_constraint" => {
             let constraint = |Index { oid, name, table, key, .. }| {
@@ -142,6 +141,7 @@ fn type_row(ty: Type) -> Row {
         typcategory: category,
         typelem: ty.element().map_or(0, Type::oid),
         typarray: ty.array().map_or(0, Type::oid),
+        typreceive: receiver(ty).0,
         typinput: if is_array { ARRAY_IN } else { 0 },
     ]
 }

@@ -27,6 +27,7 @@ CREATE TABLE pg_catalog.pg_type (
     oid oid, typname text, typnamespace oid DEFAULT '11', typowner oid DEFAULT '10', typlen smallint,
     typtype text DEFAULT 'b', typcategory text, typisdefined bool DEFAULT 't', typdelim text DEFAULT ',',
     typrelid oid DEFAULT '0', typelem oid DEFAULT '0', typarray oid DEFAULT '0', typinput regproc DEFAULT '0',
+    typreceive regproc DEFAULT '0', typsend regproc DEFAULT '0',
     typnotnull bool DEFAULT 'f', typbasetype oid DEFAULT '0', typtypmod int DEFAULT '-1', typndims int DEFAULT '0',
     typcollation oid DEFAULT '0', typdefault text, typacl text[]
 );
@@ -194,3 +195,11 @@ SELECT 5::oid AS datid, 'seamline' AS datname, pid, NULL::int AS leader_pid, r.o
     state_changed_at AS state_change, NULL AS wait_event_type, NULL AS wait_event, state, NULL AS backend_xid,
     NULL AS backend_xmin, NULL::bigint AS query_id, query, 'client backend' AS backend_type
 FROM seamline.sessions LEFT JOIN pg_catalog.pg_roles r ON rolname = user_name;
+
+-- There are no statistics, so the counters are NULL.
+CREATE VIEW pg_catalog.pg_stat_user_tables AS
+SELECT c.oid AS relid, nspname AS schemaname, relname, NULL::bigint AS seq_scan, NULL::bigint AS idx_scan,
+    NULL::bigint AS n_tup_ins, NULL::bigint AS n_tup_upd, NULL::bigint AS n_tup_del, NULL::bigint AS n_live_tup,
+    NULL::bigint AS n_dead_tup, NULL::timestamptz AS last_vacuum, NULL::timestamptz AS last_analyze
+FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'm') AND nspname <> 'pg_catalog';
