@@ -48,6 +48,9 @@ pub enum Plan {
         keys: Vec<usize>,
         /// What to compute for each group.
         aggregates: Vec<Aggregate>,
+        /// Whether the groups that are counted, or the distinct values within them, are expected to have only a few rows
+        /// each. Those rows may then be counted in a shared index, instead of in totals. It changes no result.
+        has_small_groups: bool,
     },
     /// The left columns, then the right ones.
     Join {
@@ -154,6 +157,18 @@ impl Plan {
             Self::Join { left, right, .. } | Self::Compare { input: left, bound: right, .. } => vec![left, right],
             Self::Union(inputs) => inputs.iter().collect(),
             Self::RangeJoin(join) => join.inputs.iter().collect(),
+        }
+    }
+
+    /// The same, to be changed.
+    pub fn inputs_mut(&mut self) -> Vec<&mut Self> {
+        match self {
+            Self::Unit | Self::Now | Self::Scan { .. } => Vec::new(),
+            Self::Filter(input, _) | Self::Project(input, _) | Self::Unnest { input, .. } => vec![input],
+            Self::Aggregate { input, .. } | Self::TopN { input, .. } | Self::Window { input, .. } => vec![input],
+            Self::Join { left, right, .. } | Self::Compare { input: left, bound: right, .. } => vec![left, right],
+            Self::Union(inputs) => inputs.iter_mut().collect(),
+            Self::RangeJoin(join) => join.inputs.iter_mut().collect(),
         }
     }
 

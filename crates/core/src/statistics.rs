@@ -49,6 +49,14 @@ impl SampledKeys {
         if is_skewed { if_even.max(seen * growth.powf(singles / seen)) } else { if_even }.max(1.0)
     }
 
+    /// How many rows of the `population` have the key of a random row, on average. NULLs count as equal.
+    pub fn rows_per_key_in(&self, population: f64) -> f64 {
+        let (mut counts, len) = (HashMap::<_, f64>::default(), self.has_null.len() as f64);
+        self.rows.iter().for_each(|row| *counts.entry(row).or_default() += 1.0);
+        let collisions: f64 = counts.values().map(|count| count * (count - 1.0)).sum();
+        1.0 + population * collisions / (len * len)
+    }
+
     /// The share of all pairs of the two populations' rows that have equal keys. If the samples have too few matches
     /// to tell, that is an upper bound on `guess`. If the samples are not independent, `excess` of their matches are due to that.
     pub fn selectivity(&self, other: &Self, excess: f64, guess: impl Fn() -> f64) -> f64 {

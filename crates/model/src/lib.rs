@@ -187,7 +187,7 @@ pub fn recompute(plan: &Plan, rows_in: &dyn Fn(RelationId) -> Result<Vec<Row>>) 
             }
         }
         Plan::Union(plans) => rows = plans.iter().map(input).collect::<Result<Vec<_>>>()?.concat(),
-        Plan::Aggregate { input: plan, keys, aggregates } => {
+        Plan::Aggregate { input: plan, keys, aggregates, .. } => {
             let mut groups = group(input(plan)?, keys);
             if keys.is_empty() {
                 groups.entry(Vec::new()).or_default();

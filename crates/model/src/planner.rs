@@ -77,8 +77,13 @@ impl Planner<'_> {
             }
             Shape::Union => Plan::Union(vec![*input, self.plan(depth - 1)]),
             Shape::Aggregate => {
-                let aggregates = (0..self.rng.random_range(1..4)).map(|_| self.aggregate()).collect();
-                Plan::Aggregate { input, keys: self.columns(0..=2, 3), aggregates }
+                let aggregates: Vec<_> = (0..self.rng.random_range(1..4)).map(|_| self.aggregate()).collect();
+                Plan::Aggregate {
+                    input,
+                    keys: self.columns(0..=2, 3),
+                    has_small_groups: aggregates.len() != 2,
+                    aggregates,
+                }
             }
             Shape::Join(kind) => {
                 let (right, fewest_keys) = (Box::new(self.plan(0)), self.rng.random_bool(0.8).into());
@@ -127,8 +132,12 @@ impl Planner<'_> {
                 }
             }
             Shape::Compare => {
-                let extreme =
-                    |of| Plan::Aggregate { input: Box::new(of), keys: Vec::new(), aggregates: vec![Aggregate::Max(2)] };
+                let extreme = |of| Plan::Aggregate {
+                    input: Box::new(of),
+                    keys: Vec::new(),
+                    aggregates: vec![Aggregate::Max(2)],
+                    has_small_groups: false,
+                };
                 let bound = match self.rng.random() {
                     true => Plan::Project(Box::new(Plan::Now), vec![Op::Phase.of(&[0])]),
                     false => extreme(self.plan(0)),

@@ -70,7 +70,13 @@ impl Tallies {
 }
 
 impl Lowering<'_> {
-    pub(super) fn aggregate(&mut self, input: &Plan, keys: &[usize], aggregates: &[Aggregate]) -> Stream {
+    pub(super) fn aggregate(
+        &mut self,
+        input: &Plan,
+        keys: &[usize],
+        aggregates: &[Aggregate],
+        has_small_groups: bool,
+    ) -> Stream {
         let Tallies { tallies, mut readings } = Tallies::of(aggregates, keys.len());
         if let [(Tally::Totals, measures)] = &tallies[..]
             && let Some(totals) = self.totals_through_join(input, keys, measures)
@@ -80,15 +86,19 @@ impl Lowering<'_> {
         }
         let input = self.lower(input);
         let mut totals = tallies.iter().position(|(tally, _)| *tally == Tally::Totals);
-        let inputs = tallies.into_iter().map(|(tally, measures)| self.tally(&input, keys, tally, measures));
+        if aggregates.is_empty() {
+            return self.distinct(&input, keys, has_small_groups);
+        }
+        let inputs =
+            tallies.into_iter().map(|(tally, measures)| self.tally(&input, keys, tally, measures, has_small_groups));
         let mut inputs = Vec::from_iter(inputs);
         for (from, reading) in &mut readings {
             match reading {
                 Reading::Value(column) => *column = inputs[*from].1.columns[*column],
-                // To count the rows that pass a filter, it would have to read them all.
-                Reading::Weight if !inputs[*from].1.filters.is_empty() => {
+                // To count the rows that pass a filter, it has to read them all.
+                Reading::Weight if (totals.is_some() || !has_small_groups) && !inputs[*from].1.filters.is_empty() => {
                     *from = *totals.get_or_insert_with(|| {
-                        inputs.push(self.tally(&input, keys, Tally::Totals, Vec::new()));
+                        inputs.push(self.tally(&input, keys, Tally::Totals, Vec::new(), false));
                         inputs.len() - 1
                     });
                 }
@@ -98,13 +108,29 @@ impl Lowering<'_> {
         self.reduce(inputs, readings)
     }
 
-    fn tally(&mut self, input: &Stream, keys: &[usize], tally: Tally, measures: Vec<Measure>) -> Input {
+    /// One row for each distinct value of some columns. Where few rows share a value, their counts would be as large as
+    /// the rows themselves; so filtered rows are then read from an index, which other views can share.
+    fn distinct(&mut self, input: &Stream, columns: &[usize], has_small_groups: bool) -> Stream {
+        let (rows, key) = (input.clone().select(columns), Vec::from_iter(0..columns.len()));
+        let is_filtered = self.lens(&rows).is_some_and(|(_, lens)| !lens.filters.is_empty());
+        let indexed = if has_small_groups && is_filtered { self.keyed(&rows, &key, true) } else { None };
+        let values = indexed.unwrap_or_else(|| self.tally(input, columns, Tally::Totals, Vec::new(), false));
+        self.reduce(vec![values], Vec::new())
+    }
+
+    fn tally(
+        &mut self,
+        input: &Stream,
+        keys: &[usize],
+        tally: Tally,
+        measures: Vec<Measure>,
+        has_small_groups: bool,
+    ) -> Input {
         let group: Vec<usize> = (0..keys.len()).collect();
         let totals = match tally {
             Tally::Totals => self.totals(input, keys, &group, measures),
             Tally::DistinctTotals(column) => {
-                let values = self.tally(input, &[keys, &[column]].concat(), Tally::Totals, Vec::new());
-                let distinct = self.reduce(vec![values], Vec::new());
+                let distinct = self.distinct(input, &[keys, &[column]].concat(), has_small_groups);
                 self.totals(
                     &distinct,
                     &group,

@@ -162,7 +162,9 @@ impl Lowering<'_> {
             Plan::Union(inputs) => {
                 Stream::union(inputs.iter().map(|input| self.lower(input)).collect()).expect("an input")
             }
-            Plan::Aggregate { input, keys, aggregates } => self.aggregate(input, keys, aggregates),
+            Plan::Aggregate { input, keys, aggregates, has_small_groups } => {
+                self.aggregate(input, keys, aggregates, *has_small_groups)
+            }
             Plan::Join { left, right, kind, on, condition, strategy: JoinStrategy::Broadcast } => {
                 self.broadcast_join(left, right, *kind, on, condition.as_ref())
             }

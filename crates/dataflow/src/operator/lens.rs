@@ -95,6 +95,15 @@ impl Lens {
         rows.first_that(count, |rows| self.passes(rows, output).expect("a filter")).await
     }
 
+    /// The sum of the weights of each key's rows that pass. If it has filters, all rows are read.
+    pub(super) async fn weights(&self, rows: &Located, output: &mut Output<'_>) -> Result<Vec<i64>> {
+        if self.filters.is_empty() {
+            return Ok(rows.weights());
+        }
+        let tested = Vec::from_iter(self.filters.iter().map(Scalar::expr).flat_map(Expr::columns).copied());
+        rows.weights_where(&tested, |rows| self.passes(rows, output).expect("a filter")).await
+    }
+
     /// The rows of a page that pass, added up as if they had only the columns that it reads.
     pub(super) fn read(&self, layout: &Layout, page: &Page, output: &mut Output) -> Sorted {
         match self.wanted(layout) {

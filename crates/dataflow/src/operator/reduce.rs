@@ -18,7 +18,7 @@ use crate::output::Output;
 /// One row for each key of its first input: that key, then the readings.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reduce {
-    /// One for each input. Only values are read through filters, and only the filters are used.
+    /// One for each input. Sums are never read through filters, and only the filters are used.
     pub lenses: Vec<Lens>,
     /// Each with the input that it is read from.
     pub readings: Vec<(usize, Reading)>,
@@ -53,12 +53,17 @@ impl Reduce {
         inputs: &[Located],
         output: &mut Output<'_>,
     ) -> Result<Changes> {
-        // A group exists if it has weight, or behind a filter if it has a first row.
-        let existence = if self.lenses[0].filters.is_empty() { Reading::Weight } else { Reading::Value(0) };
+        // A group exists if it has weight. Behind a filter that takes all its rows to tell, so a first row is looked for
+        // instead, unless they are counted anyway.
+        let is_counted = self.readings.iter().any(|reading| matches!(reading, (0, Reading::Weight)));
+        let existence =
+            if is_counted || self.lenses[0].filters.is_empty() { Reading::Weight } else { Reading::Value(0) };
         let (mut weights, mut sums, mut firsts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for &(input, reading) in self.readings.iter().chain([&(0, existence)]) {
             match reading {
-                Reading::Weight => _ = weights.entry(input).or_insert_with(|| inputs[input].weights()),
+                Reading::Weight if !weights.contains_key(&input) => {
+                    weights.insert(input, self.lenses[input].weights(&inputs[input], output).await?);
+                }
                 Reading::Count(_) | Reading::Sum { .. } if !sums.contains_key(&input) => {
                     sums.insert(input, inputs[input].sums().await?);
                 }

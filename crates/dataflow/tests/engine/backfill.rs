@@ -16,7 +16,7 @@ use crate::cluster::{BARRIER_INTERVAL, Cluster, for_seeds};
 fn totals(table: RelationId) -> Plan {
     let input = Box::new(Plan::Scan { relation: table, columns: vec![1] });
     let aggregates = vec![Aggregate::CountRows, Aggregate::Sum(Operand { column: 0, distinct: false })];
-    let totals = Plan::Aggregate { input, keys: Vec::new(), aggregates };
+    let totals = Plan::Aggregate { input, keys: Vec::new(), aggregates, has_small_groups: false };
     Plan::Project(Box::new(totals), vec![Op::Integer.of(&[0]), Op::Integer.of(&[1])])
 }
 
@@ -260,7 +260,12 @@ fn a_backfill_resumes_without_protection_however_late_the_first_barrier_is() {
     for_seeds(5, |seed| async move {
         let (mut cluster, table) = loaded(seed, 2, 4).await;
         let rows = Box::new(Plan::Scan { relation: table, columns: vec![0, 1] });
-        let by_value = Plan::Aggregate { input: rows, keys: vec![1], aggregates: vec![Aggregate::Min(0)] };
+        let by_value = Plan::Aggregate {
+            input: rows,
+            keys: vec![1],
+            aggregates: vec![Aggregate::Min(0)],
+            has_small_groups: false,
+        };
         cluster.allowance.share = 0.0;
         cluster.create_view(by_value, None, Placement::Owner);
         cluster.commit().await;

@@ -315,7 +315,8 @@ async fn burst(seed: u64, output_bytes: u64) -> u64 {
     cluster.network.most_received.store(0, Ordering::Relaxed);
     for _ in 0..8 {
         let input = Box::new(Plan::Scan { relation, columns: vec![0, 1] });
-        let least = Plan::Aggregate { input, keys: vec![1], aggregates: vec![Aggregate::Min(0)] };
+        let least =
+            Plan::Aggregate { input, keys: vec![1], aggregates: vec![Aggregate::Min(0)], has_small_groups: false };
         cluster.create_view(least, None, Placement::Owner);
     }
     cluster.finish_backfills().await;

@@ -35,8 +35,14 @@ async fn rows_emitted(seed: u64, plan: impl FnOnce(Box<Plan>, Box<Plan>) -> Plan
 #[test]
 fn a_bound_that_moves_costs_the_rows_that_it_passes() {
     for_seeds(5, |seed| async move {
-        let greatest =
-            |input| Box::new(Plan::Aggregate { input, keys: Vec::new(), aggregates: vec![Aggregate::Max(0)] });
+        let greatest = |input| {
+            Box::new(Plan::Aggregate {
+                input,
+                keys: Vec::new(),
+                aggregates: vec![Aggregate::Max(0)],
+                has_small_groups: false,
+            })
+        };
         let emitted = rows_emitted(seed, |input, short| Plan::Compare { input, column: 0, bound: greatest(short) });
         assert_eq!(emitted.await, 2 * (99..=110).count() as u128);
     });
@@ -74,7 +80,12 @@ fn a_read_of_one_key_of_a_view_asks_only_one_worker() {
         let mut cluster = Cluster::start(seed, 6, 64).await;
         let table = cluster.create_table(2, &[0]);
         cluster.put(table, (0..200).map(|key| (vec![Some(key), Some(key % 50)], false)).collect());
-        let counts = Plan::Aggregate { input: scan(table), keys: vec![1], aggregates: vec![Aggregate::CountRows] };
+        let counts = Plan::Aggregate {
+            input: scan(table),
+            keys: vec![1],
+            aggregates: vec![Aggregate::CountRows],
+            has_small_groups: false,
+        };
         let view = cluster.create_view(counts, None, Placement::Owner);
         cluster.finish_backfills().await;
         for key in 0..50 {

@@ -4,7 +4,7 @@ use rand::prelude::*;
 use seamline_core::RelationId;
 use seamline_core::catalog::Placement;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Plan, Ranking, SortKey};
+use seamline_core::plan::{Aggregate, JoinKind, JoinStrategy, Operand, Plan, Ranking, SortKey};
 use seamline_model::{Op, PROCESSOR_TIME};
 
 use crate::cluster::{Cluster, for_seeds};
@@ -55,7 +55,7 @@ fn filtered_head(rng: &mut StdRng, relation: RelationId) -> Plan {
         let count = rng.random_range(1..=3);
         let aggregates =
             [Aggregate::Min(1), Aggregate::Max(1), Aggregate::CountRows].choose_multiple(rng, count).copied().collect();
-        return Plan::Aggregate { input, keys: vec![0], aggregates };
+        return Plan::Aggregate { input, keys: vec![0], aggregates, has_small_groups: false };
     }
     let order = vec![SortKey { column: 1, descending: rng.random(), nulls_first: rng.random() }];
     let ranking = *[Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank].choose(rng).unwrap();
@@ -146,5 +146,39 @@ fn a_change_that_ranks_below_the_winners_of_a_top_n_emits_nothing() {
             cluster.commit().await;
             assert_eq!((PROCESSOR_TIME.get() - began).as_millis(), emitted);
         }
+    });
+}
+
+#[test]
+fn counts_through_a_filter_are_right_on_a_shared_index_even_if_the_groups_are_not_small() {
+    for_seeds(20, |seed| async move {
+        let mut cluster = Cluster::start(seed, 2, 4).await;
+        let table = cluster.create_table(4, &[0]);
+        for turn in 0..25 {
+            let rng = &mut cluster.rng;
+            let mut value = |below| Some(rng.random_range(0..below)).filter(|_| rng.random_bool(0.95));
+            let mut row = || (vec![value(200).or(Some(0)), value(3), value(8), value(25)], value(4) == Some(0));
+            let rows = (0..if turn == 0 { 200 } else { 15 }).map(|_| row()).collect();
+            cluster.put(table, rows);
+            if turn < 12 {
+                let (rng, all) =
+                    (&mut cluster.rng, Box::new(Plan::Scan { relation: table, columns: vec![0, 1, 2, 3] }));
+                let low = rng.random_range(0..10);
+                let input = Box::new(Plan::Filter(all, Op::Between(low, low + rng.random_range(3..20)).of(&[3, 2])));
+                let distinct = Aggregate::Count(Operand { column: 2, distinct: true });
+                let (keys, aggregates) = match rng.random_range(0..6) {
+                    0 => (vec![0], Vec::new()),
+                    1 => (vec![1, 2], Vec::new()),
+                    2 => (vec![1], vec![distinct]),
+                    3 => (vec![2], vec![distinct, Aggregate::Max(3), Aggregate::CountRows]),
+                    _ => (vec![1], vec![Aggregate::Min(2), Aggregate::CountRows]),
+                };
+                let plan = Plan::Aggregate { input, keys, aggregates, has_small_groups: true };
+                cluster.create_view(plan, None, Placement::Owner);
+            }
+            cluster.commit().await;
+        }
+        cluster.finish_backfills().await;
+        assert!(cluster.catalog.views().any(|(_, view)| view.shared().next().is_some()));
     });
 }

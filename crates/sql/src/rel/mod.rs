@@ -19,6 +19,7 @@ mod range_join;
 mod reach;
 mod reduce;
 mod redundant;
+mod small_groups;
 mod ties;
 mod unique;
 mod view;
@@ -34,6 +35,7 @@ use seamline_core::plan::Ranking;
 
 pub use self::guard::Reach;
 pub use self::joins::{Broadcasts, JoinPlanner};
+pub use self::small_groups::counted_groupings;
 pub use self::ties::Ties;
 pub use self::unique::covers;
 use crate::introspect::pg_catalog::CatalogTable;

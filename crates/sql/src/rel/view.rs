@@ -8,10 +8,12 @@ use seamline_core::plan::{self, JoinStrategy, Operand, Plan, Ranking, SortKey};
 
 use super::reach::reach;
 use super::reduce::reduce;
+use super::small_groups;
 use super::unique::{UniqueKey, covers};
 use super::{Aggregate, JoinKind, JoinMethod, Rel, Sort, Source, Window, keep, range_join};
 use crate::error::{too_complex, unmaintainable};
 use crate::scalar::{Comparison, Fold, Id, Scalar, Var, WindowFunction};
+use crate::statistics::Statistics;
 use crate::value::Type;
 
 /// Each doubles the size of a plan.
@@ -182,11 +184,13 @@ fn aggregate(aggregate: &Aggregate, row: &[Var]) -> plan::Aggregate {
 
 impl Rel {
     /// The view of this query, which was written as `sql`.
-    pub fn to_view(&self, sql: Sql) -> Result<View> {
+    pub fn to_view(&self, sql: Sql, statistics: Option<&Statistics>) -> Result<View> {
         let columns = self.columns();
         let places = |key: &UniqueKey| key.iter().map(|&id| columns.iter().position(|var| var.id == id)).collect();
         let unique_keys = self.unique_keys().iter().filter_map(places).collect();
-        Ok(View { unique_keys, ..View::new(sql, self.to_plan()?) })
+        let mut plan = self.to_plan()?;
+        statistics.into_iter().for_each(|statistics| small_groups::mark(&mut plan, statistics));
+        Ok(View { unique_keys, ..View::new(sql, plan) })
     }
 
     /// The plan with the same rows and columns.
@@ -222,6 +226,7 @@ impl Rel {
                     input: Box::new(input.to_plan()?),
                     keys: keys.iter().map(|(_, key)| position(key, &row)).collect(),
                     aggregates: aggregates.iter().map(|(_, call)| aggregate(call, &row)).collect(),
+                    has_small_groups: false,
                 }
             }
             Self::Join { kind: JoinKind::Full, .. } if self.nested_full_joins() > MAX_NESTED_FULL_JOINS => {

@@ -8,7 +8,7 @@ use seamline_core::plan::Plan;
 
 use super::Statement;
 use super::explain::Explain;
-use crate::rel::{Rel, Source};
+use crate::rel::{Rel, Source, counted_groupings};
 use crate::statistics::Statistics;
 
 impl Statement {
@@ -50,6 +50,7 @@ impl Reads {
             Plan::Scan { relation, columns } => self.columns.entry(*relation).or_default().extend(columns),
             Plan::Join { .. } | Plan::RangeJoin(_) => self.choices += 1,
             Plan::TopN { keys, .. } if keys.is_empty() => self.choices += 1,
+            Plan::Aggregate { .. } => self.choices += counted_groupings(plan).len(),
             _ => {}
         }
         plan.inputs().into_iter().for_each(|input| self.add_plan(input));

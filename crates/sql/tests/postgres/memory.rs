@@ -110,7 +110,7 @@ impl Memory {
             }
             Plan::Project(input, values) => project(&self.compute(input)?, values)?,
             Plan::Union(inputs) => stack(&inputs.iter().map(|input| self.compute(input)).collect::<Result<Vec<_>>>()?),
-            Plan::Aggregate { input, keys, aggregates } => {
+            Plan::Aggregate { input, keys, aggregates, .. } => {
                 let rows = self.compute(input)?;
                 let groups = if keys.is_empty() { vec![(0..rows.num_rows()).collect()] } else { groups(&rows, keys) };
                 let keys = pick(&rows.project(keys)?, groups.iter().map(|group| group.first().copied()));

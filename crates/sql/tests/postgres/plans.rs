@@ -38,7 +38,10 @@ async fn a_view_reads_only_what_it_needs_and_probes_the_side_with_the_key() {
     };
     let input = Box::new(Plan::Project(Box::new(join), vec![Expr::Column(1), Expr::Column(3)]));
     let aggregates = vec![Aggregate::Sum(Operand { column: 0, distinct: false })];
-    assert_eq!(*relation.view().unwrap().plan, Plan::Aggregate { input, keys: vec![1], aggregates });
+    assert_eq!(
+        *relation.view().unwrap().plan,
+        Plan::Aggregate { input, keys: vec![1], aggregates, has_small_groups: false }
+    );
 }
 
 /// The stateful operators of a view, from the top down, and the tables at the bottom.

@@ -8,6 +8,7 @@ pub mod probes;
 pub mod vector;
 
 mod backward;
+mod count;
 mod cuts;
 mod gap;
 mod heads;

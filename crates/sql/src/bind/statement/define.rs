@@ -193,7 +193,8 @@ impl<'a> Binder<'a> {
         references.sort_by_key(|reference| reference.at.start);
         references.dedup_by_key(|reference| reference.at.start);
         let sql = Sql { text: self.text[view.at.clone()].into(), references, enum_labels: self.enum_labels.clone() };
-        let kind = if self.in_view { Kind::View(query.rel.to_view(sql)?) } else { Kind::PlainView(sql) };
+        let kind =
+            if self.in_view { Kind::View(query.rel.to_view(sql, self.statistics)?) } else { Kind::PlainView(sql) };
         let relation = match in_place {
             Some(evolved) => Relation { kind, ..evolved },
             None => Relation::new(name, columns, kind),

@@ -1,0 +1,61 @@
+//! Finding the aggregates whose running totals would be about as large as their input.
+//!
+//! Totals are private to a view, as they depend on its filter. Where each group has only a few rows, they save little
+//! work, and many such views are better served by one shared index: see `has_small_groups` in [`Plan::Aggregate`].
+
+use recursive::recursive;
+use seamline_core::RelationId;
+use seamline_core::expr::Expr;
+use seamline_core::plan::{Aggregate, Plan};
+use seamline_core::statistics::SampledKeys;
+
+use crate::statistics::Statistics;
+
+/// The most rows that a change is expected to find in its group. Reading that many costs about one lookup in totals.
+const MAX_ROWS_PER_GROUP: f64 = 32.0;
+
+/// Sets `has_small_groups` throughout a plan.
+#[recursive]
+pub(super) fn mark(plan: &mut Plan, statistics: &Statistics) {
+    let is_small = |(relation, columns): &(RelationId, Vec<usize>)| {
+        let sample = Option::<Vec<_>>::from_iter(columns.iter().map(|&it| statistics.sample(*relation, it).cloned()));
+        let keys = sample.and_then(|sample| SampledKeys::of(&sample));
+        keys.is_some_and(|keys| keys.rows_per_key_in(statistics.rows(*relation)) <= MAX_ROWS_PER_GROUP)
+    };
+    let groupings = counted_groupings(plan);
+    if let Plan::Aggregate { has_small_groups, .. } = plan {
+        *has_small_groups = !groupings.is_empty() && groupings.iter().all(is_small);
+    }
+    plan.inputs_mut().into_iter().for_each(|input| mark(input, statistics));
+}
+
+/// If `plan` aggregates the filtered rows of one relation: the sets of that relation's columns by which it counts rows,
+/// and which an index could serve. Those are each distinct operand with the keys, and the keys of a minimum or a maximum.
+pub fn counted_groupings(plan: &Plan) -> Vec<(RelationId, Vec<usize>)> {
+    let Plan::Aggregate { input, keys, aggregates, .. } = plan else { return Vec::new() };
+    let grouping = |aggregate: &Aggregate| match *aggregate {
+        Aggregate::Count(of) | Aggregate::Sum(of) if of.distinct => Some([&keys[..], &[of.column]].concat()),
+        Aggregate::Min(_) | Aggregate::Max(_) if aggregates.contains(&Aggregate::CountRows) => Some(keys.clone()),
+        _ => None,
+    };
+    let groupings = aggregates.iter().filter_map(grouping).chain(aggregates.is_empty().then(|| keys.clone()));
+    Option::from_iter(groupings.map(|columns| filtered_columns(input, columns))).unwrap_or_default()
+}
+
+/// The relation and its columns of which these are copies, if `plan` only filters and projects one, and does filter it.
+fn filtered_columns(mut plan: &Plan, mut columns: Vec<usize>) -> Option<(RelationId, Vec<usize>)> {
+    let mut is_filtered = false;
+    loop {
+        match plan {
+            Plan::Filter(input, _) => (plan, is_filtered) = (input, true),
+            Plan::Project(input, values) => {
+                let origin = |column| if let Expr::Column(origin) = values[column] { Some(origin) } else { None };
+                (plan, columns) = (input, columns.into_iter().map(origin).collect::<Option<_>>()?);
+            }
+            Plan::Scan { relation, columns: scanned } if is_filtered && !columns.is_empty() => {
+                return Some((*relation, columns.into_iter().map(|column| scanned[column]).collect()));
+            }
+            _ => return None,
+        }
+    }
+}
