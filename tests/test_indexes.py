@@ -277,3 +277,19 @@ def test_explain_shows_a_view_without_creating_it(cluster):
         "    -> exchange by (region) into the result (region, most)",
     ]
     assert cluster.view("v") is None
+
+
+def test_filtered_counts_share_an_index_only_where_groups_are_small(cluster):
+    cluster.sql(
+        "CREATE TABLE visits (id int PRIMARY KEY, page int, visitor int, ms int)",
+        "INSERT INTO visits SELECT n, n % 5, n * 7 % 9001, n % 100 FROM generate_series(1, 30000) n",
+        "CREATE INDEX by_visitor ON visits (visitor) INCLUDE (ms)",
+        "CREATE INDEX by_page ON visits (page) INCLUDE (ms)",
+    )
+    kept = lambda query: re.findall(r"into state \d+", explain(cluster, f"CREATE MATERIALIZED VIEW v AS {query}"))
+    for query in ["SELECT DISTINCT {} FROM visits WHERE ms > 30", "SELECT {}, min(ms), count(*) FROM visits WHERE ms > 30 GROUP BY 1"]:
+        assert not kept(query.format("visitor")) and kept(query.format("page"))
+        cluster.sql(f"CREATE MATERIALIZED VIEW counted AS {query.format('visitor')}")
+        cluster.sql("UPDATE visits SET ms = 99 - ms WHERE id % 3 = 0")
+        assert cluster.sql("SELECT * FROM counted ORDER BY 1") == cluster.sql(f"{query.format('visitor')} ORDER BY 1")
+        cluster.sql("DROP MATERIALIZED VIEW counted")
