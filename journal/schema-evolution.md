@@ -60,3 +60,12 @@ A commit names all that it needs, and objects never change, so a backup is a cop
 Copying the latest commit without a pin races the collector, which deletes an object about a second after its last use. So the command holds an
 ordinary `READ ONLY` transaction. If that ends first, it pins a newer commit and keeps what it has copied, which is most of it.
 Object names are unique only within one store, so a destination records whose backups it has, and refuses another's.
+
+## Sinks
+
+A sink to PostgreSQL is a subscriber whose position is stored by the receiver, in the transaction that applies the changes. Keeping the position in our
+own commit would need a two-phase commit, or deliver an epoch twice. In the catalog a sink is a plain view with a destination, so drops, `ALTER TABLE` and
+replacements treat it as a reader with no code of their own.
+
+A sink to Kafka is not built. Ending with exactly the view's rows needs transactions to fence a worker that was paused, and neither of the brokers
+that the tests can start is known to fence.

@@ -1,4 +1,5 @@
-//! Feeds tables from other systems: Kafka topics, and the log of a PostgreSQL database.
+//! Feeds tables from other systems: Kafka topics, and the log of a PostgreSQL database. It also runs the other work that the
+//! catalog asks for in the background: sinks, and the deletion of expired rows.
 //!
 //! [`define`] checks a `CREATE TABLE ... WITH (connector = ...)`, and [`run`] keeps each source going on the workers
 //! that it falls to. Both connectors keep the same four rules:
@@ -20,9 +21,9 @@ mod supervisor;
 mod tests;
 mod vault;
 
-use seamline_core::Result;
 use seamline_core::catalog::Relation;
 use seamline_core::source::Secret;
+use seamline_core::{Result, SqlState};
 
 pub use self::options::Defined;
 use self::options::Options;
@@ -36,5 +37,15 @@ pub async fn define(table: Relation, options: Vec<(String, Secret)>, vault: &Vau
     match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
         Some(kafka::CONNECTOR) => kafka::define(table, options, vault).await,
         _ => postgres::define(table, options, vault).await,
+    }
+}
+
+/// Gives a sink the destination that its options describe, and prepares that.
+pub async fn define_sink(sink: &mut Relation, options: Vec<(String, Secret)>, vault: &Vault) -> Result<()> {
+    let mut options = Options::new(options)?;
+    match options.choice("connector", &[kafka::CONNECTOR, postgres::CONNECTOR])? {
+        Some(postgres::CONNECTOR) => postgres::sink::define(sink, options, vault).await,
+        Some(_) => Err(SqlState::NOT_SUPPORTED.error("a sink to Kafka is not supported")),
+        None => Err(options::missing("connector")),
     }
 }

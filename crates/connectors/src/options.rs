@@ -84,6 +84,11 @@ impl Options {
         self.given.keys().next().map_or(Ok(()), |name| Err(unknown(name)))
     }
 
+    /// Those that were taken, as they may be shown.
+    pub fn into_shown(self) -> Vec<(String, String)> {
+        self.shown
+    }
+
     pub fn into_source(self, connector: &str, settings: Secret, slot: Option<String>, owner: String) -> Box<Source> {
         let state = if slot.is_some() { SourceState::Copying } else { SourceState::Ready };
         Box::new(Source {

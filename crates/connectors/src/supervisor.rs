@@ -29,6 +29,7 @@ enum Work {
     Slot(String),
     /// Deleting a table's expired rows.
     Expiry(RelationId),
+    Sink(RelationId),
 }
 
 /// Runs a worker's connectors, in one generation after another. Large transactions wait in files under `scratch`.
@@ -61,6 +62,7 @@ async fn supervise(inlet: &Arc<dyn Inlet>, cluster: &Arc<dyn Cluster>, vault: &V
                 AbortOnDropHandle::new(match work {
                     Work::Topic(table) => tokio::spawn(kafka::run(job, table)),
                     Work::Expiry(table) => tokio::spawn(expiry::run(cluster.clone(), table)),
+                    Work::Sink(sink) => tokio::spawn(postgres::sink::run(job, cluster.clone(), sink)),
                     Work::Slot(name) => tokio::spawn(postgres::run(job, name, scratch.to_owned())),
                 })
             });
@@ -72,8 +74,11 @@ async fn supervise(inlet: &Arc<dyn Inlet>, cluster: &Arc<dyn Cluster>, vault: &V
 /// This worker's work as of the latest commit, whose epoch is returned too. The first worker also disowns others' sources.
 async fn assigned_work(inlet: &dyn Inlet, vault: &Vault) -> Result<(Epoch, Vec<Work>)> {
     let (epoch, catalog) = inlet.snapshot().await.map(|it| (it.epoch(), it.catalog().clone()))?;
-    let expiring = catalog.iter().filter(|(id, table)| table.expiry.is_some() && inlet.is_mine(id.0.into()));
-    let mut work = Vec::from_iter(expiring.map(|(id, _)| Work::Expiry(id)));
+    let mut work = Vec::new();
+    for (id, relation) in catalog.iter().filter(|(id, _)| inlet.is_mine(id.0.into())) {
+        work.extend(relation.expiry.iter().map(|_| Work::Expiry(id)));
+        work.extend(relation.sink.iter().map(|_| Work::Sink(id)));
+    }
     if catalog.slots().is_empty() && catalog.iter().all(|(_, table)| table.source.is_none()) {
         return Ok((epoch, work));
     }

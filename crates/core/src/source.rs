@@ -1,4 +1,4 @@
-//! Tables that another system feeds, as the catalog has them. Their connectors write through an [`inlet`](crate::inlet).
+//! Sources and sinks, as the catalog has them. A source's connector writes through an [`inlet`](crate::inlet).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -58,12 +58,36 @@ pub struct Retyping {
     pub since: RelationId,
 }
 
+/// Where a sink sends its rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sink {
+    /// `postgres`.
+    pub connector: String,
+    /// See [`Source::options`].
+    pub options: Vec<(String, String)>,
+    /// What its connector needs to know.
+    pub settings: Secret,
+    /// See [`Source::owner`].
+    pub owner: String,
+}
+
 /// Its options, as `WITH` takes them.
 impl fmt::Display for Source {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let option = |(name, value): &(String, String)| format!("{name} = '{}'", value.replace('\'', "''"));
-        f.write_str(&self.options.iter().map(option).collect::<Vec<_>>().join(", "))
+        write_options(&self.options, f)
     }
+}
+
+/// Its options, as `WITH` takes them.
+impl fmt::Display for Sink {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_options(&self.options, f)
+    }
+}
+
+fn write_options(options: &[(String, String)], f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    let option = |(name, value): &(String, String)| format!("{name} = '{}'", value.replace('\'', "''"));
+    f.write_str(&options.iter().map(option).collect::<Vec<_>>().join(", "))
 }
 
 /// How far a source has come.

@@ -155,6 +155,22 @@ impl Connection {
         Ok(rows)
     }
 
+    /// Sends some of the records of a `COPY ... FROM STDIN` that has been asked for.
+    pub async fn copy_data(&mut self, records: &[u8]) -> Result<()> {
+        self.writer.send(|out| frontend::CopyData::new(records).map(|message| message.write(out))).await
+    }
+
+    /// Ends that `COPY`, and waits for its outcome.
+    pub async fn copy_done(&mut self) -> Result<()> {
+        self.writer
+            .send(|out| {
+                frontend::copy_done(out);
+                Ok(())
+            })
+            .await?;
+        self.row().await.map(drop)
+    }
+
     /// The first column of a query's rows.
     pub async fn column(&mut self, sql: &str) -> Result<Vec<String>> {
         Ok(self.query(sql).await?.into_iter().filter_map(|row| row.into_iter().next()).collect())

@@ -19,6 +19,7 @@ mod scratch;
 mod session;
 mod settings;
 mod shape;
+pub mod sink;
 mod slot;
 mod spool;
 #[cfg(test)]

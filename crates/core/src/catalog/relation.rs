@@ -10,7 +10,7 @@ use super::view::{Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Index;
 use crate::plan::Plan;
-use crate::source::{Source, SourceState};
+use crate::source::{Sink, Source, SourceState};
 
 /// A column of a table or a view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub struct Relation {
     pub kind: Kind,
     /// The system that writes to it, if it is a table and clients don't.
     pub source: Option<Box<Source>>,
+    /// Where its rows are sent, if it is a sink. That is a plain view of all columns of one table or materialized view.
+    pub sink: Option<Box<Sink>>,
     /// How its columns have changed.
     pub evolution: Evolution,
     /// Whether it is a table that gathers the rows of a bulk load. It is dropped when its generation ends.
@@ -80,6 +82,8 @@ pub enum Noun {
     PlainView,
     /// `INDEX`.
     Index,
+    /// `SINK`.
+    Sink,
 }
 
 impl fmt::Display for Noun {
@@ -89,6 +93,7 @@ impl fmt::Display for Noun {
             Self::MaterializedView => "materialized view",
             Self::PlainView => "view",
             Self::Index => "index",
+            Self::Sink => "sink",
         })
     }
 }
@@ -96,7 +101,16 @@ impl fmt::Display for Noun {
 impl Relation {
     /// A relation without a source.
     pub fn new(name: String, columns: Vec<Column>, kind: Kind) -> Self {
-        Self { name, columns, kind, source: None, evolution: Evolution::default(), is_staging: false, expiry: None }
+        Self {
+            name,
+            columns,
+            kind,
+            source: None,
+            sink: None,
+            evolution: Evolution::default(),
+            is_staging: false,
+            expiry: None,
+        }
     }
 
     /// An index on `upstream` that is yet to be built.
@@ -167,6 +181,7 @@ impl Relation {
             Kind::Table { .. } => Noun::Table,
             Kind::View(View { index: Some(_), .. }) => Noun::Index,
             Kind::View(_) => Noun::MaterializedView,
+            Kind::PlainView(_) if self.sink.is_some() => Noun::Sink,
             Kind::PlainView(_) => Noun::PlainView,
         }
     }

@@ -128,8 +128,10 @@ impl Command {
         match self {
             Self::Flush | Self::Retain(..) => Role::Reader,
             Self::User(name, UserChange::Alter(None, _)) if name == user => Role::Reader,
-            Self::Create { relation, .. } if relation.noun() != Noun::Table => Role::Writer,
-            Self::Drop { noun: Noun::Table, .. } | Self::Rename { noun: Noun::Table, .. } => Role::Admin,
+            Self::Create { relation, .. } if !matches!(relation.noun(), Noun::Table | Noun::Sink) => Role::Writer,
+            Self::Drop { noun: Noun::Table | Noun::Sink, .. } | Self::Rename { noun: Noun::Table | Noun::Sink, .. } => {
+                Role::Admin
+            }
             Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
             Self::Drop { .. } | Self::Rename { .. } | Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => {
                 Role::Writer

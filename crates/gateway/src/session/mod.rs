@@ -238,6 +238,12 @@ impl Session {
             Statement::CreateSource { .. } if self.is_atomic() => {
                 return Err(refusal("create a table with a connector"));
             }
+            Statement::CreateSink(..) if self.is_atomic() => return Err(refusal("create a sink")),
+            Statement::CreateSink(mut relation, options) => {
+                drop(snapshot);
+                interrupt.guard(seamline_connectors::define_sink(&mut relation, options, &self.vault)).await?;
+                self.command(Command::Create { relation, if_not_exists: false }, interrupt).await?;
+            }
             Statement::CreateTableAs(..) if self.is_atomic() => return Err(refusal("create a table from a query")),
             Statement::CreateTableAs(table, query) => {
                 let rows = self.create_table_as(table, query, snapshot, interrupt).await?;

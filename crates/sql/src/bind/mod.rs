@@ -274,6 +274,17 @@ impl<'a> Binder<'a> {
                     false => Statement::Command(Command::Create { relation, if_not_exists: *if_not_exists }),
                 }
             }
+            Syntax::CreateSink { name, if_not_exists, from, options } => {
+                let relation = self.create_sink(name, from)?;
+                match self.context.catalog.find(&relation.name) {
+                    None => Statement::CreateSink(relation, options.clone()),
+                    Some(_) if *if_not_exists => Statement::Command(Command::Together(Vec::new())),
+                    Some(_) => {
+                        return Err(SqlState::DUPLICATE_RELATION
+                            .error(format!("relation \"{}\" already exists", relation.name)));
+                    }
+                }
+            }
             Syntax::CreateView(view) => self.create_view(view)?,
             Syntax::CreateIndex(index) => self.create_index(index)?,
             Syntax::Explain(subject, options) => Statement::Explain(match self.statement(subject)? {

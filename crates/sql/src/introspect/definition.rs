@@ -37,6 +37,9 @@ pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
             columns(on, index.key.clone())
         );
     }
+    if let Some((sink, from)) = relation.sink.as_ref().zip(relation.needs().next().and_then(|id| catalog.get(id))) {
+        return format!("{start} FROM {} WITH ({sink})", quote(&from.name));
+    }
     let Kind::Table { key } = &relation.kind else {
         let sql = query(relation.sql().expect("a view"), catalog);
         return format!("{start} ({}) AS\n{sql}", columns(relation, relation.visible()));

@@ -29,6 +29,7 @@ pub enum SystemView {
     Indexes,
     BackfillPartitions,
     Sources,
+    Sinks,
     SourceOffsets,
     Nodes,
     Commits,
@@ -45,6 +46,7 @@ impl SystemView {
         Self::Indexes,
         Self::BackfillPartitions,
         Self::Sources,
+        Self::Sinks,
         Self::SourceOffsets,
         Self::Nodes,
         Self::Commits,
@@ -64,6 +66,7 @@ impl SystemView {
             Self::Indexes => "indexes",
             Self::BackfillPartitions => "backfill_partitions",
             Self::Sources => "sources",
+            Self::Sinks => "sinks",
             Self::SourceOffsets => "source_offsets",
             Self::Nodes => "nodes",
             Self::Commits => "commits",
@@ -110,6 +113,7 @@ impl SystemView {
                 ("rejected", BigInt),
                 ("rejected_example", Text),
             ],
+            Self::Sinks => &[("name", Text), ("connector", Text), ("state", Text), ("error", Text), ("options", Text)],
             Self::SourceOffsets => &[("table_name", Text), ("producer", Text), ("last_offset", BigInt)],
             Self::Indexes => {
                 &[("name", Text), ("cpu_seconds", Double), ("cpu_cores", Double), ("stored_bytes", BigInt)]
@@ -167,6 +171,7 @@ impl SystemView {
             Self::Dependencies => dependencies(snapshot.catalog()),
             Self::BackfillPartitions => cluster.scans().await?.into_iter().map(scan).collect(),
             Self::Sources => sources(snapshot, &cluster.status().await?, wanted).await,
+            Self::Sinks => sinks(snapshot.catalog(), &cluster.status().await?),
             Self::SourceOffsets => offsets(snapshot).await?,
             Self::Nodes => cluster.status().await?.nodes.into_iter().map(node).collect(),
             Self::Commits => cluster.status().await?.commits.into_iter().map(commit).collect(),
@@ -308,6 +313,15 @@ async fn sources(snapshot: &dyn Snapshot, status: &Status, wanted: &[usize]) -> 
         Some(vec![name, connector, text(state), error, source.slot.clone(), text(source), count, example])
     };
     snapshot.catalog().iter().filter_map(row).collect()
+}
+
+fn sinks(catalog: &Catalog, status: &Status) -> Vec<Row> {
+    let row = |(id, relation): (RelationId, &Arc<Relation>)| {
+        let (sink, error) = (relation.sink.as_ref()?, status.sources_down.get(&id).cloned());
+        let state = if error.is_some() { "down" } else { "running" };
+        Some(vec![text(&relation.name), text(&sink.connector), text(state), error, text(sink)])
+    };
+    catalog.iter().filter_map(row).collect()
 }
 
 async fn storage(snapshot: &dyn Snapshot) -> Result<Vec<Row>> {

@@ -33,6 +33,14 @@ impl Reader<'_> {
         Ok(Syntax::CreateTable { name, if_not_exists, columns, constraints, source })
     }
 
+    pub(super) fn create_sink(&mut self) -> Result<Syntax> {
+        let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
+        self.with(|parser| parser.expect_keyword(Keyword::FROM))?;
+        let from = self.name()?;
+        self.with(|parser| parser.expect_keyword(Keyword::WITH))?;
+        Ok(Syntax::CreateSink { name, if_not_exists, from, options: self.source_options()? })
+    }
+
     /// `(name = 'value', ...)`. An error doesn't quote what it found, which may be a password.
     fn source_options(&mut self) -> Result<Vec<(String, Secret)>> {
         let mut options = Vec::new();

@@ -73,6 +73,12 @@ pub enum Syntax {
         query: Box<ast::Query>,
         has_data: bool,
     },
+    CreateSink {
+        name: ObjectName,
+        if_not_exists: bool,
+        from: ObjectName,
+        options: Vec<(String, Secret)>,
+    },
     CreateView(NewView),
     CreateIndex(NewIndex),
     /// Of a query, or of the creation of a view or an index.
@@ -181,7 +187,10 @@ impl<'a> Reader<'a> {
     }
 
     fn statement(&mut self) -> Result<(&'static str, Syntax)> {
-        if ["table", "view", "materialized view", "index"].iter().any(|noun| self.eat(&format!("show create {noun}"))) {
+        if ["table", "view", "materialized view", "index", "sink"]
+            .iter()
+            .any(|noun| self.eat(&format!("show create {noun}")))
+        {
             return Ok(("SHOW", Syntax::ShowCreate(self.name()?)));
         }
         if let Some((tag, control)) = self.control()? {
@@ -216,6 +225,8 @@ impl<'a> Reader<'a> {
             _ if let Some(replace) = self.eat_create("view") => {
                 ("CREATE VIEW", self.create_view(Noun::PlainView, replace)?)
             }
+            _ if self.eat("create sink") => ("CREATE SINK", self.create_sink()?),
+            _ if self.eat("drop sink") => ("DROP SINK", self.drop(Noun::Sink)?),
             _ if self.eat("create index") => ("CREATE INDEX", self.create_index()?),
             _ if self.eat("create unique index") => return Err(unsupported("CREATE UNIQUE INDEX")),
             _ if self.eat("drop index concurrently") || self.eat("drop index") => {

@@ -71,6 +71,8 @@ pub enum Statement {
         /// Whether a name in use is skipped instead of being an error.
         if_not_exists: bool,
     },
+    /// Create this sink, with the destination that these unchecked options describe.
+    CreateSink(Relation, Vec<(String, Secret)>),
     /// Create this table, with the rows of this query.
     CreateTableAs(Relation, Query),
     /// Copy a table again from the database that it follows.
@@ -118,7 +120,9 @@ impl Statement {
             Self::Query(_) | Self::CopyOut(..) | Self::Explain(_) => Role::Reader,
             Self::Subscribe(_) | Self::Declare { .. } | Self::Verify(_) => Role::Reader,
             Self::Mutation(_) | Self::Returning(_) | Self::CopyIn(_) | Self::CreateView(_) => Role::Writer,
-            Self::CreateSource { .. } | Self::CreateTableAs(..) | Self::RefreshTable(_) => Role::Admin,
+            Self::CreateSource { .. } | Self::CreateSink(..) | Self::CreateTableAs(..) | Self::RefreshTable(_) => {
+                Role::Admin
+            }
             Self::Command(command) => command.role(user),
         }
     }

@@ -232,6 +232,9 @@ impl Binder<'_> {
             (None, Some((_, relation))) if relation.index().is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
             }
+            (None, Some((_, relation))) if relation.sink.is_some() => {
+                Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is a sink"))))
+            }
             (None, Some((id, relation))) => {
                 self.note_followed(relation)?;
                 let table = if let Kind::PlainView(sql) = &relation.kind {

@@ -16,7 +16,7 @@ use crate::bind::expr::sql_type;
 use crate::bind::{Binder, MAX_COLUMNS, Output, shown_columns};
 use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupported};
 use crate::introspect::definition;
-use crate::parse::{NewIndex, NewView, fold, offset, reparse};
+use crate::parse::{NewIndex, NewView, fold, offset, quote, reparse};
 use crate::read::Query;
 use crate::rel::Rel;
 use crate::scalar::{Scalar, Var};
@@ -247,6 +247,28 @@ impl<'a> Binder<'a> {
             Vec::from_iter(view.columns.iter().map(|it| (String::new(), Scalar::null(Type::of(it)).into())));
         view.visible().into_iter().zip(&columns).for_each(|(index, output)| values[index].1 = output.value());
         self.table(table.rel, values)
+    }
+
+    /// A sink, as yet without its destination.
+    pub(in crate::bind) fn create_sink(&mut self, name: &ObjectName, from: &ObjectName) -> Result<Relation> {
+        const START: &str = "SELECT * FROM ";
+        let (id, from) = self.existing(from)?;
+        if !matches!(from.noun(), Noun::Table | Noun::MaterializedView) {
+            return Err(SqlState::WRONG_KIND.error(format!("\"{}\" is not a table or a materialized view", from.name)));
+        }
+        let (text, visible) = (format!("{START}{}", quote(&from.name)), from.visible());
+        let reference = Reference {
+            relation: id,
+            name: from.name.clone(),
+            at: START.len()..text.len(),
+            has_alias: false,
+            version: from.evolution.version,
+            columns: shown_columns(from),
+            used: visible.iter().copied().collect(),
+        };
+        let sql = Sql { text, references: vec![reference], enum_labels: BTreeSet::new() };
+        let columns = visible.iter().map(|&index| from.columns[index].clone()).collect();
+        Ok(Relation::new(self.own_name(name)?, columns, Kind::PlainView(sql)))
     }
 
     pub(in crate::bind) fn create_index(&mut self, new: &NewIndex) -> Result<Statement> {

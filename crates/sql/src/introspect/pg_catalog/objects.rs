@@ -86,7 +86,10 @@ pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
 
 /// The tables and views.
 pub fn relations(catalog: &Catalog) -> impl Iterator<Item = (u32, &Relation)> {
-    catalog.iter().filter(|(_, relation)| relation.index().is_none()).map(|(id, relation)| (oid(id), &**relation))
+    catalog
+        .iter()
+        .filter(|(_, relation)| relation.index().is_none() && relation.sink.is_none())
+        .map(|(id, relation)| (oid(id), &**relation))
 }
 
 fn columns(relation: &Relation, indices: impl Iterator<Item = usize>) -> Vec<(&str, Type)> {
