@@ -6,6 +6,7 @@
 mod hash_table;
 mod integer_index;
 mod rescan;
+mod shared;
 
 use std::sync::{Arc, Weak};
 
@@ -17,7 +18,7 @@ use tokio::sync::OnceCell;
 pub(crate) use self::hash_table::HashTable;
 pub(crate) use self::integer_index::NO_MATCH;
 pub(crate) use self::rescan::Rescan;
-use self::rescan::SharedRescan;
+pub(crate) use self::shared::SharedRescans;
 
 /// With more than one row in this many to keep, it is quicker to unpack all and then filter them.
 pub(crate) const SPARSE: usize = 5;
@@ -28,8 +29,8 @@ pub struct Broadcasts {
     tables: Arc<Mutex<Vec<Weak<Loaded>>>>,
     /// Whether this handle is a background task's. Epochs share nothing with those, whose threads may starve.
     is_background: bool,
-    /// Those that have yet to start, and so can take on more keys.
-    rescans: Arc<Mutex<Vec<Weak<SharedRescan>>>>,
+    /// Those of the round, if this handle is that of a flow in an epoch.
+    pub(crate) rescans: Option<Arc<SharedRescans>>,
 }
 
 /// A replicated input, with the hash table of all its rows once some task has built that.

@@ -128,16 +128,15 @@ impl Pipeline {
         let ranges = region.clip(&Key::everything());
         let share = |(index, keys): &(usize, Changes)| {
             let [range] = &ranges[..] else { return None };
-            rescan(*index)?.share(&host.broadcasts, range, keys, &self.columns)
+            host.broadcasts.rescans.as_ref()?.ask(&rescan(*index)?, range, keys, &self.columns)
         };
         let shared = Vec::from_iter(changed.iter().map(share));
+        host.broadcasts.rescans.iter().for_each(|rescans| rescans.decide());
 
         for part in changes[0].iter().map(|part| region.select(left.layout(), part)) {
             output.emit_probing(part.changes(), &self.probed(host, new.iter(), part.len())).await?;
         }
         for ((index, keys), shared) in changed.into_iter().zip(shared) {
-            // Lets the epoch's other flows join the shared rescan before it starts.
-            tokio::task::yield_now().await;
             let keys = Arc::new(HashTable::new(keys.clone(), &Vec::from_iter(0..keys.columns.len())));
             let changes = old[index].blank().with(&right_changes[index]);
             let difference = Difference { pipeline: self, old, new: &new, index, changes, keys };

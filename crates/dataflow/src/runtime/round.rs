@@ -16,6 +16,7 @@ use futures::future::{join_all, try_join_all};
 use seamline_core::{Overrun, RelationId, Result, SqlState, batches};
 use seamline_store::{ArrangementId, Block, Sorted, State, persevere};
 
+use crate::broadcast::SharedRescans;
 use crate::exchange::{Arrived, Exchange, Piece, RoundStatus};
 use crate::graph::Flow;
 use crate::host::budget::{Budget, Budgeted, Given};
@@ -23,7 +24,7 @@ use crate::host::meter::Meter;
 use crate::host::panics::contain;
 use crate::host::run_on;
 use crate::host::spending::{FlowWork, Work};
-use crate::operator::{Region, Update};
+use crate::operator::{Operator, Region, Update};
 use crate::output::Output;
 use crate::runtime::shared_lookups::{Handles, SharedLookups};
 use crate::runtime::view::View;
@@ -203,7 +204,11 @@ impl Rounds<'_> {
         }
         // Those that share go first, so that the others keep the threads busy while the shared lookups run.
         tasks.sort_by_key(|(_, _, handles)| handles.is_empty());
-        tasks.into_iter().map(|(flow, update, handles)| (flow.view(), self.start(flow, update, handles))).collect()
+        let rescans = SharedRescans::new();
+        tasks
+            .into_iter()
+            .map(|(flow, update, handles)| (flow.view(), self.start(flow, update, handles, &rescans)))
+            .collect()
     }
 
     /// Starts a task that runs an update through its flow.
@@ -212,11 +217,13 @@ impl Rounds<'_> {
         flow: &Arc<Flow>,
         mut update: Update,
         lookups: Handles,
+        rescans: &SharedRescans,
     ) -> impl Future<Output = Budgeted<Vec<Piece>>> + use<> {
         // A view that is joining has yet to append the output of its last steps.
         let is_ready = self.views[&flow.view()].build.is_none();
         let winners = flow.operator.winners().filter(|_| is_ready).map(|id| self.state.trace(id));
-        let (host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
+        let (mut host, flow, ownership) = (self.host.clone(), flow.clone(), self.exchange.ownership.clone());
+        host.broadcasts.rescans = matches!(flow.operator, Operator::Pipeline(_)).then(|| rescans.for_flow().into());
         let budget = self.budget.clone();
         run_on(&self.host.foreground, async move {
             let sum = |size: fn(&Sorted) -> usize| update.changes.iter().flatten().map(size).sum::<usize>() as u64;

@@ -6,6 +6,7 @@ use std::ops::{Range, RangeInclusive};
 
 use crate::Block;
 use crate::block::Pick;
+use crate::wide::wide;
 
 /// The most integers that an exact bitmap spans, unless it has over 64 bits for each member anyway. It takes 256 KiB.
 const MAX_EXACT_BITS: u64 = 1 << 21;
@@ -45,12 +46,32 @@ impl RuntimeFilter {
         let hash = (value.wrapping_sub(*self.range.start()) as u64).wrapping_mul(self.hash.0) >> self.hash.1;
         hash.min(self.bits.len() as u64 * 64 - 1) as usize
     }
+}
 
-    /// A bit for each of up to 64 `values`, which is set if it passes.
-    #[inline(always)]
-    fn test(&self, values: &[i64]) -> u64 {
-        let passes = |bit: usize| self.bits[bit / 64] >> (bit % 64) & 1;
-        values.iter().zip(0..).fold(0, |all, (&value, place)| all | passes(self.bit_of(value)) << place)
+wide! {
+    /// Sets a bit in `passes` for each of `values` that passes `filter`.
+    fn test(filter: &RuntimeFilter, values: &[i64], passes: &mut [u64]) {
+        let (least, span) = (*filter.range.start(), filter.range.end().abs_diff(*filter.range.start()));
+        let (bits, Some(last)) = (&filter.bits[..], filter.bits.len().checked_sub(1)) else { return };
+        let is_set = |bit: usize| bits[last.min(bit / 64)] >> (bit % 64) & 1;
+        for (values, passes) in values.chunks(64).zip(passes) {
+            // A comparison is quicker than a load, and keys often lie close together, as dates do.
+            let mut within = 0;
+            for (place, &value) in values.iter().enumerate() {
+                within |= u64::from(value.wrapping_sub(least) as u64 <= span) << place;
+            }
+            if within.count_ones() > 16 {
+                for (place, &value) in values.iter().enumerate() {
+                    *passes |= is_set(filter.bit_of(value)) << place;
+                }
+                continue;
+            }
+            while within != 0 {
+                let place = within.trailing_zeros();
+                *passes |= is_set(filter.bit_of(values[place as usize])) << place;
+                within &= within - 1;
+            }
+        }
     }
 }
 
@@ -73,8 +94,9 @@ pub(super) fn narrow<L: Copy>(
             for first in (start..end).step_by(BATCH).filter(|_| may_pass) {
                 let values = &mut values[..BATCH.min((end - first) as usize)];
                 integers.unpack(first as usize, values, |value| value);
-                for (values, first) in values.chunks(64).zip((first..).step_by(64)) {
-                    let mut passes = filters.iter().fold(0, |any, filter| any | filter.test(values));
+                let passes = &mut [0; BATCH / 64][..values.len().div_ceil(64)];
+                filters.iter().for_each(|filter| test(filter, values, passes));
+                for (mut passes, first) in passes.iter().copied().zip((first..).step_by(64)) {
                     while passes != 0 {
                         let row = first + passes.trailing_zeros();
                         kept.push((lead, row..row + 1));
@@ -96,15 +118,21 @@ pub(super) fn narrow<L: Copy>(
 mod tests {
     use super::*;
 
+    fn count_passing(filter: &RuntimeFilter, values: &[i64]) -> u32 {
+        let mut passes = vec![0; values.len().div_ceil(64)];
+        test(filter, values, &mut passes);
+        passes.into_iter().map(u64::count_ones).sum()
+    }
+
     #[test]
     fn a_filter_passes_all_its_values_and_few_others() {
-        for (first, step) in [(0, 3), (-700, 1), (63, 64), (i64::MIN, i64::MAX / 700), (5, 1 << 30)] {
+        for (first, step) in [(0, 3), (-700, 2), (63, 64), (i64::MIN, i64::MAX / 700), (5, 1 << 30)] {
             let values = Vec::from_iter((0..1000).map(|number| first.wrapping_add(step.wrapping_mul(number))));
             let filter = RuntimeFilter::new(&values);
-            assert!(values.iter().all(|&value| filter.test(&[value]) == 1));
-            let others = (1000..11_000).map(|number| first.wrapping_add(step.wrapping_mul(number)).wrapping_add(1));
-            assert!(others.filter(|&value| filter.test(&[value]) == 1).count() < 400, "{first} by {step}");
+            assert_eq!((count_passing(&filter, &values), count_passing(&filter, &values[..9])), (1000, 9));
+            let others = Vec::from_iter(values.iter().map(|value| value + 1));
+            assert!(count_passing(&filter, &others) < 50, "{first} by {step}");
         }
-        assert_eq!(RuntimeFilter::new(&[]).test(&[0, -1, 63, i64::MAX]), 0);
+        assert_eq!(count_passing(&RuntimeFilter::new(&[]), &[0, -1, 63, i64::MAX]), 0);
     }
 }

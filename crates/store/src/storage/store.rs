@@ -218,8 +218,9 @@ impl Store {
     /// The next blocks of a bulk scan, which leaves a full memory cache as it is. Its buffers are freed with its page and
     /// reused for the next, so they stay in the processor's cache. Only the last block is kept, as the next page may start in it.
     pub(crate) async fn bulk_parts(&self, addresses: &[Address]) -> Result<Vec<Part>> {
-        let cached = addresses.iter().map(|address| self.memory.peek(address.extent)).collect();
-        let (has_room, last) = (!self.memory.is_full(), addresses.last().map(|address| address.extent));
+        let cached = Vec::from_iter(addresses.iter().map(|address| self.memory.peek(address.extent)));
+        let has_room = cached.iter().any(Option::is_none) && !self.memory.is_full();
+        let last = addresses.last().map(|address| address.extent);
         self.complete(addresses, cached, |extent| has_room || Some(extent) == last).await
     }
 
