@@ -1,7 +1,8 @@
 """Times the queries of TPC-DS or TPC-H as new views, and in DuckDB on its own tables, on the same cores and rows.
 
 Seamline's time runs from CREATE MATERIALIZED VIEW until another worker has read a row. Meanwhile rows of every table are
-deleted and inserted again. Each view is then checked against DuckDB's answer, at a moment when all rows are back.
+deleted and inserted again. Each view is then checked against DuckDB's answer, once every table has changed since it was
+ready and all rows are back.
 """
 
 import argparse
@@ -33,6 +34,8 @@ BATCH_ROWS = 50_000
 CHANGES_PER_S = 20_000
 #: Of a larger answer, only this many rows are compared, and its size.
 CHECKED_ROWS = 50_000
+#: How long the live load runs on with all views kept, before their upkeep is read.
+UPKEEP_S = 10
 QUERIES = Path(__file__).parent.parent / "tests/tpch"
 
 #: The primary keys that are not just a table's first column.
@@ -149,6 +152,8 @@ class LiveLoad(threading.Thread):
         self.all_rows_present = threading.Lock()
         #: The longest that a change has waited for its commit, in seconds.
         self.worst_wait_s = 0
+        #: When the latest changes that have been committed were sent.
+        self.committed_since = 0
 
     def run(self):
         cycle_s = 1
@@ -165,9 +170,27 @@ class LiveLoad(threading.Thread):
                     for producer in self.producers.values():
                         producer.await_commit()
                     self.worst_wait_s = max(self.worst_wait_s, time.perf_counter() - sent)
+                    self.committed_since = sent
                 cycle_s = time.perf_counter() - began
             # Gives a check that is waiting its turn.
             time.sleep(0.01)
+
+    def await_changes_after(self, moment):
+        while self.is_alive() and self.committed_since < moment:
+            time.sleep(0.005)
+
+
+class StalenessWatch(threading.Thread):
+    """The worst staleness of any ready view. A view that trails doesn't hold up commits, so their waits would miss it."""
+
+    def __init__(self, worker):
+        super().__init__(daemon=True)
+        self.connection, self.stopped, self.worst_s = psycopg.connect(worker["sql"], autocommit=True), threading.Event(), 0
+
+    def run(self):
+        query = "SELECT coalesce(max(staleness_seconds), 0) FROM seamline.views WHERE state = 'ready'"
+        while not self.stopped.wait(0.5):
+            self.worst_s = max(self.worst_s, self.connection.execute(query).fetchone()[0])
 
 
 def are_alike(ours, theirs):
@@ -216,13 +239,18 @@ def run(options, folder):
         live = LiveLoad(db, workers, load(db, workers, creator))
         if not options.idle:
             live.start()
+        watch, ready_at = StalenessWatch(workers[-1]), {}
+        watch.start()
 
         def check(name):
             _, width, rows = expected[name]
+            live.await_changes_after(ready_at[name])
             with live.all_rows_present:
                 ours = answer(reader, name, width)
             differing = [pair for pair in zip(ours, rows) if not all(map(are_alike, *pair))]
             results[name]["verdict"] = f"{len(differing)} rows differ, as {differing[0]}" if differing else "exact"
+            stored = reader.execute("SELECT stored_bytes FROM seamline.views WHERE name = %s", [name]).fetchone()
+            results[name]["stored_bytes"] = stored[0]
             creator.execute(f"DROP MATERIALIZED VIEW {name}")
 
         for name, query in queries.items():
@@ -231,17 +259,23 @@ def run(options, folder):
             try:
                 creator.execute(f"CREATE MATERIALIZED VIEW {name} ({columns}) AS {query}")
                 reader.execute(f"SELECT * FROM {name} LIMIT 1")
-                results[name] = {"seconds": time.perf_counter() - began, "duckdb_s": duckdb_s}
+                ready_at[name] = time.perf_counter()
+                results[name] = {"seconds": ready_at[name] - began, "duckdb_s": duckdb_s}
                 if not options.keep:
                     check(name)
             except psycopg.Error as error:
                 results[name] = {"verdict": str(error).splitlines()[0]}
             print(name, results[name], file=sys.stderr)
-        for name in [name for name, result in results.items() if "verdict" not in result]:
-            check(name)
+        if options.keep:
+            time.sleep(UPKEEP_S)
+            for name, cores, is_trailing in reader.execute("SELECT name, cpu_cores, \"trailing\" FROM seamline.views"):
+                results.get(name, {}).update(upkeep_cores=cores, is_trailing=is_trailing)
+            for name in ready_at:
+                check(name)
+        watch.stopped.set()
         if live.is_alive():
             live.all_rows_present.acquire()
-    return {"queries": results, "worst_commit_wait_s": live.worst_wait_s}
+    return {"queries": results, "worst_commit_wait_s": live.worst_wait_s, "worst_staleness_s": watch.worst_s}
 
 
 def report(results):
@@ -255,9 +289,12 @@ def report(results):
     slow = [name for name, result in timed.items() if result["seconds"] > 10 * result["duckdb_s"] + 1]
     wrong = [name for name, result in results["queries"].items() if result["verdict"] != "exact"]
     print(f"over 10 times DuckDB plus a second: {' '.join(slow) or 'none'}; not exact: {' '.join(wrong) or 'none'}")
+    stored, upkeep = (sum(it.get(field) or 0 for it in timed.values()) for field in ("stored_bytes", "upkeep_cores"))
     print(
         f"views={len(timed)} ready_total_s={ours:.1f} duckdb_total_s={theirs:.1f} ratio={ours / theirs:.2f}",
         f"median_ratio={median:.1f} worst_commit_wait_s={results['worst_commit_wait_s']:.2f}",
+        f"worst_staleness_s={results['worst_staleness_s']:.2f} stored_gb={stored / 1e9:.2f}",
+        *([f"upkeep_cores={upkeep:.1f}"] if upkeep else []),
     )
     return not wrong
 
