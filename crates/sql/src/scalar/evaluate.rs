@@ -18,7 +18,8 @@ use recursive::recursive;
 use seamline_core::cancel::checkpoint;
 use seamline_core::{Result, SqlState};
 
-use super::{Calendar, Comparison, Function, Math, Node, Scalar, cast, position};
+use super::sums::numerics_to_terms;
+use super::{Calendar, Comparison, Function, Math, Node, Scalar, Sums, cast, position};
 use crate::value::rows::{self, Input, Operand, Output, Rows};
 use crate::value::{Type, key};
 
@@ -165,6 +166,9 @@ impl Scalar {
             }
             Function::Arithmetic(_) | Function::Math(Math::Round(_)) if self.ty == Type::Numeric => {
                 Output::collect(self.ty, self.numerics(columns, rows)?.into_iter().map(Ok))
+            }
+            Function::Sums(Sums::ToTerms) if arguments[0].ty == Type::Numeric => {
+                numerics_to_terms(arguments[0].numerics(columns, rows)?)
             }
             Function::OrNull => arguments[0].evaluate_or_null(columns, rows),
             Function::Random(_) => unreachable!("`evaluate` made it a column"),

@@ -64,9 +64,9 @@ impl Sums {
     pub(super) fn apply(self, from: Type, rows: Rows) -> Result<ArrayRef> {
         let flip = |bits: i64| bits ^ ((bits >> 63) as u64 >> 1) as i64;
         match (self, from, rows.1) {
-            (Self::ToTerms, Type::Double, _) => to_terms(rows, |value, terms| terms.push(float_term(value))),
-            (Self::ToTerms, Type::Numeric, _) => to_terms(rows, numeric_terms),
-            (Self::ToTerms, ..) => to_terms(rows, |value: Interval, terms| terms.extend((0..).zip(value.parts()))),
+            (Self::ToTerms, Type::Double, _) => to_terms(values(rows), |value, terms| terms.push(float_term(value))),
+            (Self::ToTerms, Type::Numeric, _) => to_terms(values(rows), numeric_terms),
+            (Self::ToTerms, ..) => to_terms(values(rows), |it: Interval, terms| terms.extend((0..).zip(it.parts()))),
             (Self::ProductToTerms, ..) => {
                 let [a, b] = [0, 1].map(|index| reader::<f64>(&rows.0[index]));
                 write_bytes::<BinaryType, _>((0..length(rows.0)).map(|row| Ok(a(row).zip(b(row)))), |(a, b), out| {
@@ -105,9 +105,18 @@ impl Sums {
     }
 }
 
-fn to_terms<'a, A: Input<'a>>(rows: Rows<'a>, split: impl Fn(A, &mut Vec<Term>)) -> Result<ArrayRef> {
-    let (values, mut terms) = ((0..rows.0[0].len()).map(reader(&rows.0[0])).map(Ok), Vec::new());
-    write_bytes::<BinaryType, _>(values, |value, out| {
+/// The terms of numerics that were just computed, and so needn't be written as a column and read back.
+pub(super) fn numerics_to_terms(values: Vec<Option<Numeric>>) -> Result<ArrayRef> {
+    to_terms(values.into_iter(), numeric_terms)
+}
+
+fn values<'a, A: Input<'a>>(rows: Rows<'a>) -> impl Iterator<Item = Option<A>> {
+    (0..rows.0[0].len()).map(reader(&rows.0[0]))
+}
+
+fn to_terms<A>(values: impl Iterator<Item = Option<A>>, split: impl Fn(A, &mut Vec<Term>)) -> Result<ArrayRef> {
+    let mut terms = Vec::new();
+    write_bytes::<BinaryType, _>(values.map(Ok), |value, out| {
         terms.clear();
         split(value, &mut terms);
         terms::encode(&mut terms, out);
@@ -146,6 +155,15 @@ fn product_terms(a: f64, b: f64) -> [Term; 2] {
 fn numeric_terms(value: Numeric, terms: &mut Vec<Term>) {
     let Numeric::Finite(value, scale) = value else { return terms.push(float_term(value.sign())) };
     let fraction_buckets = scale.div_ceil(BUCKET_DIGITS);
+    // Most values are a whole part and a fraction, each within one bucket. Those need no big integers.
+    if let (1, Ok(value)) = (fraction_buckets, i128::try_from(&value))
+        && let (unit, base) = (10i128.pow(scale), 10i128.pow(BUCKET_DIGITS))
+        && let whole = value / unit
+        && whole.abs() < base
+    {
+        let fraction = (value - whole * unit) * 10i128.pow(BUCKET_DIGITS - scale);
+        return terms.extend([(-1, fraction), (0, whole), (SCALES + scale as i32, 1)]);
+    }
     let (mut rest, base) =
         (value * power_of_ten(fraction_buckets * BUCKET_DIGITS - scale), power_of_ten(BUCKET_DIGITS));
     while !rest.is_zero() {

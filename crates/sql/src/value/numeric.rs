@@ -83,10 +83,25 @@ fn divide(dividend: &IBig, divisor: &IBig, rounding: Rounding) -> IBig {
     quotient + i8::from(away) * if is_negative { -1 } else { 1 }
 }
 
+/// `a` times ten to the power of `places`, divided by `b` and rounded to the nearest, if machine integers can compute it.
+fn small_quotient(a: &IBig, places: u32, b: &IBig) -> Option<i128> {
+    let (a, b) = (i64::try_from(a).ok()?, i64::try_from(b).ok()?);
+    let dividend = POWERS.get(places as usize)?.checked_mul(a.unsigned_abs().into())?;
+    let divisor = u128::from(b.unsigned_abs());
+    let magnitude = i128::try_from(dividend.checked_add(divisor / 2)? / divisor).ok()?;
+    Some(if (a < 0) == (b < 0) { magnitude } else { -magnitude })
+}
+
 /// The position and value of the leading digit in base 10,000, by which PostgreSQL chooses inexact results' scales.
 fn leading(value: &IBig, scale: u32) -> (i64, u32) {
     if value.is_zero() {
         return (0, 0);
+    }
+    if let Ok(magnitude) = i64::try_from(value).map(i64::unsigned_abs) {
+        let exponent = i64::from(magnitude.ilog10()) - i64::from(scale);
+        let surplus = i64::from(magnitude.ilog10()) - exponent.rem_euclid(4);
+        let power = POWERS[surplus.unsigned_abs() as usize] as u64;
+        return (exponent.div_euclid(4), if surplus < 0 { magnitude * power } else { magnitude / power } as u32);
     }
     with_digits(value, |digits| {
         let exponent = digits.len() as i64 - 1 - i64::from(scale);
@@ -298,7 +313,11 @@ impl Numeric {
         let ((a_weight, a_first), (b_weight, b_first)) = (leading(a, *a_scale), leading(b, *b_scale));
         let weight = a_weight - b_weight - i64::from(a_first <= b_first);
         let scale = inexact_scale(weight * 4, *a_scale.max(b_scale));
-        let (dividend, divisor) = match (scale + b_scale).checked_sub(*a_scale) {
+        let places = (scale + b_scale).checked_sub(*a_scale);
+        if let Some(quotient) = places.and_then(|places| small_quotient(a, places, b)) {
+            return Ok(Self::new(quotient, scale));
+        }
+        let (dividend, divisor) = match places {
             Some(places) => (a * power_of_ten(places), b.clone()),
             None => (a.clone(), b * power_of_ten(a_scale - scale - b_scale)),
         };
