@@ -124,10 +124,11 @@ impl Scheduler {
             let may_scan = (scanner.is_some() || has_room) && self.processor.allowance() > 0;
             let (had_turn, waiting) = unfinished.split_at(unfinished.partition_point(|&id| id <= self.turn));
             let choose = |id: &RelationId| {
-                let catch_up = || has_room.then(|| self.catch_up(&views[id], state))?;
-                let scan = || may_scan.then(|| self.scan(&views[id], state))?;
-                let owes_scans = !views[id].build.as_ref()?.scan_time_owed.is_zero();
-                Some((*id, if owes_scans { scan().or_else(catch_up) } else { catch_up().or_else(scan) }?))
+                let (view, scan) = (&views[id], || self.scan(&views[id], state));
+                // A scan that only the governor holds back keeps its turn, or throttling would just mean more catch-ups.
+                let must_scan = !view.build.as_ref()?.scan_time_owed.is_zero() && scan().is_some();
+                let catch_up = (has_room && !must_scan).then(|| self.catch_up(view, state)).flatten();
+                Some((*id, catch_up.or_else(|| may_scan.then(scan)?)?))
             };
             let Some((id, choice)) = waiting.iter().chain(had_turn).find_map(choose) else { return };
             let scanner = scanner.filter(|_| choice.max_rows > 0);
