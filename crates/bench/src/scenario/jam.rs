@@ -14,7 +14,7 @@ use crate::workload::View;
 const ROUNDS: usize = 5;
 /// For the jam to build up, and after a pause, for any late scan to show.
 const SETTLING: Duration = Duration::from_secs(3);
-/// How soon a pause or a drop must have stopped the scan.
+/// How soon a pause or a drop must have stopped the scan, and have been answered.
 const STOPS_WITHIN: Duration = Duration::from_secs(2);
 const SAMPLE_EVERY: Duration = Duration::from_millis(20);
 
@@ -40,8 +40,8 @@ pub(super) async fn brake(run: &Run, view: &View, rate: u64) -> Result<()> {
         let [paused, pause, dropped, drop] =
             [0, 1, 2, 3].map(|at| seconds(all.iter().map(|delays| delays[at]).max().unwrap_or_default()));
         println!("pause_max_s={paused} pause_answer_max_s={pause} drop_max_s={dropped} drop_answer_max_s={drop}");
-        let slowest = all.iter().map(|delays| delays[0].max(delays[2])).max().unwrap_or_default();
-        ensure!(slowest <= STOPS_WITHIN, "a scan went on for {slowest:.2?} after a pause or a drop");
+        let slowest = all.iter().flatten().copied().max().unwrap_or_default();
+        ensure!(slowest <= STOPS_WITHIN, "a pause or a drop took {slowest:.2?} to stop its scan, or to be answered");
         anyhow::Ok(())
     };
     run.load.set_rate(0);

@@ -56,6 +56,8 @@ pub enum Scenario {
     /// First, a ready self-join gets 150,000 rows of one key, and a ready view gets a row whose expression runs away; each
     /// is dropped after --seconds
     Runaway,
+    /// First, one row makes twenty ready views run away in the same epoch; they are dropped after --seconds
+    ManyRunaways,
     /// First, a ready view becomes a hundred times dearer for each change, and is dropped after --seconds
     Dearer,
     /// First, one row is updated that a ready view joins with half of the largest table
@@ -202,6 +204,7 @@ impl Scenario {
             Self::SmallTable => small::views(run).await?,
             Self::Hostile => hostile::views(run).await?,
             Self::Runaway => trailing::runaways(run, Duration::from_secs(details.seconds)).await?,
+            Self::ManyRunaways => trailing::crowd(run, Duration::from_secs(details.seconds)).await?,
             Self::Dearer => trailing::dearer(run, rate, Duration::from_secs(details.seconds)).await?,
             Self::HotDimension => trailing::hot_dimension(run).await?,
             Self::HugeReads => hostile::reads(run).await?,

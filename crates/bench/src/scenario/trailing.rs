@@ -16,6 +16,9 @@ const POLL: Duration = Duration::from_millis(100);
 /// How long after it is created the view of [`dearer`] becomes costly.
 const DAYBREAK_SECONDS: u64 = 20;
 
+/// How many views run away at once in [`crowd`].
+const CROWD: usize = 20;
+
 /// Each view, with the statement that makes it run away: 22 billion pairs, and one row whose cost is quadratic.
 const RUNAWAYS: [(&str, &str, &str); 2] = [
     (
@@ -38,6 +41,27 @@ pub(super) async fn runaways(run: &Run, span: Duration) -> Result<()> {
         run.cluster.query("DROP TABLE ev").await?;
     }
     Ok(())
+}
+
+/// Creates [`CROWD`] views that one row makes run away together, and drops them after `span`.
+pub(super) async fn crowd(run: &Run, span: Duration) -> Result<()> {
+    let (_, query, insert) = RUNAWAYS[1];
+    run.cluster.query("CREATE TABLE ev (id int PRIMARY KEY, k int, x int)").await?;
+    let names = Vec::from_iter((0..CROWD).map(|number| format!("runaway_{number}")));
+    for (number, name) in names.iter().enumerate() {
+        // They differ, so that no two can share their work.
+        create(run, name, &query.replace("x)", &format!("x + {number})"))).await?;
+    }
+    let began = Instant::now();
+    run.cluster.query(insert).await?;
+    for name in &names {
+        ensure!(trails(run, name).await?, "{name} doesn't trail");
+    }
+    sleep(span).await;
+    for name in &names {
+        watch_and_drop(run, name, began, Duration::ZERO).await?;
+    }
+    run.cluster.query("DROP TABLE ev").await.map(drop)
 }
 
 /// Creates a view that takes about a microsecond for each old ping, and about a hundred for each from some shipment on.
