@@ -76,6 +76,21 @@ pub trait Function: Send + Sync {
 pub trait Compiler: Send + Sync {
     /// Fails only on code that the SQL layer did not write.
     fn compile(&self, code: &[u8]) -> Result<Arc<dyn Function>>;
+
+    /// Tests over the same row that are all true just when `test` is.
+    fn conjuncts(&self, test: &Expr) -> Vec<Expr> {
+        vec![test.clone()]
+    }
+
+    /// Whether `other` is true whenever `test` is. Both are calls with the same arguments. False is always a safe answer.
+    fn implies(&self, test: &Expr, other: &Expr) -> bool {
+        test == other
+    }
+
+    /// Whether `outer(inner(x))` is `outer(x)` for all `x`, errors too. Both are calls of one argument. False is always safe.
+    fn absorbs(&self, _outer: &Expr, _inner: &Expr) -> bool {
+        false
+    }
 }
 
 /// Which rows of a relation a read or an edit is about.

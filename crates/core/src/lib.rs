@@ -17,6 +17,7 @@ pub mod inlet;
 pub mod ipc;
 pub mod memory;
 pub mod plan;
+pub mod seed;
 pub mod source;
 pub mod statistics;
 pub mod subscription;

@@ -69,7 +69,28 @@ impl Planner<'_> {
             return Plan::Scan { relation, columns: self.columns(3..=3, width) };
         }
         let input = Box::new(self.plan(depth - 1));
-        let plan = match *self.shapes.choose(self.rng).unwrap() {
+        let shape = *self.shapes.choose(self.rng).unwrap();
+        self.above(input, shape, depth)
+    }
+
+    /// A plan that is likely to be a filter or a roll-up of what a view of `donor` holds.
+    pub fn roll_up(&mut self, donor: &Plan) -> Plan {
+        let Some(Plan::Aggregate { input, keys, aggregates }) = donor.inputs().first() else {
+            let shape = *[Shape::Filter, Shape::Project, Shape::Aggregate].choose(self.rng).unwrap();
+            return self.above(Box::new(donor.clone()), shape, 1);
+        };
+        let input = match keys[..] {
+            [a, b] if self.rng.random() => Box::new(Plan::Filter(input.clone(), Op::Less.of(&[a, b]))),
+            _ => input.clone(),
+        };
+        let keys = keys.iter().copied().filter(|_| self.rng.random()).collect();
+        let aggregates =
+            aggregates.iter().copied().filter(|_| self.rng.random()).chain([Aggregate::CountRows]).collect();
+        self.three_columns(Plan::Aggregate { input, keys, aggregates })
+    }
+
+    fn above(&mut self, input: Box<Plan>, shape: Shape, depth: u32) -> Plan {
+        let plan = match shape {
             Shape::Filter => Plan::Filter(input, Op::Less.of(&self.columns(2..=2, 3))),
             Shape::Project => {
                 let op = if self.rng.random_bool(0.2) { Op::Divide } else { Op::Add };
@@ -145,6 +166,10 @@ impl Planner<'_> {
                 Plan::Compare { input, column: self.rng.random_range(0..3), bound: Box::new(bound) }
             }
         };
+        self.three_columns(plan)
+    }
+
+    fn three_columns(&mut self, plan: Plan) -> Plan {
         // The last column is the one that the operator made. Sums are decimals, so it is cast.
         let last = plan.width() - 1;
         let first = match &plan {

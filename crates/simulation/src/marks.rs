@@ -30,6 +30,8 @@ marks! {
 
     IndexPublished BackfilledFromIndex RecoveredAmidBackfillFromIndex MovedToAnotherIndex IndexOutlivedReader IndexOutlivedName
 
+    BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost
+
     BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 
     ObjectDeleted OrphanDeleted ReadOfLongReplacedObjects

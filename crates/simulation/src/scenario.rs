@@ -24,7 +24,7 @@ const RECOVERY: Duration = Duration::from_secs(15);
 const FAILOVER: Duration = Duration::from_secs(10);
 
 /// Each task of the storm, with the longest time in milliseconds between two sessions of it.
-const WORKLOAD: [(Task, u64); 14] = [
+const WORKLOAD: [(Task, u64); 15] = [
     (Task::Produce(0), 4_000),
     (Task::Produce(1), 6_000),
     (Task::Produce(2), 5_000),
@@ -35,6 +35,7 @@ const WORKLOAD: [(Task, u64); 14] = [
     (Task::Inspect, 8_000),
     (Task::CreateView, 4_000),
     (Task::Share, 6_000),
+    (Task::RollUp, 6_000),
     (Task::ReplaceView, 15_000),
     (Task::DropView, 9_000),
     (Task::SetRateLimit, 8_000),

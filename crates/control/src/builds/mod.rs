@@ -17,7 +17,7 @@ use seamline_core::{BuildProgress, Catalog, EpochReport, Error, RelationId, SqlS
 
 use self::admission::{Admission, Obstacle};
 use self::eta::Eta;
-use crate::catalog::indexes;
+use crate::catalog::{indexes, seeds};
 
 /// How long after damage has failed a view it is built again. The pause doubles with each failure, up to the second figure.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(300));
@@ -46,7 +46,9 @@ pub(crate) fn dequeue(catalog: &Catalog, trailing: &BTreeSet<RelationId>) -> Vec
 /// Whether a queued view waits for a relation or an index that it is to read.
 fn must_wait(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &View) -> bool {
     let is_missing = |id| trailing.contains(&id) || catalog.get(id).is_some_and(|upstream| !upstream.is_ready());
-    view.plan.upstream().into_iter().any(is_missing) || indexes::awaits(catalog, trailing, view)
+    view.plan.upstream().into_iter().any(is_missing)
+        || view.plan.upstream().into_iter().chain(view.donors()).any(|id| seeds::is_seeded(catalog, id))
+        || indexes::awaits(catalog, trailing, view)
 }
 
 /// Deals with views whose work has met an error that would recur. Each fails, but a ready one that met damage is first

@@ -11,6 +11,8 @@ use seamline_core::catalog::{Definition, View, ViewState};
 use seamline_core::index::{Index, Supply, Want};
 use seamline_core::{BuildProgress, Catalog, RelationId};
 
+use super::seeds;
+
 /// All rows may cost a hundred times what a filter leaves. So views with filters keep private copies, until those add up
 /// to this fraction of the relation.
 const WORTH_AN_INDEX: f32 = 0.5;
@@ -66,7 +68,8 @@ pub(crate) fn awaits(catalog: &Catalog, trailing: &BTreeSet<RelationId>, view: &
 pub fn start(catalog: &Catalog, id: RelationId, view: &View) -> Vec<Definition> {
     let supplies =
         view.wants.iter().enumerate().map(|(place, want)| Definition::Supply(id, place, choose(catalog, view, want)));
-    supplies.chain([Definition::SetState(id, ViewState::Backfilling { stage: 0 })]).collect()
+    let unseed = (!view.seeds.is_empty() && !seeds::are_usable(catalog, view)).then_some(Definition::Unseed(id));
+    supplies.chain(unseed).chain([Definition::SetState(id, ViewState::Backfilling { stage: 0 })]).collect()
 }
 
 /// Notes how large the private copies of a view are, from all workers' reports that it is built.
@@ -87,6 +90,7 @@ pub fn settle(catalog: &Catalog, in_background: &BTreeSet<RelationId>) -> Vec<De
     let may_move = |(id, view): &(RelationId, &View)| {
         matches!(view.state, ViewState::Ready { .. })
             && view.built_as.iter().chain([id]).all(|id| !in_background.contains(id))
+            && view.seeds.is_empty()
     };
     for (id, view) in catalog.views().filter(may_move) {
         for (place, want) in view.wants.iter().enumerate().filter(|(_, want)| want.supply != Supply::Private) {

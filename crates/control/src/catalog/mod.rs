@@ -3,3 +3,4 @@
 mod alter;
 pub mod commands;
 pub mod indexes;
+pub(crate) mod seeds;

@@ -16,7 +16,7 @@ use seamline_core::{
 
 use crate::builds::governor::Governor;
 use crate::builds::{self, Builds, Conditions, Steps};
-use crate::catalog::{commands, indexes};
+use crate::catalog::{commands, indexes, seeds};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::roster::Roster;
 use crate::message::{FromLeader, Need, Start, Ticket};
@@ -403,6 +403,7 @@ impl LiveGeneration {
             return None;
         }
         let DueBarrier { epoch, commit, intake } = self.cadence.next(now.elapsed)?;
+        self.define(seeds::release(&self.catalog, &self.trailing, &self.definitions));
         if commit {
             self.committing = Some(Committing {
                 epoch,

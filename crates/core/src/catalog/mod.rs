@@ -40,6 +40,8 @@ pub enum Definition {
     Measure(RelationId, usize, f32),
     /// Turns a ready view's own index, for the want at this place, into one that it shares, under [`Catalog::next_id`].
     Publish(RelationId, usize),
+    /// Has a view fed from its own upstream, and no longer from its [seeds](crate::seed). One that is backfilling can't be.
+    Unseed(RelationId),
     /// Gives a relation a name that is free. A view that was to replace another has then done so.
     Rename(RelationId, String),
     /// Gives the column at this index a new name.
@@ -234,8 +236,10 @@ impl Catalog {
                 view.state = state.clone();
                 if matches!(state, ViewState::Queued | ViewState::Failed(_)) {
                     view.wants.iter_mut().for_each(|want| want.supply = Supply::Open);
+                    view.seeds.clear();
                 }
             }
+            Definition::Unseed(id) => self.view_mut(*id).seeds.clear(),
             Definition::Supply(id, want, supply) => self.view_mut(*id).wants[*want].supply = supply.clone(),
             Definition::Measure(id, want, fraction) => self.view_mut(*id).wants[*want].fraction = Some(*fraction),
             Definition::Publish(view, want) => {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::{Index, Supply, Want};
 use crate::plan::Plan;
+use crate::seed::Seed;
 use crate::source::EnumLabel;
 use crate::{Error, RelationId};
 
@@ -66,8 +67,10 @@ pub struct View {
     pub index: Option<Index>,
     /// The indexes that it could use, as the engine numbers them. The worker that passes on its creation lists them.
     pub wants: Vec<Want>,
-    /// Whether they may be met by anything but private copies.
+    /// Whether they may be met by anything but private copies, and whether it may have seeds.
     pub shares_indexes: bool,
+    /// The state of other views that it is being built from. That worker lists these too.
+    pub seeds: Vec<Seed>,
 }
 
 impl View {
@@ -87,7 +90,13 @@ impl View {
             index: None,
             wants: Vec::new(),
             shares_indexes: true,
+            seeds: Vec::new(),
         }
+    }
+
+    /// The views and indexes that its seeds read.
+    pub fn donors(&self) -> impl Iterator<Item = RelationId> {
+        self.seeds.iter().map(|seed| seed.donor.0)
     }
 
     /// The catalog's indexes that it reads.

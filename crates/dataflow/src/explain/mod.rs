@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use seamline_core::catalog::Relation;
+use seamline_core::catalog::{Relation, View};
 use seamline_core::cluster::{Figures, Read, Sample};
 use seamline_core::expr::Expr;
 use seamline_core::index::Supply;
@@ -67,7 +67,10 @@ pub async fn view(
     relation: &Relation,
     figures: Figures,
 ) -> Result<Vec<String>> {
-    let graph = Arc::new(Graphs::default().lower(catalog, catalog.next_id(), relation.view().expect("a view")));
+    // The flows are those that will keep it up to date, whatever it starts from.
+    let view = relation.view().expect("a view");
+    let graph =
+        Arc::new(Graphs::default().lower(catalog, catalog.next_id(), &View { seeds: Vec::new(), ..view.clone() }));
     let report = match figures {
         Figures::None => None,
         Figures::Estimated => {
@@ -97,6 +100,8 @@ pub async fn view(
             }
         }
     }
+    let donors = BTreeSet::from_iter(view.donors()).into_iter().filter_map(|donor| catalog.get(donor));
+    lines.extend(donors.map(|donor| format!("starts from the state of {}", title(catalog, donor))));
     lines.extend(report.map(|report| report.summary()));
     Ok(lines)
 }

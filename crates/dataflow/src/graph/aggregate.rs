@@ -81,16 +81,17 @@ impl Lowering<'_> {
         if let [(Tally::Totals, measures)] = &tallies[..]
             && let Some(totals) = self.totals_through_join(input, keys, measures)
         {
+            self.describe(totals, input, keys, measures);
             let totals = self.whole(totals);
             return self.reduce(vec![totals], readings);
         }
-        let input = self.lower(input);
+        let (plan, input) = (input, self.lower(input));
         let mut totals = tallies.iter().position(|(tally, _)| *tally == Tally::Totals);
         if aggregates.is_empty() {
-            return self.distinct(&input, keys, has_small_groups);
+            return self.distinct((plan, &input), keys, has_small_groups);
         }
         let inputs =
-            tallies.into_iter().map(|(tally, measures)| self.tally(&input, keys, tally, measures, has_small_groups));
+            tallies.into_iter().map(|(tally, measures)| self.tally((plan, &input), keys, tally, measures, has_small_groups));
         let mut inputs = Vec::from_iter(inputs);
         for (from, reading) in &mut readings {
             match reading {
@@ -98,7 +99,7 @@ impl Lowering<'_> {
                 // To count the rows that pass a filter, it has to read them all.
                 Reading::Weight if (totals.is_some() || !has_small_groups) && !inputs[*from].1.filters.is_empty() => {
                     *from = *totals.get_or_insert_with(|| {
-                        inputs.push(self.tally(&input, keys, Tally::Totals, Vec::new(), false));
+                        inputs.push(self.tally((plan, &input), keys, Tally::Totals, Vec::new(), false));
                         inputs.len() - 1
                     });
                 }
@@ -110,17 +111,17 @@ impl Lowering<'_> {
 
     /// One row for each distinct value of some columns. Where few rows share a value, their counts would be as large as
     /// the rows themselves; so filtered rows are then read from an index, which other views can share.
-    fn distinct(&mut self, input: &Stream, columns: &[usize], has_small_groups: bool) -> Stream {
+    fn distinct(&mut self, (plan, input): (&Plan, &Stream), columns: &[usize], has_small_groups: bool) -> Stream {
         let (rows, key) = (input.clone().select(columns), Vec::from_iter(0..columns.len()));
         let is_filtered = self.lens(&rows).is_some_and(|(_, lens)| !lens.filters.is_empty());
         let indexed = if has_small_groups && is_filtered { self.keyed(&rows, &key, true) } else { None };
-        let values = indexed.unwrap_or_else(|| self.tally(input, columns, Tally::Totals, Vec::new(), false));
+        let values = indexed.unwrap_or_else(|| self.tally((plan, input), columns, Tally::Totals, Vec::new(), false));
         self.reduce(vec![values], Vec::new())
     }
 
     fn tally(
         &mut self,
-        input: &Stream,
+        (plan, input): (&Plan, &Stream),
         keys: &[usize],
         tally: Tally,
         measures: Vec<Measure>,
@@ -128,9 +129,12 @@ impl Lowering<'_> {
     ) -> Input {
         let group: Vec<usize> = (0..keys.len()).collect();
         let totals = match tally {
-            Tally::Totals => self.totals(input, keys, &group, measures),
+            Tally::Totals => {
+                self.describe(self.next_arrangement(), plan, keys, &measures);
+                self.totals(input, keys, &group, measures)
+            }
             Tally::DistinctTotals(column) => {
-                let distinct = self.distinct(input, &[keys, &[column]].concat(), has_small_groups);
+                let distinct = self.distinct((plan, input), &[keys, &[column]].concat(), has_small_groups);
                 self.totals(
                     &distinct,
                     &group,

@@ -8,12 +8,13 @@ use seamline_core::RelationId;
 use seamline_core::catalog::View;
 use seamline_core::expr::Expr;
 use seamline_core::index::{Index, Want};
-use seamline_core::plan::{JoinStrategy, Plan, Ranking, SortKey};
+use seamline_core::plan::{JoinStrategy, Plan, Ranking, SortKey, Total};
+use seamline_core::seed::Seed;
 use seamline_store::{ArrangementId, Layout};
 
-use super::{Flow, Graph, errors_of, rows_of};
+use super::{Contents, Flow, Graph, errors_of, rows_of};
 use crate::operator::{Compare, Lens, Operator, Pipeline, TopN, Window, window_measures};
-use crate::output::{ProbeId, Sink, Target, Transform, is_read};
+use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
 use crate::scalar::Scalar;
 
 /// Each epoch reads this many rows of every share that it changes.
@@ -32,6 +33,8 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         arranged: Vec::new(),
         supplies: &view.wants,
         wants: Vec::new(),
+        seeds: &view.seeds,
+        contents: Vec::new(),
         replicated: Vec::new(),
         probe_count: 0,
     };
@@ -51,7 +54,9 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
     });
     lowering.feed(&rows, rows_of(id));
     lowering.find_winners();
-    Graph { layouts: lowering.layouts, flows: finish(lowering.flows), index: view.index.clone(), wants: lowering.wants }
+    lowering.describe(rows_of(id), &view.plan, &Vec::from_iter(0..rows.types.len()), &[]);
+    let Lowering { layouts, flows, wants, contents, .. } = lowering;
+    Graph { layouts, flows: finish(flows), index: view.index.clone(), wants, contents }
 }
 
 /// Leaves out the scans of relations that turned out to be read in place. Of the others, one counts for each relation.
@@ -129,6 +134,8 @@ pub(super) struct Lowering<'a> {
     /// The view's wants as the catalog has them, and those that have arisen so far.
     pub supplies: &'a [Want],
     pub wants: Vec<(Want, ArrangementId)>,
+    seeds: &'a [Seed],
+    contents: Vec<Contents>,
     /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
     pub replicated: Vec<(Plan, Vec<usize>, ArrangementId)>,
     pub probe_count: ProbeId,
@@ -268,7 +275,7 @@ impl Lowering<'_> {
     pub fn layout(&mut self, id: ArrangementId) -> Arc<Layout> {
         match id.relation {
             view if view == self.view => self.layouts[id.index as usize].clone(),
-            other => (self.upstream)(other).layout().clone(),
+            other => (self.upstream)(other).layouts[id.index as usize].clone(),
         }
     }
 
@@ -295,8 +302,39 @@ impl Lowering<'_> {
         })
     }
 
+    /// Notes the [`Contents`] of an arrangement, if its `rows` are just relations that are joined, filtered and projected.
+    pub fn describe(&mut self, id: ArrangementId, rows: &Plan, kept: &[usize], measures: &[Measure]) {
+        fn is_simple(plan: &Plan) -> bool {
+            matches!(plan, Plan::Scan { .. } | Plan::Filter(..) | Plan::Project(..) | Plan::Join { .. })
+                && plan.inputs().into_iter().all(is_simple)
+        }
+        if is_simple(rows) {
+            let (rows, kept, measures) = (rows.clone(), kept.to_vec(), measures.to_vec());
+            self.contents.push(Contents { arrangement: id.index, rows, kept, measures });
+        }
+    }
+
+    /// The rows that a seed gives in place of `stream`. They count as rows of the relation that this would have scanned.
+    fn seeded(&mut self, seed: &Seed, stream: &Stream) -> Stream {
+        let donor = ArrangementId { relation: seed.donor.0, index: seed.donor.1 };
+        let types = self.layout(donor).types().to_vec();
+        let rows = self.flow(Operator::Pass(Vec::new()), vec![donor], types, None);
+        let (flow, native) = (rows.branches[0].0, stream.branches[0].0);
+        self.flows[flow].upstream = self.flows[native].upstream.or(self.plan.upstream().first().copied());
+        let measure = |total: &Total| match *total {
+            Total::Count(column) => Measure::Count(column),
+            Total::Sum(column) => Measure::Sum(column),
+            Total::Rows => unreachable!("rows are counted by their weights"),
+        };
+        let rows = seed.filters.iter().fold(rows, |rows, test| rows.then(Transform::Filter(test.into())));
+        rows.project(&seed.values)
+            .then(Transform::Measure(seed.kept.clone(), seed.totals.iter().map(measure).collect()))
+    }
+
+    /// Sends `stream` to an arrangement, unless that has a seed.
     pub fn feed(&mut self, stream: &Stream, id: ArrangementId) {
-        for (flow, transforms) in &stream.branches {
+        let seeded = self.seeds.iter().find(|seed| seed.arrangement == id.index).map(|seed| self.seeded(seed, stream));
+        for (flow, transforms) in &seeded.as_ref().unwrap_or(stream).branches {
             let sink = Sink { transforms: transforms.clone(), target: self.target(id) };
             let flow = if sink.probes().next().is_some() { self.pipeline_for(*flow, &sink) } else { *flow };
             let width = self.layout(self.flows[flow].inputs[0]).types().len();

@@ -17,6 +17,7 @@ mod join;
 mod lower;
 mod overflow;
 mod range_join;
+mod seed;
 mod want;
 mod winners;
 
@@ -27,13 +28,15 @@ use arrow::datatypes::{DataType, TimeUnit};
 use seamline_core::catalog::{Kind, View};
 use seamline_core::expr::Expr;
 use seamline_core::index::{Index, Want};
+use seamline_core::plan::Plan;
 use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
 
+pub use self::seed::list_seeds;
 use crate::host::spending::FlowNumber;
 use crate::operator::Operator;
-use crate::output::{Sink, Target, Transform};
+use crate::output::{Measure, Sink, Target, Transform};
 use crate::scalar::Scalar;
 
 /// The type of the last column, and the key, of a table that was given no key.
@@ -62,6 +65,16 @@ pub(crate) struct Graph {
     pub index: Option<Index>,
     /// Each with the arrangement that meets it, unless a shared index does.
     pub wants: Vec<(Want, ArrangementId)>,
+    /// Those of its arrangements that may have a seed, or be the donor of one.
+    contents: Vec<Contents>,
+}
+
+/// Says that an arrangement is the columns `kept` of some `rows`, added up with the sums of `measures`.
+struct Contents {
+    arrangement: u32,
+    rows: Plan,
+    kept: Vec<usize>,
+    measures: Vec<Measure>,
 }
 
 /// Reads arrangements through an operator, and feeds others.
@@ -92,6 +105,7 @@ impl Graph {
             flows: Vec::new(),
             index: None,
             wants: Vec::new(),
+            contents: Vec::new(),
         }
     }
 }

@@ -97,6 +97,11 @@ impl Spending {
         outcome
     }
 
+    /// Keeps only the view's total, as its flows are about to be numbered anew.
+    pub(crate) fn forget_flows(&self, view: RelationId) {
+        self.0.lock().entry(view).and_modify(|account| account.flows.clear());
+    }
+
     pub(crate) fn forget(&self, view: RelationId) {
         self.0.lock().remove(&view);
     }

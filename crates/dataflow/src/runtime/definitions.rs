@@ -34,6 +34,7 @@ impl Dataflow {
             Definition::Swap(old, new) => self.swap(old, new, epoch),
             Definition::Drop(id) => self.remove(id),
             Definition::Supply(view, want, _) => self.resupply(view, want, None),
+            Definition::Unseed(view) => self.unseed(view),
             Definition::Publish(view, want) => {
                 let index = RelationId(self.catalog.next_id().0 - 1);
                 self.follow_catalog(index);
@@ -98,6 +99,15 @@ impl Dataflow {
         let Some(view) = self.views.get_mut(&id) else { return };
         assert!(view.build.is_none(), "a view's inputs changed under its backfill");
         self.state.hand_over(view.graph.wants[want].1, heir);
+        view.graph = self.graphs.get(&self.catalog, id);
+    }
+
+    /// Has a view fed from its own upstream from this epoch on. Its arrangements stay as they are.
+    fn unseed(&mut self, id: RelationId) {
+        self.graphs.forget(id);
+        let Some(view) = self.views.get_mut(&id) else { return };
+        assert!(view.build.is_none(), "a view's inputs changed under its backfill");
+        self.host.spending.forget_flows(id);
         view.graph = self.graphs.get(&self.catalog, id);
     }
 

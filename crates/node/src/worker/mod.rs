@@ -256,6 +256,7 @@ impl Shared {
             if relation.evolution.version > 0 {
                 seamline_dataflow::inherit_key(&latest.catalog, &relation.name, view);
             }
+            seamline_dataflow::list_seeds(&latest.catalog, view, &*self.host.compiler);
         }
         let can_be_repeated =
             matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_) | Command::Retain(..));

@@ -24,7 +24,7 @@ use seamline_core::index::Want;
 use seamline_core::subscription::News;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState, Trailing};
-use seamline_dataflow::{Caller, Host, explain, list_wants};
+use seamline_dataflow::{Caller, Host, explain, list_seeds, list_wants};
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -262,6 +262,7 @@ impl Snapshot for Pinned {
             Subject::View(mut relation, figures) => {
                 if let Kind::View(view) = &mut relation.kind {
                     list_wants(catalog, view);
+                    list_seeds(catalog, view, &*host.compiler);
                     let met = |want: &Want| Want { supply: indexes::choose(catalog, view, want), ..want.clone() };
                     view.wants = view.wants.iter().map(met).collect();
                 }

@@ -226,8 +226,15 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
     }
     for (id, relation) in next.catalog.iter() {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
+        // One that trails from its first epoch, and still has its seeds, starts again if it loses a donor.
+        let may_restart =
+            before.and_then(|it| it.view()).is_some_and(|it| !it.seeds.is_empty()) && !last.is_readable(id);
         let was_ready = before.is_some_and(|before| before.is_ready());
-        assert!(relation.is_ready() || !was_ready || has_failed(view), "{} is no longer ready", relation.name);
+        assert!(
+            relation.is_ready() || !was_ready || may_restart || has_failed(view),
+            "{} is no longer ready",
+            relation.name
+        );
         let upstream_has_failed = |&id| next.catalog.get(id).and_then(|it| it.view()).is_some_and(has_failed);
         let has_cause =
             is_too_costly(view) && view.index.is_none() || relation.upstream().iter().any(upstream_has_failed);
@@ -248,7 +255,8 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
         Mark::ViewReady.hit();
         Mark::ViewOfConstants.hit_if(relation.upstream().is_empty());
         Mark::ViewRaisedError.hit_if(next.is_readable(id) && next.rows[&id].is_err());
-        if let Some(table) = next.id_of(Table::Static).filter(|&table| relation.upstream() == [table]) {
+        let was_seeded = !view.seeds.is_empty() || steps.unseeded.contains(&id);
+        if let Some(table) = next.id_of(Table::Static).filter(|&table| relation.upstream() == [table] && !was_seeded) {
             let size = next.rows[&table].as_ref().map_or(0, Vec::len) as u64;
             let size = if *rows_scanned == 0 && needs_no_scan(&view.plan) { 0 } else { size };
             assert_eq!(*rows_scanned, size, "the rows that {} scanned of a table that never changes", relation.name);
@@ -273,6 +281,12 @@ fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>
     assert_eq!(after.len(), next.scans.len(), "a partition has two scans");
     for before in &last.scans {
         if !next.unfinished().any(|(relation, _)| relation.name == before.view) {
+            continue;
+        }
+        // A view that has lost a donor starts again, and scans other rows.
+        let is_seeded =
+            |commit: &Committed| commit.unfinished().any(|(it, view)| it.name == before.view && !view.seeds.is_empty());
+        if is_seeded(last) && !is_seeded(next) {
             continue;
         }
         let after = after.get(&place(before)).unwrap_or_else(|| panic!("{before:?} has been lost"));

@@ -8,6 +8,12 @@ use crate::marks::Mark;
 pub(super) fn compare(last: &Catalog, next: &Catalog, has_recovered: bool) {
     for (id, view) in next.views() {
         let before = last.get(id).and_then(|relation| relation.view());
+        assert!(view.donors().all(|donor| next.get(donor).is_some_and(|it| it.is_ready())), "{id:?} has lost a donor");
+        let (is_seeded, was_seeded) = (!view.seeds.is_empty(), before.is_some_and(|it| !it.seeds.is_empty()));
+        let is_ready = next.get(id).is_some_and(|view| view.is_ready());
+        Mark::BackfilledFromSeed.hit_if(is_seeded);
+        Mark::RecoveredAmidBackfillFromSeed.hit_if(is_seeded && was_seeded && has_recovered);
+        Mark::DonorLost.hit_if(was_seeded && !is_seeded && !is_ready);
         for (place, want) in view.wants.iter().enumerate() {
             let Supply::Shared(shared) = want.supply else { continue };
             let index = next.get(shared).filter(|index| index.is_ready()).and_then(|index| index.index());

@@ -23,6 +23,8 @@ pub(super) struct Steps {
     pub scans: BTreeMap<(Generation, Epoch), Vec<PartitionScan>>,
     /// The views that trailed at the end of each epoch.
     trailing: BTreeMap<(Generation, Epoch), BTreeSet<RelationId>>,
+    /// The views that have been moved from their seeds to their own upstream.
+    pub unseeded: BTreeSet<RelationId>,
     /// The phases that each epoch has shown on any worker.
     phases: BTreeMap<(Generation, Epoch), BTreeSet<Phase>>,
     /// How many times a worker has ended an epoch in each phase, for the nemesis to aim at.
@@ -61,6 +63,10 @@ impl Audit {
         let was_trailing = self.steps.trailing.get(&(generation, previous)).cloned();
         self.steps.trailing.insert((generation, epoch), trailing.clone());
         for definition in &barrier.definitions {
+            if let Definition::Unseed(view) = definition {
+                Mark::SeedReleased.hit();
+                self.steps.unseeded.insert(*view);
+            }
             let is_late = |view| was_trailing.as_ref().is_some_and(|it| it.contains(view));
             let is_swap = matches!(definition, Definition::Rename(view, name) if name == REPLACED && is_late(view));
             assert!(!is_swap, "a replacement that trails is swapped in at epoch {epoch}");

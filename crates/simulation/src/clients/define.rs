@@ -45,6 +45,32 @@ impl Session {
         self.create(sharer).await
     }
 
+    /// Creates a filter or a roll-up of a view, and sometimes drops a view meanwhile, which may be that one.
+    pub(super) async fn roll_up(&self) -> Result<()> {
+        let Some(view) = self.random_roll_up() else { return Ok(()) };
+        let drop = async {
+            sleep(dice::millis(0..600)).await;
+            if dice::chance(0.3) { self.drop_view().await } else { Ok(()) }
+        };
+        let (created, dropped) = futures::join!(self.create(relation(self.next_name(), Kind::View(view))), drop);
+        created.and(dropped)
+    }
+
+    fn random_roll_up(&self) -> Option<View> {
+        let audit = self.world.audit();
+        let latest = audit.latest()?;
+        let entered = Vec::from_iter(latest.catalog.iter().map(|(_, it)| it).filter(|it| is_entered(it)));
+        let is_donor =
+            |it: &&&Arc<Relation>| it.is_ready() && audit.ledger.relations.get(&it.name) == Some(&Life::Alive);
+        let donors = Vec::from_iter(
+            entered.iter().filter(is_donor).filter_map(|it| it.view()).filter(|it| it.plan.width() == 3),
+        );
+        let donor =
+            (!donors.is_empty() && entered.len() < Table::ALL.len() + 2 * MAX_VIEWS).then(|| dice::pick(&donors))?;
+        let plan = dice::with(|rng| Planner { rng, shapes: &SHAPES, relations: Vec::new() }.roll_up(&donor.plan));
+        Some(View::new(Default::default(), plan))
+    }
+
     fn next_name(&self) -> String {
         format!("v{}", self.world.audit().ledger.relations.len())
     }

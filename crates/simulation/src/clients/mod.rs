@@ -23,6 +23,7 @@ pub enum Task {
     CreateView,
     /// Creates a view or an index that overlaps with a view that exists.
     Share,
+    RollUp,
     ReplaceView,
     DropView,
     SetRateLimit,
@@ -53,6 +54,7 @@ impl Session {
         let outcome = match task {
             Task::CreateTables => self.create_tables().await,
             Task::CreateView => self.create_view().await,
+            Task::RollUp => self.roll_up().await,
             Task::Share => self.share().await,
             Task::ReplaceView => self.replace_view().await,
             Task::DropView => self.drop_view().await,

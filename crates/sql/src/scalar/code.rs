@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use seamline_core::expr::{self, Compiler, Expr, Pin, Selection};
 use seamline_core::ipc::batch_of;
 use seamline_core::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use super::{Comparison, Function, Id, Node, Scalar, Var};
-use crate::value::Lists;
+use super::{Calendar, Comparison, Function, Id, Node, Scalar, Var};
+use crate::value::{Lists, Type};
 
 const FLOORS: [Comparison; 2] = [Comparison::Greater, Comparison::AtLeast];
 const CEILINGS: [Comparison; 2] = [Comparison::Less, Comparison::AtMost];
@@ -24,6 +24,46 @@ impl Compiler for SqlCompiler {
         let code = postcard::from_bytes::<Code>(code);
         Ok(Arc::new(code.map_err(|error| SqlState::INTERNAL.error(format!("unreadable expression: {error}")))?))
     }
+
+    fn conjuncts(&self, test: &Expr) -> Vec<Expr> {
+        let Some(scalar) = decode(test) else { return vec![test.clone()] };
+        let row = Vec::from_iter((0..test.columns().len() as Id).map(|id| Var { id, ty: Type::Boolean }));
+        scalar.conjuncts().iter().map(|part| part.encode(&row).moved(|place| test.columns()[place])).collect()
+    }
+
+    /// An equality, or a bound on the same side of a column as `other`, implies that if its own value passes it.
+    fn implies(&self, test: &Expr, other: &Expr) -> bool {
+        let by_bounds = |[strict, loose]: [Comparison; 2]| {
+            let (test, other) = (decode(test)?, decode(other)?);
+            let (_, bound) = test.bound_by(&[strict, loose, Comparison::Equal])?;
+            other.bound_by(&[strict, loose]).map(drop).or((test.as_bound()?.1 == Comparison::Equal).then_some(()))?;
+            let passes = other.evaluate(&[bound], 1).ok()?;
+            Some(passes.as_boolean().true_count() == 1)
+        };
+        test == other || [FLOORS, CEILINGS].into_iter().any(|side| by_bounds(side) == Some(true))
+    }
+
+    /// `date_trunc` to a unit absorbs that to a finer one.
+    fn absorbs(&self, outer: &Expr, inner: &Expr) -> bool {
+        const UNITS: [&str; 8] = ["second", "minute", "hour", "day", "week", "month", "quarter", "year"];
+        let unit = |call: &Expr| match decode(call)?.node {
+            Node::Call(Function::Calendar(Calendar::Truncate), arguments) => match &arguments[..] {
+                [unit, value] if matches!(value.as_var()?.ty, Type::Timestamp | Type::TimestampTz) => {
+                    UNITS.iter().position(|name| unit.as_literal() == Some(Some(name)))
+                }
+                _ => None,
+            },
+            _ => None,
+        };
+        // A month does not consist of whole weeks.
+        unit(outer).zip(unit(inner)).is_some_and(|(outer, inner)| inner <= outer && UNITS[inner] != "week")
+    }
+}
+
+/// The scalar of a call, over its arguments.
+fn decode(call: &Expr) -> Option<Scalar> {
+    let Expr::Call { code, .. } = call else { return None };
+    postcard::from_bytes(code).ok().map(|code: Code| code.scalar)
 }
 
 #[derive(Serialize, Deserialize)]

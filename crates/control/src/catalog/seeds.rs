@@ -1,0 +1,33 @@
+//! When a view that was started from another's state stops depending on it: see [`seamline_core::seed`].
+
+use std::collections::BTreeSet;
+
+use seamline_core::catalog::{Definition, View, ViewState};
+use seamline_core::{Catalog, RelationId};
+
+/// Ends the seeds of each view that is in the epochs, and restarts each other one that has lost a donor.
+///
+/// It must be called for every barrier, while no epoch runs. `trailing` is as of the last epoch, and `pending` are the
+/// definitions that the barrier has so far, which `catalog` includes. A view is thus never restarted once it has been readable.
+pub(crate) fn release(catalog: &Catalog, trailing: &BTreeSet<RelationId>, pending: &[Definition]) -> Vec<Definition> {
+    let is_in_epochs = |id: RelationId| {
+        let is_changing = pending.iter().any(|it| matches!(it, Definition::SetState(other, _) if *other == id));
+        catalog.get(id).is_some_and(|it| it.is_ready()) && !trailing.contains(&id) && !is_changing
+    };
+    let release = |(id, view): (RelationId, &View)| match view.state {
+        _ if is_in_epochs(id) => Some(Definition::Unseed(id)),
+        _ if view.donors().all(is_in_epochs) => None,
+        _ => Some(Definition::SetState(id, ViewState::Queued)),
+    };
+    catalog.views().filter(|(_, view)| !view.seeds.is_empty()).filter_map(release).collect()
+}
+
+/// Whether a queued view can start from its seeds.
+pub(crate) fn are_usable(catalog: &Catalog, view: &View) -> bool {
+    view.rate_limit.is_none() && view.donors().all(|donor| catalog.get(donor).is_some_and(|it| it.is_ready()))
+}
+
+/// Whether a relation is still fed from donors. Its flows then move to other rounds, so nothing may be built on it yet.
+pub(crate) fn is_seeded(catalog: &Catalog, id: RelationId) -> bool {
+    catalog.get(id).and_then(|relation| relation.view()).is_some_and(|view| !view.seeds.is_empty())
+}
