@@ -44,6 +44,12 @@ pub fn decode(column: &ArrayRef) -> ArrayRef {
 }
 
 impl Changes {
+    /// The rows at `indices`, as [`gather`] gives them.
+    pub fn gather(&self, indices: &UInt32Array) -> Self {
+        let weights = indices.values().iter().map(|&row| self.weights[row as usize]).collect();
+        Self { columns: self.columns.iter().map(|column| gather(column, indices)).collect(), weights }
+    }
+
     /// The same rows, with no dictionary-encoded column.
     pub fn decoded(mut self) -> Self {
         self.columns.iter_mut().for_each(|column| *column = decode(column));

@@ -22,6 +22,16 @@ pub fn is_enough(tuning: &Tuning, Cost { time, bytes, pairs }: Cost) -> bool {
     time >= ENOUGH_TIME || bytes > tuning.output_bytes / 64 || pairs > tuning.max_pairs / 64
 }
 
+/// How many rows would take half of what is enough, if `rows` have had this cost.
+pub fn rows_that_fit(tuning: &Tuning, Cost { time, bytes, pairs }: Cost, rows: usize) -> usize {
+    let fractions = [
+        time.div_duration_f64(ENOUGH_TIME),
+        bytes as f64 * 64.0 / tuning.output_bytes as f64,
+        pairs as f64 * 64.0 / tuning.max_pairs as f64,
+    ];
+    ((rows as f64 / 2.0 / fractions.into_iter().fold(0.0, f64::max)) as usize).max(1)
+}
+
 /// Whether work that could be done in smaller pages should be abandoned.
 pub fn is_too_much(tuning: &Tuning, Cost { time, bytes, pairs }: Cost) -> bool {
     time > MAX_PAGE_TIME || bytes > tuning.output_bytes / 16 || pairs > tuning.max_pairs / 16

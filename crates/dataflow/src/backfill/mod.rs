@@ -104,6 +104,7 @@ pub(crate) struct Backfill {
     /// What its scans have formed since then, and what the last step advised.
     pub pairs: u64,
     pub page_rows: usize,
+    pub rows_that_fit: Option<usize>,
     /// The partitions whose last scan ran on another worker, with its name.
     pub scanners: BTreeMap<Partition, String>,
 }
@@ -135,10 +136,10 @@ impl Backfill {
     }
 
     fn new(input_rows: u64, progress: BTreeMap<Partition, Progress>) -> Self {
-        let (running, output, shipped, scanners, pairs) = Default::default();
+        let (running, output, shipped, scanners, pairs, rows_that_fit) = Default::default();
         let progress = ScanPositions::new(progress);
         let ahead = progress.clone();
-        Self { progress, shipped, ahead, running, output, input_rows, pairs, page_rows: usize::MAX, scanners }
+        Self { progress, shipped, ahead, running, output, input_rows, pairs, page_rows: usize::MAX, rows_that_fit, scanners }
     }
 
     /// The partitions that no step is at, and where their next steps start.
@@ -190,6 +191,7 @@ impl Backfill {
             }
         });
         (self.pairs, self.page_rows) = (self.pairs + stepped.pairs, stepped.page_rows);
+        self.rows_that_fit = stepped.rows_that_fit.or(self.rows_that_fit);
         self.output.get_or_insert_default().extend(stepped.pieces);
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Step {
     pub partitions: usize,
     /// The most rows to scan. With none, it only catches up.
     pub max_rows: usize,
+    /// Where its scan ends at the latest, if it is one part of a step.
+    pub stop: Option<Key>,
     /// The most rows in a page, as the last step advised.
     pub page_rows: usize,
     /// The pairs that the flow's whole scan may still form.
@@ -77,6 +79,8 @@ pub(crate) struct Stepped {
     pub scanner: Option<String>,
     /// What the next step should start with.
     pub page_rows: usize,
+    /// About how many rows a step of this flow can scan before it has done enough, if this one scanned any.
+    pub rows_that_fit: Option<usize>,
 }
 
 impl Stepped {
@@ -108,6 +112,7 @@ impl Step {
             flow,
             partitions: backfill.progress().len(),
             max_rows: 0,
+            stop: None,
             page_rows: usize::MAX,
             pairs_left: u64::MAX,
             ownership,
@@ -201,6 +206,7 @@ impl Step {
     ) -> Result<Stepped> {
         let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, &self.ownership);
         let (mut reached, mut rows_left, mut upkeep_pairs) = (Vec::new(), self.max_rows, 0);
+        let mut rows_read = 0;
         // A page of changes is whole partitions, as a partition has only one epoch.
         let pages = self.legs.iter().flat_map(|leg| {
             let rows: u64 = leg.backlogs.iter().map(Trace::stored_rows).sum();
@@ -216,11 +222,12 @@ impl Step {
             upkeep_pairs += meter.read().pairs - pairs;
             for (partition, range) in uncovered {
                 let (mut rest, mut net_rows) = (range.clone(), 0);
+                rest.end = self.stop.clone().unwrap_or(rest.end);
                 while !rest.is_empty() && rows_left > 0 {
                     catching_up.lock().clear();
                     let rows = rows_left.min(page_rows);
                     let advance = self.flow.operator.scan(&self.inputs, &rest, rows, &mut output).await?;
-                    rest.start = advance.end;
+                    (rest.start, rows_read) = (advance.end, rows_read + advance.rows_read);
                     // Copies of a row are stored as one, which can't be scanned a part at a time to suit a rate limit.
                     // Those of an index stand for upstream rows that differ, and no limited view starts on one.
                     let is_of_index = self.flow.upstream().is_some_and(|it| it != self.flow.inputs[0].relation);
@@ -237,7 +244,16 @@ impl Step {
         let pieces = output.finish();
         let cost @ Cost { pairs, time, .. } = meter.read();
         let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
-        Ok(Stepped { reached, pieces, pairs: pairs - upkeep_pairs, time, page_rows, ..Stepped::default() })
+        let rows_that_fit = (rows_read > 0).then(|| limits::rows_that_fit(&host.tuning, cost, rows_read));
+        Ok(Stepped {
+            reached,
+            pieces,
+            pairs: pairs - upkeep_pairs,
+            time,
+            page_rows,
+            rows_that_fit,
+            ..Stepped::default()
+        })
     }
 
     /// Emits what the backlogs do to the output over the covered rows of some partitions.
@@ -296,6 +312,7 @@ impl Step {
             inputs: replicas(&self.inputs, Key::start_of(span.start.partition())..span.end),
             legs: self.legs.iter().map(leg).collect(),
             ownership: self.ownership.clone(),
+            stop: self.stop.clone(),
             ..*self
         }
     }

@@ -130,8 +130,9 @@ impl Lowering<'_> {
         let group: Vec<usize> = (0..keys.len()).collect();
         let totals = match tally {
             Tally::Totals => {
-                self.describe(self.next_arrangement(), plan, keys, &measures);
-                self.totals(input, keys, &group, measures)
+                let totals = self.totals(input, keys, &group, measures.clone());
+                self.describe(totals, plan, keys, &measures);
+                totals
             }
             Tally::DistinctTotals(column) => {
                 let distinct = self.distinct((plan, input), &[keys, &[column]].concat(), has_small_groups);

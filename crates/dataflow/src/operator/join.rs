@@ -241,7 +241,7 @@ impl Left {
                 (row, paired) = if paired + count == matches.len() { (row + 1, 0) } else { (row, paired + count) };
             }
             let left_rows = Some(UInt32Array::from(left_rows)).filter(|rows| !rows.is_empty())?;
-            let right = right.changes.take(&right_rows.into());
+            let right = right.changes.gather(&right_rows.into());
             let mut pairs = self.times(&left_rows, &right.weights);
             pairs.columns.extend(right.columns);
             Some((left_rows, pairs))

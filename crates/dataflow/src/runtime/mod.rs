@@ -14,6 +14,7 @@ mod round;
 mod scheduler;
 mod shared_lookups;
 pub(crate) mod shipment;
+mod split;
 mod view;
 
 use std::collections::BTreeMap;
@@ -98,8 +99,8 @@ impl Dataflow {
     ) -> Result<Self> {
         let Assignment { generation, me, workers, ownership, commit } = assignment;
         let ownership = Arc::new(ownership);
-        let (name, address) = workers[next_worker(me, workers.len())].clone();
-        let other = (workers.len() > 1).then_some(Scanner { name, address, threads: host.threads });
+        let others = workers.iter().cycle().skip(next_worker(me, workers.len())).take(workers.len() - 1).cloned();
+        let others = others.map(|(name, address)| Scanner { name, address, threads: host.threads }).collect();
         let start = commit.as_ref().map(|commit| commit.epoch).unwrap_or_default();
         let [exchange, for_shipments] =
             peers.map(|peers| Exchange { peers, me, workers: workers.len(), ownership: ownership.clone() });
@@ -111,7 +112,7 @@ impl Dataflow {
             searches: Searches::default(),
             views: BTreeMap::new(),
             failed: None,
-            scheduler: Scheduler::new(host.clone(), caller, other, workers.len(), ownership, start),
+            scheduler: Scheduler::new(host.clone(), caller, others, ownership, start),
             shipper: Shipper::new(&host, for_shipments),
             exchange,
             names: workers.into_iter().map(|(name, _)| name).collect(),

@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use seamline_core::catalog::Placement;
 use seamline_core::{Allowance, Barrier, Epoch, Ownership, Partition, RelationId, Result, Scanner, SqlState};
-use seamline_store::{State, Trace};
+use seamline_store::{Cut, State, Trace};
 
 use crate::backfill::step::{Step, Stepped};
 use crate::backfill::{Backfill, Lags, RateLimiter, Ticket};
@@ -24,6 +24,7 @@ use crate::exchange::Piece;
 use crate::host::run_on;
 use crate::host::spending::FlowWork;
 use crate::request::step_at;
+use crate::runtime::split;
 use crate::runtime::view::View;
 use crate::{Caller, Host, Tuning};
 
@@ -36,15 +37,16 @@ const MAX_WAITING_FLUSHES: u64 = 2;
 const MAX_CONCURRENT_STEPS: usize = 16;
 /// While a view can scan, it does so for this many times as long as it has spent catching up.
 const SCAN_TIME_PER_CATCH_UP: u32 = 3;
+/// The most parts that the step of one large partition is cut into. Each buffers half of what a step may.
+const MAX_PARTS: usize = 16;
 /// A join of large inputs may form this many pairs for each of their rows.
 const MAX_FAN_OUT: u64 = 64;
 
 pub(crate) struct Scheduler {
     host: Host,
     caller: Arc<dyn Caller>,
-    /// The member that runs the scans that are not to run here.
-    other: Option<Scanner>,
-    owners: usize,
+    /// The other members, from the next one on. That one runs the scans that are not to run here.
+    others: Vec<Scanner>,
     ownership: Arc<Ownership>,
     allowance: Allowance,
     pub lags: Lags,
@@ -65,6 +67,7 @@ struct Running {
     /// The rows set aside for it under the view's rate limit, if it counts toward that.
     reserved: Option<usize>,
     is_scan: bool,
+    is_split: bool,
     result: BoxFuture<'static, Result<Stepped>>,
 }
 
@@ -73,22 +76,22 @@ struct Choice {
     flow: usize,
     partitions: BTreeSet<Partition>,
     max_rows: usize,
+    /// Whether it is one large partition, to be [`split`] into parts of `max_rows` each.
+    is_split: bool,
 }
 
 impl Scheduler {
     pub fn new(
         host: Host,
         caller: Arc<dyn Caller>,
-        other: Option<Scanner>,
-        owners: usize,
+        others: Vec<Scanner>,
         ownership: Arc<Ownership>,
         start: Epoch,
     ) -> Self {
         Self {
             host,
             caller,
-            other,
-            owners,
+            others,
             ownership,
             // Only a barrier says whether steps may start.
             allowance: Allowance { share: 0.0, ..Allowance::default() },
@@ -200,7 +203,8 @@ impl Scheduler {
 
     /// A scanner with room for a step. No more run than fit in memory, as all their output comes here.
     fn idle_scanner(&self) -> Option<Scanner> {
-        let has_room = |scanner: &&Scanner| self.busy(Some(&scanner.name)) * self.owners < 2 * scanner.threads;
+        let has_room =
+            |scanner: &&Scanner| self.busy(Some(&scanner.name)) * (self.others.len() + 1) < 2 * scanner.threads;
         self.allowance.scanners.iter().find(has_room).filter(|_| self.running.len() < MAX_CONCURRENT_STEPS).cloned()
     }
 
@@ -240,7 +244,7 @@ impl Scheduler {
             Some(swept) => [swept].into(),
             None => behind.filter(|it| !is_swept(it)).take(count).collect(),
         };
-        Some(Choice { flow, partitions, max_rows: 0 })
+        Some(Choice { flow, partitions, max_rows: 0, is_split: false })
     }
 
     /// The next partitions to scan, if the view's rate limit allows any rows.
@@ -249,9 +253,10 @@ impl Scheduler {
         build.backfills.iter().find_map(|(&index, backfill)| {
             let flow = &view.graph.flows[index];
             let allowance = if flow.upstream().is_some() { build.limiter.allowance() } else { usize::MAX };
-            let all_rows = state.trace(flow.inputs[0]).stored_rows();
             let unscanned = || backfill.unscanned().filter(|(_, it)| it.sweep.is_none());
             unscanned().next()?;
+            let input = state.trace(flow.inputs[0]);
+            let all_rows = input.stored_rows();
             // Large steps add up more rows before they send them. So those that run together share out all that is left.
             let unfinished = backfill.ahead().values().filter(|it| !it.uncovered.is_empty()).count();
             let rows_left = all_rows as usize * unfinished / backfill.progress().len().max(1);
@@ -260,13 +265,32 @@ impl Scheduler {
             let count = partitions_with(max_rows, all_rows, backfill);
             // Partitions differ in size, and a step that stopped just short of its last would leave that to another.
             let max_rows = (2 * max_rows).min(allowance);
+            let may_split = allowance == usize::MAX
+                && self.allowance.share >= 1.0
+                && flow.operator.cut() == Cut::Anywhere
+                && !self.running.iter().any(|running| running.is_split);
+            let sizes = unscanned().take(count).map(|(partition, it)| (partition, input.rows_within(&it.uncovered)));
+            if may_split && let Some((partition, rows)) = sizes.into_iter().find(|(_, rows)| *rows > max_rows) {
+                let max_rows = (rows / self.part_count() + 1).min(backfill.rows_that_fit.unwrap_or(batch_rows));
+                return Some(Choice { flow: index, partitions: [partition].into(), max_rows, is_split: true });
+            }
             let partitions: BTreeSet<_> = unscanned().map(|(partition, _)| partition).take(count).collect();
-            (max_rows > 0 && !partitions.is_empty()).then_some(Choice { flow: index, partitions, max_rows })
+            (max_rows > 0 && !partitions.is_empty()).then_some(Choice {
+                flow: index,
+                partitions,
+                max_rows,
+                is_split: false,
+            })
         })
     }
 
+    /// How many parts a large partition is scanned in at once: one for each thread of the cluster, if that is small.
+    fn part_count(&self) -> usize {
+        (self.host.threads * (self.others.len() + 1)).min(MAX_PARTS)
+    }
+
     fn start(&mut self, id: RelationId, view: &mut View, choice: Choice, state: &State, scanner: Option<Scanner>) {
-        let Choice { flow, partitions, max_rows } = choice;
+        let Choice { flow, partitions, max_rows, is_split } = choice;
         let (ticket, is_scan, tuning) = (self.next_ticket, max_rows > 0, self.host.tuning);
         (self.next_ticket, self.turn) = (ticket + 1, id);
         let build = view.build.as_mut().expect("an unfinished view");
@@ -284,12 +308,19 @@ impl Scheduler {
             pairs_left: max_pairs.saturating_sub(if is_scan { backfill.pairs } else { 0 }),
             ..step
         };
-        let other = self.other.clone().filter(|_| is_scan && build.placement == Placement::Other);
+        let other = self.others.first().cloned().filter(|_| is_scan && build.placement == Placement::Other);
         let (host, other) =
             (self.host.in_background(), scanner.clone().or(other).map(|other| (self.caller.clone(), other)));
-        let result = run_on(&self.host.background, async move { step_at(&host, step, other).await }).boxed();
+        let result = if is_split {
+            let helpers = self.others.iter().map(|other| Some((self.caller.clone(), other.clone())));
+            let places = [other].into_iter().chain(helpers).flat_map(|place| vec![place; host.threads]);
+            let places = places.take(self.part_count()).collect();
+            run_on(&self.host.background, async move { split::run(&host, step, max_rows, places).await }).boxed()
+        } else {
+            run_on(&self.host.background, async move { step_at(&host, step, other).await }).boxed()
+        };
         let scanner = scanner.map(|scanner| scanner.name);
-        self.running.push(Running { view: id, flow, ticket, scanner, reserved, is_scan, result });
+        self.running.push(Running { view: id, flow, ticket, scanner, reserved, is_scan, is_split, result });
     }
 }
 

@@ -225,6 +225,11 @@ impl Block {
         if let Values::Packed(integers) = self.values(column) { Some(integers) } else { None }
     }
 
+    /// The weight of each of its rows, if all have the same.
+    pub(crate) fn constant_weight(&self) -> Option<i64> {
+        self.weights().constant()
+    }
+
     /// The sum of some rows' weights, at a cost that doesn't grow with their number.
     #[inline]
     pub(crate) fn weight_of(&self, rows: Range<usize>) -> i64 {

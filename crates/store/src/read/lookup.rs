@@ -140,8 +140,11 @@ impl Located {
             .iter()
             .for_each(|gap| weights[gap.key as usize] = gap.size.net_rows.wrapping_add(weights[gap.key as usize]));
         for pick in &self.picks {
+            let constant = pick.block.constant_weight();
             for ((key, _), rows) in pick.ranges.iter().zip(pick.rows()) {
-                weights[*key as usize] = pick.block.weight_of(rows).wrapping_add(weights[*key as usize]);
+                let weight = constant
+                    .map_or_else(|| pick.block.weight_of(rows.clone()), |it| it.wrapping_mul(rows.len() as i64));
+                weights[*key as usize] = weight.wrapping_add(weights[*key as usize]);
             }
         }
         weights

@@ -86,6 +86,30 @@ impl Trace {
         Self { runs: self.runs.iter().map(|run| Arc::new(run.negated(&self.layout))).collect(), ..self.blank() }
     }
 
+    /// Places that cut `range`, which lies in one partition, into parts of about `rows` rows, in order. They are bounds of
+    /// segments, so nothing is read.
+    pub fn cuts(&self, range: &Range<Key>, rows: usize) -> Vec<Key> {
+        let (mut entries, mut so_far) = (Vec::from_iter(self.entries_starting_in(range)), 0);
+        entries.sort_by_key(|entry| &entry.bounds.start);
+        let is_cut = |entry: &&Entry| {
+            let is_full = so_far >= rows;
+            so_far = if is_full { 0 } else { so_far } + entry.size.rows as usize;
+            is_full
+        };
+        entries.into_iter().filter(is_cut).map(|entry| entry.bounds.start.clone()).collect()
+    }
+
+    /// About how many rows its runs have in a `range` of one partition, if that spans many segments. Nothing is read.
+    pub fn rows_within(&self, range: &Range<Key>) -> usize {
+        self.entries_starting_in(range).map(|entry| entry.size.rows as usize).sum()
+    }
+
+    fn entries_starting_in(&self, range: &Range<Key>) -> impl Iterator<Item = &Entry> {
+        let entries = self.runs.iter().flat_map(|run| run.entries_within(range));
+        entries
+            .filter(|entry| entry.bounds.start > range.start && entry.bounds.end.partition() == range.start.partition())
+    }
+
     /// A trace of the same layout, without runs.
     pub fn blank(&self) -> Self {
         Self::new(self.layout.clone(), Vec::new())

@@ -12,7 +12,8 @@ use crate::order::Column;
 
 /// A string of up to this many bytes is two words and a length, and is numbered as any key of three integers is.
 const SHORT_BYTES: usize = 16;
-const UNKNOWN: i64 = -1;
+/// A dictionary is numbered whole if it has at most this many entries for each row of a batch. Later batches may share it.
+const ENTRIES_PER_ROW: usize = 16;
 
 /// The ids of the strings so far. Equal strings have one id, and ids are dense from 0.
 #[derive(Default)]
@@ -20,7 +21,7 @@ pub(super) struct StringIds {
     ids: Groups,
     /// A number for each longer string, which stands in for its words.
     long: HashMap<Box<[u8]>, i64>,
-    /// The values of the last dictionary, with the id of each that a row has used.
+    /// The values of the last dictionary, with the id of each.
     dictionary: Option<(ArrayRef, Vec<i64>)>,
 }
 
@@ -29,25 +30,17 @@ impl StringIds {
     pub fn of(&mut self, column: &ArrayRef) -> Vec<i64> {
         let Some(encoded) = dictionary::as_encoded(column) else { return self.number(column, 0..column.len()) };
         let (values, codes) = (encoded.values(), encoded.keys().values());
-        let known = self.dictionary.take().filter(|(known, _)| Arc::ptr_eq(known, values)).map(|(_, ids)| ids);
         // The code of a NULL may be out of range.
-        let (Some(last), codes) = (values.len().checked_sub(1), codes.iter()) else { return vec![0; column.len()] };
-        let codes = codes.map(|&code| (code as usize).min(last));
-        let mut known = known.unwrap_or_else(|| match values.len() * 8 <= column.len() {
-            true => self.number(values, 0..values.len()),
-            false => vec![UNKNOWN; values.len()],
-        });
-        let mut ids = Vec::from_iter(codes.clone().map(|code| known[code]));
-        if ids.iter().fold(0, |all, id| all | id) == UNKNOWN {
-            let mut new = Vec::new();
-            codes
-                .clone()
-                .for_each(|code| new.extend((known[code] == UNKNOWN).then_some(code).inspect(|_| known[code] = 0)));
-            new.iter().zip(self.number(values, new.iter().copied())).for_each(|(&code, id)| known[code] = id);
-            ids = codes.map(|code| known[code]).collect();
+        let Some(last) = values.len().checked_sub(1) else { return vec![0; column.len()] };
+        let codes = codes.iter().map(|&code| (code as usize).min(last));
+        if !self.dictionary.as_ref().is_some_and(|(known, _)| Arc::ptr_eq(known, values)) {
+            if values.len() > ENTRIES_PER_ROW * column.len() {
+                return self.number(values, codes);
+            }
+            self.dictionary = Some((values.clone(), self.number(values, 0..values.len())));
         }
-        self.dictionary = Some((values.clone(), known));
-        ids
+        let (_, ids) = self.dictionary.as_ref().expect("just numbered");
+        codes.map(|code| ids[code]).collect()
     }
 
     fn number(&mut self, values: &ArrayRef, rows: impl ExactSizeIterator<Item = usize>) -> Vec<i64> {
