@@ -16,7 +16,7 @@ pub(crate) fn release(catalog: &Catalog, trailing: &BTreeSet<RelationId>, pendin
     };
     let release = |(id, view): (RelationId, &View)| match view.state {
         _ if is_in_epochs(id) => Some(Definition::Unseed(id)),
-        _ if view.donors().all(is_in_epochs) => None,
+        _ if catalog.has_donors_of(view) && view.donors().all(is_in_epochs) => None,
         _ => Some(Definition::SetState(id, ViewState::Queued)),
     };
     catalog.views().filter(|(_, view)| !view.seeds.is_empty()).filter_map(release).collect()
@@ -24,7 +24,9 @@ pub(crate) fn release(catalog: &Catalog, trailing: &BTreeSet<RelationId>, pendin
 
 /// Whether a queued view can start from its seeds.
 pub(crate) fn are_usable(catalog: &Catalog, view: &View) -> bool {
-    view.rate_limit.is_none() && view.donors().all(|donor| catalog.get(donor).is_some_and(|it| it.is_ready()))
+    view.rate_limit.is_none()
+        && catalog.has_donors_of(view)
+        && view.donors().all(|donor| catalog.get(donor).is_some_and(|it| it.is_ready()))
 }
 
 /// Whether a relation is still fed from donors. Its flows then move to other rounds, so nothing may be built on it yet.

@@ -148,6 +148,11 @@ impl Catalog {
         self.iter().filter_map(|(id, relation)| Some((id, relation.view()?)))
     }
 
+    /// Whether each donor of `view` is still there, with the query that its seeds were matched against.
+    pub fn has_donors_of(&self, view: &View) -> bool {
+        view.seeds.iter().all(|seed| self.get(seed.donor.0).is_some_and(|it| it.evolution.version == seed.version))
+    }
+
     /// The view that is being built to replace this one.
     pub fn successor(&self, old: RelationId) -> Option<(RelationId, &Arc<Relation>)> {
         self.iter().find(|(_, new)| new.view().is_some_and(|new| new.replaces == Some(old)))

@@ -20,7 +20,12 @@ use crate::scalar::Scalar;
 /// Each epoch reads this many rows of every share that it changes.
 const MOST_SHORTLISTED: u64 = 100;
 
-pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>) -> Graph {
+pub(super) fn lower(
+    id: RelationId,
+    view: &View,
+    seeds: &[Seed],
+    upstream: &mut dyn FnMut(RelationId) -> Arc<Graph>,
+) -> Graph {
     let errors = Arc::new(Layout::new(vec![DataType::Utf8; 2], &[0, 1], &[]));
     // The view's rows come first, and their layout is known last.
     let mut lowering = Lowering {
@@ -33,7 +38,7 @@ pub(super) fn lower(id: RelationId, view: &View, upstream: &mut dyn FnMut(Relati
         arranged: Vec::new(),
         supplies: &view.wants,
         wants: Vec::new(),
-        seeds: &view.seeds,
+        seeds,
         contents: Vec::new(),
         replicated: Vec::new(),
         probe_count: 0,

@@ -184,7 +184,9 @@ impl Graphs {
 
     /// The graph of a view that needn't be in `catalog`, though all that it reads is.
     pub fn lower(&mut self, catalog: &Catalog, id: RelationId, view: &View) -> Graph {
-        lower::lower(id, view, &mut |upstream| self.get(catalog, upstream))
+        // A view that has just lost a donor is moved to its own upstream later in the same barrier.
+        let seeds = if catalog.has_donors_of(view) { &view.seeds[..] } else { &[] };
+        lower::lower(id, view, seeds, &mut |upstream| self.get(catalog, upstream))
     }
 
     pub fn forget(&mut self, id: RelationId) {

@@ -10,7 +10,7 @@
 
 use std::cmp::Reverse;
 
-use seamline_core::catalog::View;
+use seamline_core::catalog::{Relation, View};
 use seamline_core::expr::{Compiler, Expr};
 use seamline_core::plan::{JoinKind, JoinStrategy, Plan, Total};
 use seamline_core::seed::Seed;
@@ -157,7 +157,12 @@ impl<'a> Described<'a> {
     }
 
     /// How it follows from `donor`, an arrangement of `view`, if it does.
-    fn seed(&self, view: RelationId, donor: &Described, compiler: &dyn Compiler) -> Option<Seed> {
+    fn seed(
+        &self,
+        (view, relation): (RelationId, &Relation),
+        donor: &Described,
+        compiler: &dyn Compiler,
+    ) -> Option<Seed> {
         let (Self { block, contents: Contents { arrangement, kept, measures, .. } }, given) = (self, &donor.block);
         // An aggregate that is summed before its join evaluates a key once for each time that it is listed.
         let repeats =
@@ -188,6 +193,7 @@ impl<'a> Described<'a> {
         Some(Seed {
             arrangement: *arrangement,
             donor: (view, donor.contents.arrangement),
+            version: relation.evolution.version,
             filters,
             kept: kept.iter().map(|&column| place(column)).chain(needed.len()..values.len()).collect(),
             values,
@@ -213,14 +219,15 @@ pub fn list_seeds(catalog: &Catalog, view: &mut View, compiler: &dyn Compiler) {
     let graph = graphs.lower(catalog, catalog.next_id(), view);
     let wanted = Vec::from_iter(graph.contents.iter().filter_map(|contents| Described::of(contents, compiler)));
     let mut found = Vec::new();
-    for (id, donor) in catalog.views().filter(|(id, _)| catalog.get(*id).is_some_and(|it| it.is_ready())) {
+    for (id, relation) in catalog.iter().filter(|(_, it)| it.is_ready() && !it.is_replacement()) {
+        let Some(donor) = relation.view() else { continue };
         let relations = donor.plan.upstream();
         if !wanted.iter().any(|it| it.block.relations.iter().all(|relation| relations.contains(relation))) {
             continue;
         }
         for given in graphs.get(catalog, id).contents.iter().filter_map(|contents| Described::of(contents, compiler)) {
             let (Block { relations, predicates, .. }, is_grouped) = (&given.block, given.contents.arrangement > 0);
-            for seed in wanted.iter().filter_map(|it| it.seed(id, &given, compiler)) {
+            for seed in wanted.iter().filter_map(|it| it.seed((id, relation), &given, compiler)) {
                 // An index has all rows of its relation, but those of a key lie together: they are skipped or added up at once.
                 let suits_index = donor.index.as_ref().is_some_and(|index| {
                     let has_bounds = |test| Scalar::from(test).bounds(compiler, 0).iter().any(Option::is_some);

@@ -255,8 +255,9 @@ impl Shared {
             seamline_dataflow::list_wants(&latest.catalog, view);
             if relation.evolution.version > 0 {
                 seamline_dataflow::inherit_key(&latest.catalog, &relation.name, view);
+            } else {
+                seamline_dataflow::list_seeds(&latest.catalog, view, &*self.host.compiler);
             }
-            seamline_dataflow::list_seeds(&latest.catalog, view, &*self.host.compiler);
         }
         let can_be_repeated =
             matches!(command, Command::Flush | Command::HoldCommits(_) | Command::Cancel(_) | Command::Retain(..));

@@ -45,15 +45,19 @@ impl Session {
         self.create(sharer).await
     }
 
-    /// Creates a filter or a roll-up of a view, and sometimes drops a view meanwhile, which may be that one.
+    /// Creates a filter or a roll-up of a view, and sometimes pauses it, or drops a view that may be its donor.
     pub(super) async fn roll_up(&self) -> Result<()> {
         let Some(view) = self.random_roll_up() else { return Ok(()) };
-        let drop = async {
-            sleep(dice::millis(0..600)).await;
+        let name = self.next_name();
+        let hinder = async {
+            sleep(dice::millis(0..300)).await;
+            if dice::chance(0.4) {
+                self.limit(name.clone(), Some(0)).await?;
+            }
             if dice::chance(0.3) { self.drop_view().await } else { Ok(()) }
         };
-        let (created, dropped) = futures::join!(self.create(relation(self.next_name(), Kind::View(view))), drop);
-        created.and(dropped)
+        let (created, hindered) = futures::join!(self.create(relation(name.clone(), Kind::View(view))), hinder);
+        created.and(hindered)
     }
 
     fn random_roll_up(&self) -> Option<View> {
