@@ -37,6 +37,8 @@ pub struct Want {
     pub supply: Supply,
     /// The fraction of the rows that a private copy had when the view became ready, unless there were none.
     pub fraction: Option<f32>,
+    /// Hashes of the keys whose rows are spread over all workers. With any, it is met by a private copy.
+    pub hot_keys: Vec<u16>,
 }
 
 /// How a [`Want`] is met.
@@ -63,6 +65,11 @@ impl Index {
     /// The order of a key's rows, which goes on through all its columns.
     pub fn order(&self) -> impl Iterator<Item = SortKey> {
         self.order.iter().copied().chain(self.rest.iter().copied().map(SortKey::ascending))
+    }
+
+    /// Whether the order of a key's rows matters to its reader.
+    pub fn is_ordered(&self) -> bool {
+        !self.order.is_empty()
     }
 
     /// Its columns, as it stores them.

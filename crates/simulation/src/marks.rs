@@ -30,7 +30,7 @@ marks! {
 
     IndexPublished BackfilledFromIndex RecoveredAmidBackfillFromIndex MovedToAnotherIndex IndexOutlivedReader IndexOutlivedName
 
-    BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost
+    BackfilledFromSeed RecoveredAmidBackfillFromSeed SeedReleased DonorLost HotKeySpread
 
     BatchRepeated StreamFenced StatementRefused StatementInDoubt DefinitionInDoubt
 

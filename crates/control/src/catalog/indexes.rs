@@ -23,7 +23,7 @@ const USUAL_FRACTION: f32 = 0.25;
 pub fn choose(catalog: &Catalog, view: &View, want: &Want) -> Supply {
     if want.supply != Supply::Open {
         return want.supply.clone();
-    } else if !view.shares_indexes {
+    } else if !view.shares_indexes || !want.hot_keys.is_empty() {
         return Supply::Private;
     }
     match best(&ready(catalog), &want.index) {

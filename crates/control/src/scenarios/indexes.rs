@@ -34,6 +34,7 @@ impl Story {
             is_filtered,
             supply: Supply::Open,
             fraction: None,
+            hot_keys: Vec::new(),
         }];
         let view = View { wants, ..View::new(Default::default(), Plan::Scan { relation: TABLE, columns: Vec::new() }) };
         let relation = Relation::new(name.into(), Vec::new(), Kind::View(view));

@@ -128,7 +128,7 @@ impl DryRun<'_> {
                 let pairs = rows.join(&right.rows, [&probe.key, &right.key], probe.kind, None);
                 self.matching(pairs, probe.kind, probe.condition.as_ref(), count)
             }
-            Transform::Spread => {
+            Transform::Spread | Transform::SpreadHot { .. } => {
                 let known = Vec::from_iter((0..rows.width()).filter(|&column| rows.is_known(column)));
                 let shards = spread::one_key(rows.sample.project(&known)).columns.pop();
                 rows.sample.columns.extend(shards);

@@ -231,7 +231,7 @@ impl Teller<'_> {
                     names = pick(&names, kept.iter().copied()).into_iter().chain(elements).collect();
                 }
                 Transform::Level(_) => names.push("level".into()),
-                Transform::Spread | Transform::Broadcast => names.push("shard".into()),
+                Transform::Spread | Transform::SpreadHot { .. } | Transform::Broadcast => names.push("shard".into()),
                 Transform::Probe(probe) => {
                     let ((title, right), kind) = (self.input(probe.right), format!("{:?}", probe.kind).to_lowercase());
                     line +=

@@ -96,8 +96,8 @@ impl Lowering<'_> {
         for (from, reading) in &mut readings {
             match reading {
                 Reading::Value(column) => *column = inputs[*from].1.columns[*column],
-                // To count the rows that pass a filter, it has to read them all.
-                Reading::Weight if (totals.is_some() || !has_small_groups) && !inputs[*from].1.filters.is_empty() => {
+                // To count the rows that pass a filter, it has to read them all. A shortlist lacks most.
+                Reading::Weight if (totals.is_some() || !has_small_groups) && !inputs[*from].1.filters.is_empty() || self.shortlists.contains(&inputs[*from].0) => {
                     *from = *totals.get_or_insert_with(|| {
                         inputs.push(self.tally((plan, &input), keys, Tally::Totals, Vec::new(), false));
                         inputs.len() - 1
@@ -148,6 +148,10 @@ impl Lowering<'_> {
                 let by_value = SortKey { descending, ..SortKey::ascending(keys.len()) };
                 if keys.is_empty() && self.may_be_large(&values) {
                     values = self.shortlist(values, &[by_value], Ranking::RowNumber, 1);
+                } else if let Some(best) = self.shortlist_hot_keys(&values, &group, &[by_value], Ranking::RowNumber, 1)
+                {
+                    values = best;
+                    self.shortlists.push(self.next_arrangement());
                 }
                 return self.ordered(&values, Layout::new(values.types.clone(), &group, &[by_value]));
             }

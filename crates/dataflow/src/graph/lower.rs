@@ -38,6 +38,7 @@ pub(super) fn lower(
         arranged: Vec::new(),
         supplies: &view.wants,
         wants: Vec::new(),
+        shortlists: Vec::new(),
         seeds,
         contents: Vec::new(),
         replicated: Vec::new(),
@@ -139,6 +140,8 @@ pub(super) struct Lowering<'a> {
     /// The view's wants as the catalog has them, and those that have arisen so far.
     pub supplies: &'a [Want],
     pub wants: Vec<(Want, ArrangementId)>,
+    /// The arrangements that have only the best rows of each key.
+    pub shortlists: Vec<ArrangementId>,
     seeds: &'a [Seed],
     contents: Vec<Contents>,
     /// The right inputs of the broadcast joins so far, each with its key and its arrangement.
@@ -186,6 +189,8 @@ impl Lowering<'_> {
                 let mut input = self.lower(input);
                 if keys.is_empty() && *limit <= MOST_SHORTLISTED && (*has_many_rows || self.may_be_large(&input)) {
                     input = self.shortlist(input, order, *ranking, *limit);
+                } else if *limit <= MOST_SHORTLISTED {
+                    input = self.shortlist_hot_keys(&input, keys, order, *ranking, *limit).unwrap_or(input);
                 }
                 self.top_n(&input, keys, order, *ranking, *limit)
             }
@@ -229,9 +234,22 @@ impl Lowering<'_> {
     /// A few of the rows, with all those that rank `limit` or better. To be ranked at once, all would have to lie in one
     /// partition. So they are spread first, and each share gives its best.
     pub fn shortlist(&mut self, rows: Stream, order: &[SortKey], ranking: Ranking, limit: u64) -> Stream {
+        self.shortlist_by(rows, Transform::Spread, &[], order, ranking, limit)
+    }
+
+    /// The best rows for each of `keys` and of the values that `salt` adds.
+    pub fn shortlist_by(
+        &mut self,
+        rows: Stream,
+        salt: Transform,
+        keys: &[usize],
+        order: &[SortKey],
+        ranking: Ranking,
+        limit: u64,
+    ) -> Stream {
         let width = rows.types.len();
-        let spread = Stream { types: [&rows.types[..], &[DataType::Int32]].concat(), ..rows.then(Transform::Spread) };
-        self.top_n(&spread, &[width], order, ranking, limit).select(&Vec::from_iter(0..width))
+        let spread = Stream { types: [&rows.types[..], &[DataType::Int32]].concat(), ..rows.then(salt) };
+        self.top_n(&spread, &[keys, &[width]].concat(), order, ranking, limit).select(&Vec::from_iter(0..width))
     }
 
     /// Whether they are a relation's rows, or a join's. Groups are taken to be far fewer.

@@ -18,6 +18,7 @@ mod lower;
 mod overflow;
 mod range_join;
 mod seed;
+mod skew;
 mod want;
 mod winners;
 
@@ -34,6 +35,7 @@ use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
 
 pub use self::seed::list_seeds;
+pub use self::skew::find_hot_keys;
 use crate::host::spending::FlowNumber;
 use crate::operator::Operator;
 use crate::output::{Measure, Sink, Target, Transform};

@@ -46,7 +46,13 @@ impl Lowering<'_> {
             return None;
         }
         let supply = self.supplies.get(self.wants.len()).map_or(Supply::Open, |want| want.supply.clone());
-        let want = Want { index, is_filtered: !lens.filters.is_empty(), supply: supply.clone(), fraction: None };
+        let want = Want {
+            index,
+            is_filtered: !lens.filters.is_empty(),
+            supply: supply.clone(),
+            fraction: None,
+            hot_keys: Vec::new(),
+        };
         self.wants.push((want, self.next_arrangement()));
         let (input, index) = match supply {
             Supply::Open | Supply::Private => return None,

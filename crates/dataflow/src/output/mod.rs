@@ -24,7 +24,7 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, 
 use futures::future::BoxFuture;
 use seamline_core::dictionary::decode;
 use seamline_core::expr::Expr;
-use seamline_core::{Changes, Error, Ownership, Result, batches, terms};
+use seamline_core::{Changes, Error, Ownership, Partition, Result, batches, terms};
 use seamline_store::{ArrangementId, Layout, Sorted};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,11 @@ pub(crate) enum Transform {
     Probe(Probe),
     /// Adds a key that the row's values pick: see [`spread`].
     Spread,
+    /// The same for the rows whose `key` columns have one of the `hot` hashes. All others get 0.
+    SpreadHot {
+        key: Vec<usize>,
+        hot: Vec<Partition>,
+    },
     /// Gives the row once with each of those keys.
     Broadcast,
     /// Adds the [`level`] of the range between these two columns.
@@ -355,6 +360,7 @@ impl<'a> Output<'a> {
                 unreachable!("it may give its rows in parts")
             }
             Transform::Spread => return spread::one_key(changes.decoded()),
+            Transform::SpreadHot { key, hot } => return spread::hot_keys(changes.decoded(), key, hot),
             Transform::Broadcast => return spread::every_key(&changes.decoded()),
             Transform::Level(ends) => return level::append(changes, *ends),
             Transform::PairCount => return overflow::pair_count(&changes),

@@ -252,7 +252,7 @@ impl Shared {
             && let Kind::View(view) = &mut relation.kind
         {
             let latest = self.snapshots.latest().await?;
-            seamline_dataflow::list_wants(&latest.catalog, view);
+            self.snapshots.list_wants(&latest.commit, &latest.catalog, view).await;
             if relation.evolution.version > 0 {
                 seamline_dataflow::inherit_key(&latest.catalog, &relation.name, view);
             } else {

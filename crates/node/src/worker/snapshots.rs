@@ -14,17 +14,19 @@ use std::time::SystemTime;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use seamline_control::indexes;
 use seamline_control::{Horizon, Reads};
 use seamline_core::catalog::Kind;
+use seamline_core::catalog::View;
 use seamline_core::cluster::{Read, Sample, Snapshot, Stored, Subject};
 use seamline_core::index::Want;
+use seamline_core::statistics::SAMPLE_ROWS;
 use seamline_core::subscription::News;
 use seamline_core::write::Put;
 use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState, Trailing};
-use seamline_dataflow::{Caller, Host, explain, list_seeds, list_wants};
+use seamline_dataflow::{Caller, Host, explain, find_hot_keys, list_seeds, list_wants};
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -58,6 +60,15 @@ enum Wanted {
 }
 
 impl Snapshots {
+    /// Lists the wants of a view that is about to be created, with their hot keys. A relation that can't be sampled has none.
+    pub async fn list_wants(&self, commit: &Commit, catalog: &Catalog, view: &mut View) {
+        list_wants(catalog, view);
+        let sample = |relation, columns| {
+            seamline_dataflow::sample(&self.host, &self.caller, commit, relation, columns, SAMPLE_ROWS).map(Result::ok)
+        };
+        find_hot_keys(catalog, view, &self.host.tuning, sample).await;
+    }
+
     pub(super) fn start(log: CommitLog, host: Host, caller: Arc<dyn Caller>) -> Arc<Self> {
         let (askers, asking) = mpsc::channel(QUEUED_ASKERS);
         let (heard, hears_leader, pins) = Default::default();
@@ -261,7 +272,7 @@ impl Snapshot for Pinned {
             Subject::Read(read) => Ok(vec![explain::read(catalog, &read, self.commit.ownership.partition_count())]),
             Subject::View(mut relation, figures) => {
                 if let Kind::View(view) = &mut relation.kind {
-                    list_wants(catalog, view);
+                    self.pin.snapshots.list_wants(&self.commit, catalog, view).await;
                     list_seeds(catalog, view, &*host.compiler);
                     let met = |want: &Want| Want { supply: indexes::choose(catalog, view, want), ..want.clone() };
                     view.wants = view.wants.iter().map(met).collect();

@@ -11,6 +11,7 @@ pub(super) fn compare(last: &Catalog, next: &Catalog, has_recovered: bool) {
         assert!(view.donors().all(|donor| next.get(donor).is_some_and(|it| it.is_ready())), "{id:?} has lost a donor");
         let (is_seeded, was_seeded) = (!view.seeds.is_empty(), before.is_some_and(|it| !it.seeds.is_empty()));
         let is_ready = next.get(id).is_some_and(|view| view.is_ready());
+        Mark::HotKeySpread.hit_if(view.wants.iter().any(|want| !want.hot_keys.is_empty()));
         Mark::BackfilledFromSeed.hit_if(is_seeded);
         Mark::RecoveredAmidBackfillFromSeed.hit_if(is_seeded && was_seeded && has_recovered);
         Mark::DonorLost.hit_if(was_seeded && !is_seeded && !is_ready);

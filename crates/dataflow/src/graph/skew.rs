@@ -1,0 +1,77 @@
+//! Finding the hot keys of a new view's minimums, maximums and top-Ns, whose rows would otherwise all go to one worker.
+//!
+//! The rows of a hot key are salted, and ranked in two phases: see [`Lowering::shortlist_hot_keys`]. Such an arrangement can't be
+//! shared as an index, so only the first view that wants it is spread. Which keys are hot decides only how fast a view is.
+
+use std::collections::BTreeMap;
+
+use seamline_core::catalog::View;
+use seamline_core::cluster::Sample;
+use seamline_core::index::Want;
+use seamline_core::plan::{Ranking, SortKey};
+use seamline_core::statistics::SampledKeys;
+use seamline_core::{Catalog, Partition, RelationId};
+
+use super::lower::{Lowering, Stream};
+use crate::Tuning;
+use crate::output::{Transform, spread};
+
+/// A relation is skewed if one key has more than one row in this many.
+const ROWS_PER_HOTTEST_ROW: usize = 5;
+/// Each key that has more than one row in this many is then spread.
+const ROWS_PER_HOT_ROW: usize = 32;
+/// The second phase stores the best rows of every key again, which is cheap only if a key has this many rows on average.
+const MIN_ROWS_PER_KEY: f64 = 4.0;
+
+/// Notes the hot keys of each of a new view's wants, from a `sample` of some columns of a relation.
+pub async fn find_hot_keys<F>(
+    catalog: &Catalog,
+    view: &mut View,
+    tuning: &Tuning,
+    sample: impl Fn(RelationId, Vec<usize>) -> F,
+) where
+    F: Future<Output = Option<Sample>>,
+{
+    for want in view.wants.iter_mut().filter(|want| want.index.is_ordered()) {
+        let is_wanted = catalog.views().any(|(_, other)| {
+            other.index.iter().chain(other.wants.iter().map(|it| &it.index)).any(|it| it.merged(&want.index).is_some())
+        });
+        if !is_wanted && let Some(sample) = sample(want.index.on, want.index.key.clone()).await {
+            // Fewer rows are stored by one worker in a moment.
+            want.hot_keys =
+                if sample.relation_rows > tuning.step_rows as u64 / 8 { hot_keys(&sample) } else { Vec::new() };
+        }
+    }
+}
+
+fn hot_keys(Sample { rows, relation_rows }: &Sample) -> Vec<Partition> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    spread::key_hashes(rows).into_iter().for_each(|hash| *counts.entry(hash).or_default() += 1);
+    let is_skewed = counts.values().any(|count| count * ROWS_PER_HOTTEST_ROW > rows.len());
+    let has_few_keys =
+        |keys: SampledKeys| keys.distinct_in(*relation_rows as f64) * MIN_ROWS_PER_KEY <= *relation_rows as f64;
+    if !is_skewed || !SampledKeys::of(&rows.columns).is_some_and(has_few_keys) {
+        return Vec::new();
+    }
+    counts.into_iter().filter(|(_, count)| count * ROWS_PER_HOT_ROW > rows.len()).map(|(hash, _)| hash).collect()
+}
+
+impl Lowering<'_> {
+    /// If the `rows` would make a want that has hot keys: a few of them, with all that rank `limit` or better in their key.
+    /// Each hot key is spread over many, and each of those gives its best.
+    pub(super) fn shortlist_hot_keys(
+        &mut self,
+        rows: &Stream,
+        keys: &[usize],
+        order: &[SortKey],
+        ranking: Ranking,
+        limit: u64,
+    ) -> Option<Stream> {
+        let want: &Want =
+            self.supplies.get(self.wants.len()).filter(|want| !want.hot_keys.is_empty() && !keys.is_empty())?;
+        self.lens(rows)?;
+        self.wants.push((want.clone(), self.next_arrangement()));
+        let salt = Transform::SpreadHot { key: keys.to_vec(), hot: want.hot_keys.clone() };
+        Some(self.shortlist_by(rows.clone(), salt, keys, order, ranking, limit))
+    }
+}
