@@ -121,7 +121,7 @@ def test_no_view_waits_for_a_paused_one_and_a_limit_holds_beside_an_index(cluste
     create_in_turn(oracle, {"free": joined()})
     await_storage(cluster, [SHARED])
     oracle.create_views({"limited": joined()}, rate=0)
-    create_in_turn(oracle, {"borrower": joined()})
+    create_in_turn(oracle, {"borrower": joined(columns="o.customer")})
     assert [cluster.view(name).rows_scanned for name in oracle.views] == [0, ORDERS.size, 0, ORDERS.size]
     assert [row.name for row in cluster.sql("SELECT name FROM seamline.views")] == oracle.views
     assert {(scan.upstream, scan.done) for scan in cluster.scans("limited")} == {("orders", False)}

@@ -14,12 +14,22 @@ pub(crate) fn release(catalog: &Catalog, trailing: &BTreeSet<RelationId>, pendin
         let is_changing = pending.iter().any(|it| matches!(it, Definition::SetState(other, _) if *other == id));
         catalog.get(id).is_some_and(|it| it.is_ready()) && !trailing.contains(&id) && !is_changing
     };
-    let release = |(id, view): (RelationId, &View)| match view.state {
-        _ if is_in_epochs(id) => Some(Definition::Unseed(id)),
-        _ if catalog.has_donors_of(view) && view.donors().all(is_in_epochs) => None,
-        _ => Some(Definition::SetState(id, ViewState::Queued)),
+    let release = |(id, view): (RelationId, &View)| match () {
+        () if is_in_epochs(id) => vec![Definition::Unseed(id)],
+        () if catalog.has_donors_of(view) && view.donors().all(is_in_epochs) => Vec::new(),
+        () if view.state == ViewState::Queued => vec![Definition::Unseed(id)],
+        () => restart(id, view),
     };
-    catalog.views().filter(|(_, view)| !view.seeds.is_empty()).filter_map(release).collect()
+    catalog.views().filter(|(_, view)| !view.seeds.is_empty()).flat_map(release).collect()
+}
+
+/// Drops a view's state and its seeds, and starts it again with the indexes that it had.
+fn restart(id: RelationId, view: &View) -> Vec<Definition> {
+    let supplies =
+        view.wants.iter().enumerate().map(|(place, want)| Definition::Supply(id, place, want.supply.clone()));
+    let [queue, start] =
+        [ViewState::Queued, ViewState::Backfilling { stage: 0 }].map(|it| Definition::SetState(id, it));
+    [queue].into_iter().chain(supplies).chain([start]).collect()
 }
 
 /// Whether a queued view can start from its seeds.
