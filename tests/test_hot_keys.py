@@ -5,7 +5,7 @@ from harness import patiently
 ROWS = 1_200_000
 VIEWS = {
     "extremes": "SELECT key, min(n), max(n), count(*) FROM t GROUP BY key",
-    "best": "SELECT key, id FROM (SELECT *, rank() OVER (PARTITION BY key ORDER BY n DESC, id % 2) AS place FROM t) it WHERE place <= 3",
+    "best": "SELECT key, id FROM (SELECT *, rank() OVER (PARTITION BY key ORDER BY n DESC) AS place FROM t) it WHERE place <= 3",
     "joined": "SELECT keys.n, count(*), sum(t.id % (keys.n + 5)) FROM t JOIN keys USING (key) GROUP BY 1",
     "previous": "SELECT key, sum(id - before) FROM (SELECT *, lag(id) OVER (PARTITION BY key ORDER BY id) AS before FROM t) it GROUP BY 1",
 }

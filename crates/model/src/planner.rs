@@ -75,7 +75,8 @@ impl Planner<'_> {
 
     /// A plan that is likely to be a filter or a roll-up of what a view of `donor` holds.
     pub fn roll_up(&mut self, donor: &Plan) -> Plan {
-        let Some(Plan::Aggregate { input, keys, aggregates }) = donor.inputs().first() else {
+        let Some(&&Plan::Aggregate { ref input, ref keys, ref aggregates, has_small_groups }) = donor.inputs().first()
+        else {
             let shape = *[Shape::Filter, Shape::Project, Shape::Aggregate].choose(self.rng).unwrap();
             return self.above(Box::new(donor.clone()), shape, 1);
         };
@@ -86,7 +87,7 @@ impl Planner<'_> {
         let keys = keys.iter().copied().filter(|_| self.rng.random()).collect();
         let aggregates =
             aggregates.iter().copied().filter(|_| self.rng.random()).chain([Aggregate::CountRows]).collect();
-        self.three_columns(Plan::Aggregate { input, keys, aggregates })
+        self.three_columns(Plan::Aggregate { input, keys, aggregates, has_small_groups })
     }
 
     fn above(&mut self, input: Box<Plan>, shape: Shape, depth: u32) -> Plan {

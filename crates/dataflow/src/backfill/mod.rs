@@ -139,7 +139,18 @@ impl Backfill {
         let (running, output, shipped, scanners, pairs, rows_that_fit) = Default::default();
         let progress = ScanPositions::new(progress);
         let ahead = progress.clone();
-        Self { progress, shipped, ahead, running, output, input_rows, pairs, page_rows: usize::MAX, rows_that_fit, scanners }
+        Self {
+            progress,
+            shipped,
+            ahead,
+            running,
+            output,
+            input_rows,
+            pairs,
+            page_rows: usize::MAX,
+            rows_that_fit,
+            scanners,
+        }
     }
 
     /// The partitions that no step is at, and where their next steps start.

@@ -90,14 +90,18 @@ impl Lowering<'_> {
         if aggregates.is_empty() {
             return self.distinct((plan, &input), keys, has_small_groups);
         }
-        let inputs =
-            tallies.into_iter().map(|(tally, measures)| self.tally((plan, &input), keys, tally, measures, has_small_groups));
+        let inputs = tallies
+            .into_iter()
+            .map(|(tally, measures)| self.tally((plan, &input), keys, tally, measures, has_small_groups));
         let mut inputs = Vec::from_iter(inputs);
         for (from, reading) in &mut readings {
             match reading {
                 Reading::Value(column) => *column = inputs[*from].1.columns[*column],
                 // To count the rows that pass a filter, it has to read them all. A shortlist lacks most.
-                Reading::Weight if (totals.is_some() || !has_small_groups) && !inputs[*from].1.filters.is_empty() || self.shortlists.contains(&inputs[*from].0) => {
+                Reading::Weight
+                    if (totals.is_some() || !has_small_groups) && !inputs[*from].1.filters.is_empty()
+                        || self.shortlists.contains(&inputs[*from].0) =>
+                {
                     *from = *totals.get_or_insert_with(|| {
                         inputs.push(self.tally((plan, &input), keys, Tally::Totals, Vec::new(), false));
                         inputs.len() - 1
