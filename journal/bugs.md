@@ -603,3 +603,9 @@
 - **Why the checks missed it.** They allow a rare `54001`, and no test had a long chain of guards.
 - **Fix.** A guard copies only the subqueries that it reads, to a depth of four whatever their sizes. A query leaves room for `VERIFY`.
   Test: `long_chains_of_guarded_subqueries_stay_within_the_limit_on_operators`.
+
+## A view with `LIMIT 0` maintained its whole input
+
+- **Found by** the SQL fuzzer, in seed 356216272: the view trailed for minutes behind a join of millions of rows, which PostgreSQL never ran.
+- **Why the checks missed it.** The answer was right, and small inputs hide the cost.
+- **Fix.** `LIMIT 0` drops an input that reads only plain tables. Test: the end of `cases/queries.txt`.

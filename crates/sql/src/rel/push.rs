@@ -78,6 +78,11 @@ impl Rel {
                 let partition = windows[0].1.partition.iter().filter_map(|key| Some(key.as_var()?.id)).collect();
                 Self::Window(Box::new(input.push(take(&mut tests, &partition))), windows)
             }
+            // Its input may cost any amount, and even its errors are not raised.
+            Self::Sort { input, limit: Some(0), .. } if input.reads_only_plain_tables() => {
+                let nulls = input.columns().into_iter().map(|var| Scalar::null(var.ty)).collect();
+                Self::Values(input.columns(), vec![nulls]).filter(vec![Scalar::boolean(false)])
+            }
             Self::Sort { input, order, offset, limit, rank, has_many_rows } => {
                 Self::Sort { input: Box::new(input.push(Vec::new())), order, offset, limit, rank, has_many_rows }
             }
