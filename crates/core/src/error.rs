@@ -38,6 +38,8 @@ impl SqlState {
     pub const HAS_DEPENDENTS: Self = Self::new("2BP01");
     /// No cursor or portal has that name.
     pub const UNDEFINED_CURSOR: Self = Self::new("34000");
+    /// No schema has that name.
+    pub const UNDEFINED_SCHEMA: Self = Self::new("3F000");
     /// A newer stream of the same producer has taken over.
     pub const FENCED: Self = Self::new("40001");
     /// Another write has changed what a transaction was told. Nothing of it happened.

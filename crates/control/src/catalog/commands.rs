@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, ViewState};
+use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, ViewState, name};
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::index::Index;
 use seamline_core::source::{Slot, SourceState, rejects_of};
@@ -14,6 +14,7 @@ use super::alter;
 
 const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
 
+const DUPLICATE_SCHEMA: SqlState = SqlState::new("42P06");
 const OBJECT_IN_USE: SqlState = SqlState::new("55006");
 
 type Decision = (Vec<Definition>, Outcome);
@@ -103,6 +104,18 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             let retention = catalog.retentions().get(&id).map_or(asked, |held| held.renewed(asked));
             Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::Retain(id, retention))), Outcome::default()))
         }
+        Command::CreateSchema { name, if_not_exists } => {
+            let taken = format!("schema \"{name}\" already exists");
+            match catalog.has_schema(&name) {
+                false => Ok((vec![Definition::SetSchema(name, true)], Outcome::default())),
+                true if if_not_exists => Ok(skipped(&taken)),
+                true => Err(DUPLICATE_SCHEMA.error(taken)),
+            }
+        }
+        Command::DropSchema { name, if_exists, cascade } => match check_schema(catalog, &name) {
+            Err(missing) if if_exists => Ok(skipped(&missing.message)),
+            checked => checked.and_then(|()| drop_schema(catalog, name, cascade)),
+        },
         Command::AdvanceSerial { table, from, to } => match catalog.get(table) {
             None => Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")),
             Some(_) if catalog.next_serial(table) != from => Err(SqlState::CONFLICT.error("the numbers are taken")),
@@ -149,7 +162,28 @@ fn skipped(reason: &str) -> Decision {
     (Vec::new(), Outcome { relations: Vec::new(), notices: vec![format!("{reason}, skipping")] })
 }
 
+fn check_schema(catalog: &Catalog, schema: &str) -> Result<()> {
+    let missing = || SqlState::UNDEFINED_SCHEMA.error(format!("schema \"{schema}\" does not exist"));
+    catalog.has_schema(schema).then_some(()).ok_or_else(missing)
+}
+
+fn drop_schema(catalog: &Catalog, schema: String, cascade: bool) -> Result<Decision> {
+    // An index goes with what it is on, which is in the same schema.
+    let own = catalog.iter().filter(|(_, it)| it.index().is_none() && name::split(&it.name).0 == schema);
+    let (doomed, notices): (BTreeSet<_>, Vec<_>) =
+        own.map(|(id, it)| (id, format!("drop cascades to {} {}", it.noun(), it.name))).unzip();
+    if !cascade && !doomed.is_empty() {
+        let message = format!("cannot drop schema {schema} because it is not empty; use CASCADE");
+        return Err(SqlState::HAS_DEPENDENTS.error(message));
+    }
+    let (mut definitions, outcome) = remove(catalog, doomed, true, notices)?;
+    definitions.push(Definition::SetSchema(schema, false));
+    Ok((definitions, outcome))
+}
+
+/// Fails unless a new relation can have this name.
 fn check_free(catalog: &Catalog, name: &str) -> Result<()> {
+    check_schema(catalog, name::split(name).0)?;
     let taken = |_| Err(SqlState::DUPLICATE_RELATION.error(format!("relation \"{name}\" already exists")));
     catalog.find(name).map_or(Ok(()), taken)
 }
@@ -246,7 +280,7 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
 
 /// The name of a relation that is built to take the place of the one with this `name`. A name has at most 63 bytes.
 fn temporary_name(catalog: &Catalog, name: &str) -> String {
-    format!("{}__{}", &name[..name.floor_char_boundary(50)], catalog.next_id().0)
+    name::with_suffix(name, &format!("__{}", catalog.next_id().0))
 }
 
 fn load(catalog: &Catalog, staging: RelationId, name: &str) -> Result<Decision> {
@@ -287,7 +321,8 @@ fn rename(catalog: &Catalog, id: RelationId, column: Option<String>, to: String)
 
 fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<Decision> {
     if let Err(taken) = check_free(catalog, &relation.name) {
-        return if if_not_exists { Ok(skipped(&taken.message)) } else { Err(taken) };
+        let is_skipped = if_not_exists && taken.state == SqlState::DUPLICATE_RELATION;
+        return if is_skipped { Ok(skipped(&taken.message)) } else { Err(taken) };
     }
     for id in relation.needs() {
         let gone = || format!("a relation that \"{}\" reads has just been dropped", relation.name);

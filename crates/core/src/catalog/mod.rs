@@ -5,6 +5,7 @@
 
 mod alter;
 mod evolution;
+pub mod name;
 mod relation;
 mod view;
 
@@ -66,6 +67,8 @@ pub enum Definition {
     SetSlot(String, Option<Slot>),
     /// Adds, replaces or removes the user with this name.
     SetUser(String, Option<User>),
+    /// Adds the schema with this name, or if false removes it. It is then empty.
+    SetSchema(String, bool),
     /// Sets the first number for a table's serial columns that no worker has reserved.
     SetNextSerial(RelationId, i64),
     /// Has a relation's changes kept for subscribers.
@@ -94,6 +97,8 @@ pub struct Catalog {
     users: Arc<BTreeMap<String, User>>,
     retentions: Arc<BTreeMap<RelationId, Retention>>,
     next_serials: Arc<BTreeMap<RelationId, i64>>,
+    /// Those other than `public`.
+    schemas: Arc<BTreeSet<String>>,
 }
 
 /// What it takes to make one catalog from an earlier one.
@@ -120,6 +125,7 @@ impl Default for Catalog {
             users: Arc::default(),
             retentions: Arc::default(),
             next_serials: Arc::default(),
+            schemas: Arc::default(),
         }
     }
 }
@@ -206,6 +212,16 @@ impl Catalog {
         self.next_id
     }
 
+    /// The names of the schemas that relations can be in.
+    pub fn schemas(&self) -> impl Iterator<Item = &str> {
+        [name::PUBLIC].into_iter().chain(self.schemas.iter().map(String::as_str))
+    }
+
+    /// Whether this is one of [`Self::schemas`].
+    pub fn has_schema(&self, schema: &str) -> bool {
+        schema == name::PUBLIC || self.schemas.contains(schema)
+    }
+
     /// The accounts, by name.
     pub fn users(&self) -> &BTreeMap<String, User> {
         &self.users
@@ -234,6 +250,8 @@ impl Catalog {
                 Arc::make_mut(&mut self.retentions).remove(id);
                 Arc::make_mut(&mut self.next_serials).remove(id);
             }
+            Definition::SetSchema(name, true) => _ = Arc::make_mut(&mut self.schemas).insert(name.clone()),
+            Definition::SetSchema(name, false) => _ = Arc::make_mut(&mut self.schemas).remove(name),
             Definition::SetNextSerial(id, next) => _ = Arc::make_mut(&mut self.next_serials).insert(*id, *next),
             Definition::Retain(id, retention) => _ = Arc::make_mut(&mut self.retentions).insert(*id, *retention),
             Definition::SetState(id, state) => {

@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 use super::evolution::Evolution;
+use super::name::with_suffix;
 use super::view::{Sql, View, ViewState};
 use crate::RelationId;
 use crate::index::Index;
@@ -30,7 +31,8 @@ pub struct Column {
 /// A table or a view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relation {
-    /// Its name, which no other relation has. An index that is only there for the views that read it has an empty one.
+    /// Its [qualified name](super::name), which no other relation has.
+    /// An index that is only there for the views that read it has an empty one.
     pub name: String,
     /// Its columns as they are stored, dropped ones included. SQL sees the [visible](Self::visible) ones.
     pub columns: Vec<Column>,
@@ -125,8 +127,6 @@ impl Relation {
     /// For a topic it is a history of messages. For a database it has the values that are upstream now and that this
     /// table can't hold, by the row's key and the column; while there are any, this table can't be read.
     pub fn rejects(&self) -> Self {
-        const SUFFIX: &str = "_rejected";
-        const MAX_NAME_BYTES: usize = 63;
         let text = |name| (name, DataType::Utf8, "text");
         let (bigint, bytea) = (|name| (name, DataType::Int64, "bigint"), |name| (name, DataType::Binary, "bytea"));
         let (columns, key) = if self.follows_database() {
@@ -143,7 +143,7 @@ impl Relation {
             not_null: false,
             default: None,
         };
-        let name = format!("{}{SUFFIX}", &self.name[..self.name.floor_char_boundary(MAX_NAME_BYTES - SUFFIX.len())]);
+        let name = with_suffix(&self.name, "_rejected");
         Self::new(name, columns.into_iter().map(column).collect(), Kind::Table { key })
     }
 

@@ -103,6 +103,22 @@ pub enum Command {
     SetRateLimit(String, Option<u64>),
     /// Begins or renews the keeping of a relation's changes. One that is gone is skipped.
     Retain(RelationId, Retention),
+    /// Adds an empty schema.
+    CreateSchema {
+        /// Its name.
+        name: String,
+        /// Whether a name in use is skipped instead of being an error.
+        if_not_exists: bool,
+    },
+    /// Removes a schema.
+    DropSchema {
+        /// Its name.
+        name: String,
+        /// Whether an unknown name is skipped instead of being an error.
+        if_exists: bool,
+        /// Whether its relations go too, with the views that read them. Otherwise it must be empty.
+        cascade: bool,
+    },
     /// Reserves numbers for a table's serial columns. Fails with `CONFLICT` unless its counter is at `from`.
     AdvanceSerial {
         /// The table.
@@ -142,6 +158,8 @@ impl Command {
             Self::Create { .. }
             | Self::AlterTable { .. }
             | Self::SetExpiry(..)
+            | Self::CreateSchema { .. }
+            | Self::DropSchema { .. }
             | Self::HoldCommits(_)
             | Self::DetachSource(..)
             | Self::AdoptSources

@@ -49,6 +49,7 @@ impl Dataflow {
             | Definition::SetExpiry(..)
             | Definition::SetSlot(..)
             | Definition::SetUser(..)
+            | Definition::SetSchema(..)
             | Definition::SetNextSerial(..) => {}
             Definition::SetRateLimit(id, limit) => self.set_rate_limit(id, limit),
         }

@@ -27,6 +27,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
+use seamline_core::catalog::name;
 use seamline_core::cluster::{Acknowledgement, Cluster};
 use seamline_core::user::Role;
 use seamline_core::{Error, Result, SqlState};
@@ -115,7 +116,10 @@ async fn receive(
     };
     let catalog = cluster.snapshot().await?.catalog().clone();
     login.require(&catalog, Role::Writer)?;
-    let target = Target::find(&catalog, &table)?;
+    // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
+    let (schema, own) =
+        Some(name::split(&table)).filter(|it| catalog.has_schema(it.0)).unwrap_or((name::PUBLIC, &table));
+    let target = Target::find(&catalog, &name::qualify(schema, own))?;
     let mut decoder = Decoder::new(target.clone());
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
     let mut batch = decoder.decode(first)?;

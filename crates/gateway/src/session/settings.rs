@@ -21,7 +21,7 @@ enum Domain {
     OneOf(&'static [&'static str]),
     /// These spellings of its default.
     Only(&'static [&'static str]),
-    /// Anything, as it has no effect here.
+    /// Any text.
     Any,
     Fixed,
 }
@@ -39,6 +39,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("client_min_messages", "notice", Domain::OneOf(MESSAGE_LEVELS)),
     ("default_transaction_isolation", "read committed", Domain::OneOf(ISOLATION_LEVELS)),
     ("default_transaction_read_only", "off", Domain::Boolean),
+    ("search_path", "public", Domain::Any),
     ("share_indexes", "on", Domain::Boolean),
     ("statement_timeout", "0", Domain::Duration),
     ("subscribe_retention", "10min", Domain::Duration),
@@ -62,7 +63,6 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("default_table_access_method", "heap", Domain::Only(&["heap"])),
     ("password_encryption", "scram-sha-256", Domain::Only(&["scram-sha-256"])),
     ("row_security", "on", Domain::Boolean),
-    ("search_path", "public", Domain::Any),
     ("server_encoding", "UTF8", Domain::Fixed),
     ("server_version", "15.0", Domain::Fixed),
     ("server_version_num", "150000", Domain::Fixed),

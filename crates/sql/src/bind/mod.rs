@@ -6,14 +6,16 @@
 
 mod expr;
 mod followed;
+mod names;
 mod query;
 mod statement;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
-use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition, ObjectName};
+use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition};
 use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::catalog::name::{PUBLIC, qualify, split};
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
 use seamline_core::cluster::{Command, Figures};
@@ -26,8 +28,8 @@ use self::statement::copy;
 pub use self::statement::expiry::expired_rows;
 use self::statement::expiry::take_expiry;
 use crate::effect::Effect;
-use crate::error::{INVALID_COLUMN_REFERENCE, UNDEFINED_SCHEMA, locate, too_complex, unsupported};
-use crate::parse::{Syntax, fold, is_reserved};
+use crate::error::{INVALID_COLUMN_REFERENCE, locate, too_complex, unsupported};
+use crate::parse::{Syntax, fold};
 use crate::read::{Field, Query};
 use crate::rel::{Aggregate, Broadcasts, JoinPlanner, Rel, Ties, Window};
 use crate::scalar::{Id, Ids, Scalar, Var};
@@ -120,6 +122,8 @@ pub struct Binder<'a> {
     rebound: Option<RelationId>,
     /// What `now()` is, outside views.
     now: SystemTime,
+    /// The schemas in which names are looked up. For stored SQL that is just `public`.
+    search_path: Vec<String>,
     ids: Ids,
     /// The volatile calls so far, by their place in the text. Some syntax is bound twice, as the operand of `BETWEEN` is.
     volatile_calls: BTreeMap<Location, Scalar>,
@@ -199,6 +203,7 @@ impl<'a> Binder<'a> {
             in_view: false,
             rebound: None,
             now: context.now,
+            search_path: names::search_path(context),
             ids,
             volatile_calls: BTreeMap::new(),
             outermost_select: None,
@@ -251,7 +256,7 @@ impl<'a> Binder<'a> {
             Syntax::CreateTable { name, if_not_exists, columns, constraints, source } => {
                 let mut relation = if columns.is_empty() && constraints.is_empty() && !source.is_empty() {
                     let kind = Kind::Table { key: Vec::new() };
-                    Relation::new(self.own_name(name)?, Vec::new(), kind)
+                    Relation::new(self.new_name(name)?, Vec::new(), kind)
                 } else {
                     self.create_table(name, columns, constraints)?
                 };
@@ -304,7 +309,8 @@ impl<'a> Binder<'a> {
             Syntax::RefreshTable(name) => self.refresh_table(name)?,
             Syntax::Refresh(name) => Statement::Command(self.refresh(name)?),
             &Syntax::Rename { ref name, noun, if_exists, ref column, ref to } => {
-                let (name, column, to) = (self.own_name(name)?, column.clone(), to.clone());
+                let (name, column) = (self.own_name(name)?, column.clone());
+                let to = if column.is_some() { to.clone() } else { qualify(split(&name).0, to) };
                 // So that renaming a view takes no more of a role as `ALTER TABLE`, which is how tools write it.
                 let own = self.context.catalog.find(&name).filter(|_| noun == Noun::Table);
                 Statement::Command(Command::Rename {
@@ -396,6 +402,7 @@ impl<'a> Binder<'a> {
         let mut binder =
             Binder { ids, in_view: self.in_view, rebound: self.rebound, now: self.now, depth: self.depth, ..own };
         binder.followed.clone_from(&self.followed);
+        binder.search_path = vec![PUBLIC.into()];
         let bound = binder.deeper(bind).map_err(|error| Error { position: None, ..error });
         self.ids = binder.ids;
         bound
@@ -415,37 +422,6 @@ impl<'a> Binder<'a> {
 
     fn at(&self, at: Location, error: Error) -> Error {
         locate(error, self.text, at)
-    }
-
-    /// A relation's schema, if it is written and is not `public`; its name; and where that is.
-    fn qualified(&self, name: &ObjectName) -> Result<(Option<String>, String, Location)> {
-        let parts: Vec<&Ident> = name.0.iter().filter_map(|part| part.as_ident()).collect();
-        let at = parts.first().map_or(Location::empty(), |part| part.span.start);
-        let is_name = |part: &&Ident| !part.value.is_empty() && part.quote_style.is_none_or(|quote| quote == '"');
-        match parts[..] {
-            _ if !parts.iter().all(is_name) || parts.first().is_some_and(|first| is_reserved(first)) => {
-                Err(self.at(at, SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{name}\""))))
-            }
-            [name] => Ok((None, fold(name), at)),
-            [schema, name] => Ok((Some(fold(schema)).filter(|schema| schema != "public"), fold(name), at)),
-            [database, schema, name] if fold(database) == "seamline" => {
-                Ok((Some(fold(schema)).filter(|schema| schema != "public"), fold(name), at))
-            }
-            _ => Err(self.at(at, unsupported(format!("the cross-database reference {name}")))),
-        }
-    }
-
-    /// The name of a user's relation.
-    fn own_name(&self, name: &ObjectName) -> Result<String> {
-        match self.qualified(name)? {
-            (None, name, _) => Ok(name),
-            (Some(schema), _, at) if schema == "seamline" => {
-                Err(self.at(at, unsupported("changing the schema \"seamline\"")))
-            }
-            (Some(schema), _, at) => {
-                Err(self.at(at, UNDEFINED_SCHEMA.error(format!("schema \"{schema}\" does not exist"))))
-            }
-        }
     }
 }
 

@@ -1,30 +1,38 @@
 //! Definitions as SQL again, for `SHOW CREATE` and `pg_catalog`.
 
 use seamline_core::Catalog;
+use seamline_core::catalog::name::{PUBLIC, split};
 use seamline_core::catalog::{Expiry, Kind, Relation, Sql};
 
-use crate::parse::quote;
+use crate::parse::{quote, quote_qualified, quote_relation};
 
 /// The names of some of a relation's columns, as a list.
 pub fn columns(relation: &Relation, indices: impl IntoIterator<Item = usize>) -> String {
     Vec::from_iter(indices.into_iter().map(|index| quote(&relation.columns[index].name))).join(", ")
 }
 
-/// A view's query, with the names that its relations have now.
+/// A view's query, with the names that its relations have now. A name without a schema is in `public`.
 pub fn query(sql: &Sql, catalog: &Catalog) -> String {
     let mut text = sql.text.clone();
     for reference in sql.references.iter().rev() {
-        let Some(renamed) = catalog.get(reference.relation).filter(|it| it.name != reference.name) else { continue };
+        let Some(now) = catalog.get(reference.relation).map(|relation| &relation.name) else { continue };
+        let (schema, is_renamed) = (split(now).0, split(now).1 != reference.name);
+        if schema == PUBLIC && !is_renamed {
+            continue;
+        }
         // With its schema, so that no `WITH` query can hide it.
-        let alias = if reference.has_alias { String::new() } else { format!(" AS {}", quote(&reference.name)) };
-        text.replace_range(reference.at.clone(), &format!("public.{}{alias}", quote(&renamed.name)));
+        let alias =
+            if reference.has_alias || !is_renamed { String::new() } else { format!(" AS {}", quote(&reference.name)) };
+        text.replace_range(reference.at.clone(), &format!("{}{alias}", quote_qualified(now)));
     }
     text
 }
 
 /// The statement that would create it again, but for any secrets.
 pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
-    let start = format!("CREATE {} {}", relation.noun().to_string().to_uppercase(), quote(&relation.name));
+    // An index is in the schema of what it is on.
+    let name = if relation.index().is_some() { quote(split(&relation.name).1) } else { quote_relation(&relation.name) };
+    let start = format!("CREATE {} {name}", relation.noun().to_string().to_uppercase());
     if let Some((index, on)) = relation.index().and_then(|index| Some((index, catalog.get(index.on)?))) {
         let rest = Vec::from_iter(index.order().map(|by| by.column).filter(|column| on.visible().contains(column)));
         let has_all = on.visible().into_iter().all(|column| index.place(column).is_some());
@@ -32,13 +40,13 @@ pub fn statement(relation: &Relation, catalog: &Catalog) -> String {
         let included = columns(on, if rest.is_empty() { index.key.clone() } else { rest });
         let include = if has_all { String::new() } else { format!(" INCLUDE ({included})") };
         return format!(
-            "{start} ON public.{} USING btree ({}){include}",
-            quote(&on.name),
+            "{start} ON {} USING btree ({}){include}",
+            quote_qualified(&on.name),
             columns(on, index.key.clone())
         );
     }
     if let Some((sink, from)) = relation.sink.as_ref().zip(relation.needs().next().and_then(|id| catalog.get(id))) {
-        return format!("{start} FROM {} WITH ({sink})", quote(&from.name));
+        return format!("{start} FROM {} WITH ({sink})", quote_relation(&from.name));
     }
     let Kind::Table { key } = &relation.kind else {
         let sql = query(relation.sql().expect("a view"), catalog);

@@ -6,6 +6,7 @@ mod cursor;
 mod define;
 mod explain;
 mod quote;
+mod schema;
 mod tokens;
 mod user;
 
@@ -22,7 +23,8 @@ use seamline_core::{Error, Result, SqlState};
 
 pub use self::control::{Control, TransactionMode};
 use self::explain::ExplainOptions;
-pub use self::quote::{KEYWORDS, quote};
+pub use self::quote::{KEYWORDS, quote, quote_qualified, quote_relation};
+pub use self::schema::is_system_schema;
 use crate::error::{locate, too_complex, unsupported};
 use crate::value::{MAX_NAME_BYTES, parse_boolean};
 
@@ -247,6 +249,8 @@ impl<'a> Reader<'a> {
                 ("REFRESH MATERIALIZED VIEW", Syntax::Refresh(self.name()?))
             }
             _ if self.eat("refresh table") => ("REFRESH TABLE", Syntax::RefreshTable(self.name()?)),
+            _ if self.eat("create schema") => ("CREATE SCHEMA", self.create_schema()?),
+            _ if self.eat("drop schema") => ("DROP SCHEMA", self.drop_schema()?),
             _ if self.eat("create user") => ("CREATE ROLE", self.create_user()?),
             _ if self.eat("alter user") => ("ALTER ROLE", self.alter_user()?),
             _ if self.eat("drop user") => ("DROP ROLE", self.drop_user()?),

@@ -1,5 +1,7 @@
 //! Names, written so that they parse as themselves.
 
+use seamline_core::catalog::name::{PUBLIC, split};
+
 /// The keywords that PostgreSQL quotes as names.
 pub const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
     boolean both case cast char character check coalesce collate collation column concurrently constraint create cross \
@@ -11,6 +13,17 @@ pub const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric 
     real references returning right row select session_user setof similar smallint some substring symmetric table \
     tablesample then time timestamp to trailing treat trim true union unique user using values varchar variadic \
     verbose when where window with";
+
+/// A relation's name in the catalog, as SQL with its schema.
+pub fn quote_qualified(relation: &str) -> String {
+    let (schema, name) = split(relation);
+    format!("{}.{}", quote(schema), quote(name))
+}
+
+/// The same, without the schema if that is `public`.
+pub fn quote_relation(relation: &str) -> String {
+    if let (PUBLIC, name) = split(relation) { quote(name) } else { quote_qualified(relation) }
+}
 
 /// A name, in quotes if it needs them.
 pub fn quote(name: &str) -> String {

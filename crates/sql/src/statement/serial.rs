@@ -21,7 +21,7 @@ use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, Edit, Put, Write};
 use seamline_core::{RelationId, Result, SqlState};
 
-use crate::parse::quote;
+use crate::parse::quote_relation;
 use crate::scalar::{Comparison, Id, Scalar, Var};
 use crate::value::Type;
 
@@ -30,7 +30,7 @@ const BLOCK: i64 = 1000;
 
 /// The `DEFAULT` that marks a column as serial. It is what PostgreSQL shows, by which tools recognize one.
 pub fn serial_default(table: &str, column: &str) -> String {
-    format!("nextval('{}'::regclass)", quote(&format!("{table}_{column}_seq")).replace('\'', "''"))
+    format!("nextval('{}'::regclass)", quote_relation(&format!("{table}_{column}_seq")).replace('\'', "''"))
 }
 
 pub fn is_serial(column: &Column) -> bool {

@@ -16,6 +16,9 @@ use crate::value::{Object, Type, array};
 
 const FORMAT_TYPE: &str = "CASE WHEN b >= 4 AND a = 1700 THEN format('numeric(%s,%s)', (b - 4) / 65536, (b - 4) % 65536) \
     WHEN b >= 4 AND a = 1043 THEN format('character varying(%s)', b - 4) ELSE a::regtype::text END";
+const HAS_PRIVILEGE: &str = "CASE WHEN b IS NOT NULL THEN c ~* CASE seamline_role(a) \
+    WHEN 'reader' THEN 'select|usage' WHEN 'writer' THEN 'select|usage|insert|update|delete|truncate|create' \
+    WHEN 'admin' THEN '' END END";
 const SIZE_PRETTY: &str = "CASE WHEN abs(a) < 10240 THEN a || ' bytes' \
     WHEN abs(a) < 20479 * 2.0^9 THEN round(a / 1024) || ' kB' WHEN abs(a) < 20479 * 2.0^19 THEN round(a / 2.0^20) || ' MB' \
     WHEN abs(a) < 20479 * 2.0^29 THEN round(a / 2.0^30) || ' GB' WHEN abs(a) < 20479 * 2.0^39 THEN round(a / 2.0^40) || ' TB' \
@@ -68,12 +71,19 @@ pub fn signatures(name: &str) -> Vec<Signature> {
             vec![Signature::sql(&[BigInt], "pg_size_pretty(a::numeric)"), Signature::sql(&[Type::Numeric], SIZE_PRETTY)]
         }
         "pg_encoding_to_char" => sql(&[&[Int]], "CASE a WHEN 6 THEN 'UTF8' END"),
+        // A user's role holds for all relations and schemas alike.
+        "has_table_privilege" | "has_any_column_privilege" | "has_schema_privilege" => vec![
+            Signature::sql(&[Text, OID, Text], HAS_PRIVILEGE),
+            Signature::sql(&[Text; 3], HAS_PRIVILEGE),
+            Signature::sql(&[OID, Text], "has_table_privilege(current_user, a, b)"),
+            Signature::sql(&[Text, Text], "has_table_privilege(current_user, a, b)"),
+        ],
+        "seamline_role" => vec![Signature::lookup(&[Text], Text, names::role_of_user)],
         "pg_my_temp_schema" => sql(&[&[]], "0::oid"),
         "pg_is_other_temp_schema" => sql(&[&[OID]], "false"),
         // There are no advisory locks to release. Connection pools call it all the same.
         "pg_advisory_unlock_all" => sql(&[&[]], "''::text"),
         "pg_is_in_recovery" => sql(&[&[]], "false"),
-        "current_schemas" => sql(&[&[Boolean]], "CASE WHEN a THEN '{pg_catalog,public}' ELSE '{public}'::text[] END"),
         _ => Vec::new(),
     }
 }
@@ -92,7 +102,7 @@ impl Binder<'_> {
     pub(in crate::bind) fn lookup(
         &self,
         arguments: Vec<Scalar>,
-        entries: impl Fn(&Catalog) -> Entries,
+        entries: impl Fn(&Catalog, &[String]) -> Entries,
     ) -> Result<Scalar> {
         if self.in_view {
             return Err(unmaintainable("a function of the catalog"));
@@ -100,14 +110,19 @@ impl Binder<'_> {
         let text = |text: &str| Scalar::literal(Type::Text, text);
         let words = [text(" ")].into_iter().chain(arguments.into_iter().map(|argument| argument.cast(Type::Text)));
         let key = Scalar::call(Function::Strings(Strings::Join), words.collect(), Type::Text);
-        let pairs =
-            array::join(entries(self.context.catalog).into_iter().flat_map(|(key, value)| [Some(key), Some(value)]))?;
+        let pairs = array::join(
+            entries(self.context.catalog, &self.search_path)
+                .into_iter()
+                .flat_map(|(key, value)| [Some(key), Some(value)]),
+        )?;
         Ok(Scalar::call(Function::Arrays(Arrays::Lookup), vec![key, text(&pairs)], Type::Text))
     }
 
     /// An OID as its object's name, or as a number if there is no such object.
     pub(in crate::bind) fn name_of(&self, kind: Object, oid: Scalar) -> Result<Scalar> {
-        Ok(self.lookup(vec![oid.clone()], |catalog| names::shown(kind, catalog))?.or_else(oid.cast(Type::Text)))
+        Ok(self
+            .lookup(vec![oid.clone()], |catalog, path| names::shown(kind, catalog, path))?
+            .or_else(oid.cast(Type::Text)))
     }
 
     /// The OID of the object that a text names, or NULL.
@@ -123,7 +138,7 @@ impl Binder<'_> {
             };
             name = normal.map_or(name, |normal| Scalar::literal(Type::Text, normal));
         }
-        Ok(self.lookup(vec![name], |catalog| names::written(kind, catalog))?.cast(Type::Oid(kind)))
+        Ok(self.lookup(vec![name], |catalog, path| names::written(kind, catalog, path))?.cast(Type::Oid(kind)))
     }
 
     /// The OID that a text gives, by a name or as a number.

@@ -20,11 +20,11 @@ use crate::bind::Binder;
 use crate::effect::Effect;
 use crate::error::{refuse, unmaintainable, unsupported};
 use crate::scalar::{Arithmetic, Comparison, Function, Scalar, Strings, Templates};
-use crate::value::{Type, time};
+use crate::value::{Type, array, time};
 
 /// Functions whose value depends on more than their arguments.
 const CHANGING: &str = "clock_timestamp current_catalog current_database current_date current_epoch current_role \
-    current_schema current_setting current_time current_timestamp current_user gen_random_uuid localtime localtimestamp now \
+    current_schema current_schemas current_setting current_time current_timestamp current_user gen_random_uuid localtime localtimestamp now \
     pg_backend_pid random session_user statement_timestamp timeofday transaction_timestamp user version";
 
 /// The better known of PostgreSQL's functions that we lack, and the beginnings of whole families of them.
@@ -45,7 +45,9 @@ impl Binder<'_> {
     pub(in crate::bind) fn function_name(&self, written: &ast::ObjectName) -> Result<(String, Location)> {
         let (schema, name, at) = self.qualified(written)?;
         Ok((
-            schema.filter(|schema| schema != "pg_catalog").map_or(name.clone(), |schema| format!("{schema}.{name}")),
+            schema
+                .filter(|schema| schema != "pg_catalog" && schema != "public")
+                .map_or(name.clone(), |schema| format!("{schema}.{name}")),
             at,
         ))
     }
@@ -221,7 +223,12 @@ impl Binder<'_> {
             ("current_epoch", []) => Scalar::literal(Type::BigInt, self.context.epoch),
             ("version", []) => text(concat!("PostgreSQL 15.0 (Seamline ", env!("CARGO_PKG_VERSION"), ")")),
             ("current_database" | "current_catalog", []) => text("seamline"),
-            ("current_schema", []) => text("public"),
+            ("current_schema", []) => self.search_path.first().map_or(Scalar::null(Type::Text), |schema| text(schema)),
+            ("current_schemas", [implicit]) => {
+                let path = Scalar::literal(Type::TEXTS, array::join(self.search_path.iter().map(Some))?);
+                let implicit = self.argument(name, implicit, Type::Boolean)?;
+                self.substitute("CASE WHEN a THEN 'pg_catalog'::text || b WHEN NOT a THEN b END", vec![implicit, path])?
+            }
             ("current_user" | "session_user" | "current_role" | "user", []) => {
                 text(setting("session_authorization").as_deref().unwrap_or("seamline"))
             }

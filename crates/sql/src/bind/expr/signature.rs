@@ -21,7 +21,8 @@ pub enum Body {
     Kernel(Function),
     /// An expression of other functions, whose arguments are `a`, `b` and so on.
     Sql(&'static str),
-    Lookup(fn(&Catalog) -> Entries),
+    /// All its arguments and results, given the catalog and the search path.
+    Lookup(fn(&Catalog, &[String]) -> Entries),
     /// One of PostgreSQL's that we lack, and that must not be mistaken for a neighbour.
     Missing,
 }
@@ -35,7 +36,7 @@ impl Signature {
         Self { body: Body::Sql(expression), ..Self::missing(takes) }
     }
 
-    pub fn lookup(takes: &[Type], gives: Type, entries: fn(&Catalog) -> Entries) -> Self {
+    pub fn lookup(takes: &[Type], gives: Type, entries: fn(&Catalog, &[String]) -> Entries) -> Self {
         Self { gives, body: Body::Lookup(entries), ..Self::missing(takes) }
     }
 

@@ -228,14 +228,15 @@ impl Binder<'_> {
         }
         // The catalog comes first, so that no new relation changes what a stored query means.
         let is_catalogs = || CatalogTable::named(&name).is_some() || pg_catalog::view("pg_catalog", &name).is_some();
-        match (schema.as_deref(), self.context.catalog.find(&name).filter(|_| written.0.len() > 1 || !is_catalogs())) {
-            (None, Some((_, relation))) if relation.index().is_some() => {
+        let found = self.find_name(schema.as_deref(), &name).filter(|_| schema.is_some() || !is_catalogs());
+        match (schema.as_deref(), found.and_then(|name| self.context.catalog.find(&name))) {
+            (_, Some((_, relation))) if relation.index().is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is an index"))))
             }
             (None, Some((_, relation))) if relation.sink.is_some() => {
                 Err(self.at(at, SqlState::WRONG_KIND.error(format!("\"{name}\" is a sink"))))
             }
-            (None, Some((id, relation))) => {
+            (_, Some((id, relation))) => {
                 self.note_followed(relation)?;
                 let table = if let Kind::PlainView(sql) = &relation.kind {
                     self.expand(relation, sql)?

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, Expr, GeneratedAs, ObjectName, PrimaryKeyConstraint, TableConstraint,
 };
+use seamline_core::catalog::name::{qualify, split, with_suffix};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
 use seamline_core::index::Index;
@@ -75,7 +76,7 @@ impl<'a> Binder<'a> {
         definitions: &[ColumnDef],
         constraints: &[TableConstraint],
     ) -> Result<Relation> {
-        let name = self.own_name(name)?;
+        let name = self.new_name(name)?;
         let ty = |column: &ColumnDef| serial_type(&column.data_type).map_or_else(|| sql_type(&column.data_type), Ok);
         let types = definitions.iter().map(ty).collect::<Result<Vec<_>>>()?;
         let (mut columns, mut keys) =
@@ -168,12 +169,12 @@ impl<'a> Binder<'a> {
         }
         let table = self.table(table.rel, values)?;
         let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
-        Ok((Relation::new(self.own_name(name)?, columns, Kind::Table { key: Vec::new() }), self.finish(table)))
+        Ok((Relation::new(self.new_name(name)?, columns, Kind::Table { key: Vec::new() }), self.finish(table)))
     }
 
     pub(in crate::bind) fn create_view(&mut self, view: &NewView) -> Result<Statement> {
         (self.in_view, self.references) = (view.noun == Noun::MaterializedView, Some(Vec::new()));
-        let (name, table) = (self.own_name(&view.name)?, self.query(&view.query)?);
+        let (name, table) = (self.new_name(&view.name)?, self.query(&view.query)?);
         let table = table
             .renamed(&view.columns)
             .map_err(|_| SqlState::SYNTAX_ERROR.error("too many column names were specified"))?;
@@ -268,7 +269,7 @@ impl<'a> Binder<'a> {
         };
         let sql = Sql { text, references: vec![reference], enum_labels: BTreeSet::new() };
         let columns = visible.iter().map(|&index| from.columns[index].clone()).collect();
-        Ok(Relation::new(self.own_name(name)?, columns, Kind::PlainView(sql)))
+        Ok(Relation::new(self.new_name(name)?, columns, Kind::PlainView(sql)))
     }
 
     pub(in crate::bind) fn create_index(&mut self, new: &NewIndex) -> Result<Statement> {
@@ -284,11 +285,15 @@ impl<'a> Binder<'a> {
         let rest = new.include.as_ref().map_or_else(|| Ok(on.visible()), columns)?;
         let index = Index::new(id, columns(&new.key)?, &[], rest);
 
-        let stem = format!("{}_{}", on.name, new.key.join("_"));
+        let schema = split(&on.name).0;
+        let stem = qualify(schema, &format!("{}_{}", split(&on.name).1, new.key.join("_")));
         let suffixes = (0..).map(|taken| if taken == 0 { "idx".into() } else { format!("idx{taken}") });
-        // A name has at most 63 bytes.
-        let names = suffixes.map(|suffix| format!("{}_{suffix}", &stem[..stem.floor_char_boundary(62 - suffix.len())]));
-        let name = new.name.clone().or_else(|| { names }.find(|name| self.context.catalog.find(name).is_none()));
+        let names = suffixes.map(|suffix| with_suffix(&stem, &format!("_{suffix}")));
+        let name = new
+            .name
+            .as_ref()
+            .map(|name| qualify(schema, name))
+            .or_else(|| { names }.find(|name| self.context.catalog.find(name).is_none()));
         let relation = Relation::of_index(name.expect("endless names"), index, on);
         Ok(Statement::CreateView(Command::Create { relation, if_not_exists: new.if_not_exists }))
     }

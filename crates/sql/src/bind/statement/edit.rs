@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::{
     SelectItem, SetExpr, TableFactor, TableObject, TableWithJoins,
 };
 use seamline_core::catalog::Column;
+use seamline_core::catalog::name::split;
 use seamline_core::write::{Action, ConflictUpdate, Edit};
 use seamline_core::{Result, SqlState};
 
@@ -146,7 +147,8 @@ impl Binder<'_> {
         }
         target.columns.truncate(table.columns.len());
         self.add_defaults(&mut target)?;
-        let alias = insert.table_alias.as_ref().map_or(target.relation.name.clone(), |alias| fold(&alias.alias));
+        let alias =
+            insert.table_alias.as_ref().map_or(split(&target.relation.name).1.into(), |alias| fold(&alias.alias));
         let on_conflict = match &insert.on {
             None => OnConflict::Replace,
             Some(OnInsert::OnConflict(clause)) => self.on_conflict(&target, alias.clone(), clause)?,
@@ -201,7 +203,7 @@ impl Binder<'_> {
                 }
             }
             Some(ConflictTarget::OnConstraint(name))
-                if key.is_empty() || self.own_name(name)? != format!("{}_pkey", target.relation.name) =>
+                if key.is_empty() || self.qualified(name)?.1 != format!("{}_pkey", split(&target.relation.name).1) =>
             {
                 return Err(SqlState::UNDEFINED_OBJECT
                     .error(format!("constraint \"{name}\" for table \"{}\" does not exist", target.relation.name)));
@@ -229,7 +231,8 @@ impl Binder<'_> {
             return Err(unsupported("changing anything but one table"));
         };
         let target = self.target(name, [])?;
-        let row = self.row(&target, alias.as_ref().map_or(target.relation.name.clone(), |alias| fold(&alias.name)));
+        let row =
+            self.row(&target, alias.as_ref().map_or(split(&target.relation.name).1.into(), |alias| fold(&alias.name)));
         Ok((target, row))
     }
 

@@ -7,7 +7,7 @@ use seamline_core::{Epoch, Result, SqlState};
 use crate::bind::{Binder, Clause};
 use crate::error::refuse;
 use crate::introspect::definition;
-use crate::parse::{quote, reparse};
+use crate::parse::{quote_qualified, reparse};
 use crate::read::Field;
 use crate::read::Query;
 use crate::rel::Ties;
@@ -67,9 +67,9 @@ impl Binder<'_> {
         let values = list(&|at| format!("c{at}{}", if ty(at) == Type::Json { "::json" } else { "" }));
         let differences = format!(
             "SELECT sum(stored), sum(computed), NULL::text, {values} FROM (
-                SELECT 1, 0, {keys} FROM public.{} AS s ({names}) UNION ALL SELECT 0, 1, {keys} FROM ({query}) AS q ({names})
+                SELECT 1, 0, {keys} FROM {} AS s ({names}) UNION ALL SELECT 0, 1, {keys} FROM ({query}) AS q ({names})
             ) AS u (stored, computed, {names}) GROUP BY {names} HAVING sum(stored) <> sum(computed)",
-            quote(&view.name)
+            quote_qualified(&view.name)
         );
         let fields = fields([("_in_view", Type::BigInt), ("_in_query", Type::BigInt), ("_error", Type::Text)], &view);
         let differences = Query { fields, ..self.read_of(&differences, sql)? };

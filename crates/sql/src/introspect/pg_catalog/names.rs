@@ -1,11 +1,14 @@
 //! Functions of the catalog, each as a list of all its arguments and results. The binder makes that list part of the
 //! expression, so the evaluator needs no catalog.
 
-use seamline_core::Catalog;
+use std::collections::HashSet;
 
-use super::objects::{ARRAY_IN, Class, SCHEMAS, classes, indexes, receiver, relations, roles};
+use seamline_core::Catalog;
+use seamline_core::user::Role;
+
+use super::objects::{ARRAY_IN, Class, PG_CATALOG, classes, indexes, receiver, relations, roles, schema_oid, schemas};
 use crate::introspect::definition;
-use crate::parse::quote;
+use crate::parse::{quote, quote_qualified, quote_relation};
 use crate::value::{Object, Type};
 
 /// Pairs of a function's arguments, as text with spaces between, and its result.
@@ -15,20 +18,31 @@ fn entry(key: impl ToString, value: impl ToString) -> (String, String) {
     (key.to_string(), value.to_string())
 }
 
-fn qualified(class: &Class) -> String {
-    let schema = SCHEMAS.iter().find(|schema| schema.0 == class.schema).expect("one of the schemas").1;
-    format!("{schema}.{}", quote(&class.name))
+fn qualified(class: &Class, catalog: &Catalog) -> String {
+    let schema = schemas(catalog).find(|schema| schema.0 == class.schema).expect("one of the schemas").1;
+    format!("{}.{}", quote(schema), quote(&class.name))
+}
+
+/// All classes, each with whether its bare name finds it on the search path.
+fn with_visibility<'a>(catalog: &'a Catalog, path: &[String]) -> Vec<(Class<'a>, bool)> {
+    let path = Vec::from_iter([PG_CATALOG].into_iter().chain(path.iter().map(|schema| schema_oid(schema))));
+    let place = |class: &Class| path.iter().position(|&schema| schema == class.schema);
+    let (mut classes, mut seen) = (classes(catalog), HashSet::new());
+    classes.sort_by_key(place);
+    let mut is_first = |class: &Class| place(class).is_some() && seen.insert(class.name.clone());
+    classes.into_iter().map(|class| (is_first(&class), class)).map(|(is_visible, class)| (class, is_visible)).collect()
 }
 
 /// How each object of a kind is shown.
-pub fn shown(kind: Object, catalog: &Catalog) -> Entries {
-    let class =
-        |class: &Class| entry(class.oid, if class.is_visible() { quote(&class.name) } else { qualified(class) });
+pub fn shown(kind: Object, catalog: &Catalog, path: &[String]) -> Entries {
+    let class = |(class, is_visible): (Class, bool)| {
+        entry(class.oid, if is_visible { quote(&class.name) } else { qualified(&class, catalog) })
+    };
     let mut entries: Entries = match kind {
         Object::Any => return Vec::new(),
-        Object::Relation => classes(catalog).iter().map(class).collect(),
+        Object::Relation => with_visibility(catalog, path).into_iter().map(class).collect(),
         Object::Type => Type::all().map(|ty| entry(ty.oid(), ty)).collect(),
-        Object::Schema => SCHEMAS.map(|(oid, name)| entry(oid, name)).into(),
+        Object::Schema => schemas(catalog).map(|(oid, name)| entry(oid, quote(name))).collect(),
         Object::Function => {
             Type::all().map(receiver).map(|(oid, name)| entry(oid, name)).chain([entry(ARRAY_IN, "array_in")]).collect()
         }
@@ -38,29 +52,35 @@ pub fn shown(kind: Object, catalog: &Catalog) -> Entries {
 }
 
 /// The OID for each way to write an object's name, in lower case and with no more quotes than it needs.
-pub fn written(kind: Object, catalog: &Catalog) -> Entries {
+pub fn written(kind: Object, catalog: &Catalog, path: &[String]) -> Entries {
     let others = match kind {
-        Object::Relation => classes(catalog).iter().map(|class| entry(qualified(class), class.oid)).collect(),
+        Object::Relation => classes(catalog).iter().map(|class| entry(qualified(class, catalog), class.oid)).collect(),
         Object::Function => vec![entry("pg_catalog.array_in", ARRAY_IN)],
         _ => Vec::new(),
     };
-    shown(kind, catalog).into_iter().map(|(oid, name)| (name, oid)).chain(others).collect()
+    shown(kind, catalog, path).into_iter().map(|(oid, name)| (name, oid)).chain(others).collect()
 }
 
-pub fn is_visible(catalog: &Catalog) -> Entries {
-    classes(catalog).iter().map(|class| entry(class.oid, class.is_visible())).collect()
+pub fn is_visible(catalog: &Catalog, path: &[String]) -> Entries {
+    with_visibility(catalog, path).into_iter().map(|(class, is_visible)| entry(class.oid, is_visible)).collect()
 }
 
-pub fn role(catalog: &Catalog) -> Entries {
+/// `reader`, `writer` or `admin`, by a user's name.
+pub fn role_of_user(catalog: &Catalog, _: &[String]) -> Entries {
+    let open = catalog.users().is_empty().then(|| entry("seamline", Role::Admin.name()));
+    catalog.users().iter().map(|(name, user)| entry(name, user.role.name())).chain(open).collect()
+}
+
+pub fn role(catalog: &Catalog, _: &[String]) -> Entries {
     roles(catalog).map(|(oid, name, _)| entry(oid, name)).collect()
 }
 
-pub fn view_definition(catalog: &Catalog) -> Entries {
+pub fn view_definition(catalog: &Catalog, _: &[String]) -> Entries {
     let definition = |sql| format!(" {};", definition::query(sql, catalog));
     relations(catalog).filter_map(|(oid, view)| Some(entry(oid, definition(view.sql()?)))).collect()
 }
 
-pub fn constraint_definition(catalog: &Catalog) -> Entries {
+pub fn constraint_definition(catalog: &Catalog, _: &[String]) -> Entries {
     let keys = indexes(catalog).filter(|index| index.is_primary);
     keys.map(|it| {
         entry(it.oid + 1, format!("PRIMARY KEY ({})", definition::columns(it.table.1, it.key.iter().copied())))
@@ -69,14 +89,13 @@ pub fn constraint_definition(catalog: &Catalog) -> Entries {
 }
 
 /// By an index, one of its columns or 0 for all of it, and whether to leave out the schema.
-pub fn index_definition(catalog: &Catalog) -> Entries {
+pub fn index_definition(catalog: &Catalog, _: &[String]) -> Entries {
     let mut entries = Entries::new();
     for index in indexes(catalog) {
         let (table, unique) = (index.table.1, if index.is_primary { "UNIQUE " } else { "" });
-        for (is_pretty, schema) in [(true, ""), (false, "public.")] {
-            let (name, on, key) =
-                (quote(&index.name), quote(&table.name), definition::columns(table, index.key.iter().copied()));
-            let whole = format!("CREATE {unique}INDEX {name} ON {schema}{on} USING btree ({key})");
+        for (is_pretty, on) in [(true, quote_relation(&table.name)), (false, quote_qualified(&table.name))] {
+            let (name, key) = (quote(&index.name), definition::columns(table, index.key.iter().copied()));
+            let whole = format!("CREATE {unique}INDEX {name} ON {on} USING btree ({key})");
             let parts = [whole].into_iter().chain(index.key.iter().map(|&column| definition::columns(table, [column])));
             entries.extend(parts.enumerate().map(|(place, part)| (format!("{} {place} {is_pretty}", index.oid), part)));
         }

@@ -2,7 +2,7 @@
 
 use std::iter::once;
 
-use seamline_core::catalog::{Kind, Relation};
+use seamline_core::catalog::{Kind, Relation, name};
 use seamline_core::user::Role;
 use seamline_core::{Catalog, RelationId};
 
@@ -11,10 +11,8 @@ use crate::introspect::system::SystemView;
 use crate::value::Type;
 
 pub const PG_CATALOG: u32 = 11;
-pub const PUBLIC: u32 = 2200;
+const PUBLIC: u32 = 2200;
 pub const SEAMLINE: u32 = 13_001;
-pub const SCHEMAS: [(u32, &str); 4] =
-    [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema"), (SEAMLINE, "seamline")];
 pub const PG_CLASS: u32 = 1259;
 pub const PG_REWRITE: u32 = 2618;
 pub const ARRAY_IN: u32 = 750;
@@ -42,6 +40,17 @@ pub fn receiver(ty: Type) -> (u32, String) {
     }
 }
 
+/// The OID of a schema that relations can be in.
+pub fn schema_oid(name: &str) -> u32 {
+    if name == name::PUBLIC { PUBLIC } else { crc32fast::hash(name.as_bytes()) >> 3 | 1 << 29 }
+}
+
+/// Each schema's OID and name.
+pub fn schemas(catalog: &Catalog) -> impl Iterator<Item = (u32, &str)> {
+    let system = [(PG_CATALOG, "pg_catalog"), (13_000, "information_schema"), (SEAMLINE, "seamline")];
+    system.into_iter().chain(catalog.schemas().map(|name| (schema_oid(name), name)))
+}
+
 /// A row of `pg_class`.
 pub struct Class<'a> {
     pub oid: u32,
@@ -54,15 +63,9 @@ pub struct Class<'a> {
     pub relation: Option<&'a Relation>,
 }
 
-impl Class<'_> {
-    /// Whether its name needs no schema.
-    pub fn is_visible(&self) -> bool {
-        matches!(self.schema, PG_CATALOG | PUBLIC)
-    }
-}
-
 pub struct Index<'a> {
     pub oid: u32,
+    /// Without its schema, which is its table's.
     pub name: String,
     pub table: (u32, &'a Relation),
     pub key: &'a [usize],
@@ -73,12 +76,12 @@ pub struct Index<'a> {
 pub fn indexes(catalog: &Catalog) -> impl Iterator<Item = Index<'_>> {
     catalog.iter().filter_map(|(id, relation)| match &relation.kind {
         Kind::Table { key } if !key.is_empty() => {
-            let (name, table) = (format!("{}_pkey", relation.name), (oid(id), &**relation));
+            let (name, table) = (format!("{}_pkey", name::split(&relation.name).1), (oid(id), &**relation));
             Some(Index { oid: oid(id) + 1, name, table, key, is_primary: true, is_ready: true })
         }
         _ => {
             let index = relation.index().filter(|_| relation.is_named())?;
-            let (name, table) = (relation.name.clone(), (oid(index.on), &**catalog.get(index.on)?));
+            let (name, table) = (name::split(&relation.name).1.into(), (oid(index.on), &**catalog.get(index.on)?));
             Some(Index { oid: oid(id), name, table, key: &index.key, is_primary: false, is_ready: relation.is_ready() })
         }
     })
@@ -104,12 +107,13 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
             Kind::View(_) => 'm',
             Kind::PlainView(_) => 'v',
         };
-        let (name, columns) = (relation.name.clone(), columns(relation, relation.visible().into_iter()));
-        Class { oid, schema: PUBLIC, name, kind, columns, relation: Some(relation) }
+        let ((schema, name), columns) =
+            (name::split(&relation.name), columns(relation, relation.visible().into_iter()));
+        Class { oid, schema: schema_oid(schema), name: name.into(), kind, columns, relation: Some(relation) }
     });
     let indexes = indexes(catalog).map(|Index { oid, name, table, key, .. }| Class {
         oid,
-        schema: PUBLIC,
+        schema: schema_oid(name::split(&table.1.name).0),
         name,
         kind: 'i',
         columns: columns(table.1, key.iter().copied()),

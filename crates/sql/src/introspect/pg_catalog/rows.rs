@@ -5,11 +5,13 @@ use std::iter::repeat;
 
 use arrow::array::ArrayRef;
 use seamline_core::catalog::Relation;
+use seamline_core::catalog::name::split;
 use seamline_core::{Catalog, Result};
 
 use super::CatalogTable;
 use super::objects::{
-    ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, SCHEMAS, classes, indexes, oid, receiver, relations, roles,
+    ARRAY_IN, Class, Index, PG_CLASS, PG_REWRITE, classes, indexes, oid, receiver, relations, roles, schema_oid,
+    schemas,
 };
 use crate::introspect::system::parse_rows;
 use crate::value::{Type, array};
@@ -41,7 +43,7 @@ impl CatalogTable {
 fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
     let views = || relations(catalog).filter_map(|(oid, view)| Some((oid, view.sql()?)));
     match table {
-        "pg_namespace" => SCHEMAS.map(|(oid, name)| row![oid: oid, nspname: name]).into(),
+        "pg_namespace" => schemas(catalog).map(|(oid, name)| row![oid: oid, nspname: name]).collect(),
         "pg_class" => {
             let indexed = indexes(catalog).map(|index| index.table.0).collect();
             classes(catalog).iter().map(|it| class(it, &indexed)).collect()
@@ -63,7 +65,8 @@ fn rows(table: &str, catalog: &Catalog) -> Vec<Row> {
             let constraint = |Index { oid, name, table, key, .. }| {
                 let key = array::join(key.iter().map(|index| Some(attribute_number(table.1, *index).to_string())))
                     .expect("a short array");
-                row![oid: oid + 1, conname: name, conrelid: table.0, conindid: oid, conkey: key]
+                let schema = schema_oid(split(&table.1.name).0);
+                row![oid: oid + 1, conname: name, connamespace: schema, conrelid: table.0, conindid: oid, conkey: key]
             };
             indexes(catalog).filter(|index| index.is_primary).map(constraint).collect()
         }

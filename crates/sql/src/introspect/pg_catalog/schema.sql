@@ -41,7 +41,7 @@ CREATE TABLE pg_catalog.pg_index (
 );
 
 CREATE TABLE pg_catalog.pg_constraint (
-    oid oid, conname text, connamespace oid DEFAULT '2200', contype text DEFAULT 'p', condeferrable bool DEFAULT 'f',
+    oid oid, conname text, connamespace oid, contype text DEFAULT 'p', condeferrable bool DEFAULT 'f',
     condeferred bool DEFAULT 'f', convalidated bool DEFAULT 't', conrelid oid, contypid oid DEFAULT '0', conindid oid,
     conparentid oid DEFAULT '0', confrelid oid DEFAULT '0', confupdtype text DEFAULT ' ', confdeltype text DEFAULT ' ',
     confmatchtype text DEFAULT ' ', conislocal bool DEFAULT 't', conkey smallint[], confkey smallint[], conbin text
@@ -114,14 +114,15 @@ SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS 
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
 
 CREATE VIEW pg_catalog.pg_matviews AS
-SELECT 'public' AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL AS tablespace,
-    relhasindex AS hasindexes, relispopulated AS ispopulated, pg_get_viewdef(oid) AS definition
-FROM pg_catalog.pg_class WHERE relkind = 'm';
+SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL AS tablespace,
+    relhasindex AS hasindexes, relispopulated AS ispopulated, pg_get_viewdef(c.oid) AS definition
+FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
 
 CREATE VIEW pg_catalog.pg_indexes AS
-SELECT 'public' AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL AS tablespace,
+SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL AS tablespace,
     pg_get_indexdef(indexrelid) AS indexdef
-FROM pg_catalog.pg_index JOIN pg_catalog.pg_class t ON t.oid = indrelid JOIN pg_catalog.pg_class i ON i.oid = indexrelid;
+FROM pg_catalog.pg_index JOIN pg_catalog.pg_class t ON t.oid = indrelid JOIN pg_catalog.pg_class i ON i.oid = indexrelid
+    JOIN pg_catalog.pg_namespace n ON n.oid = t.relnamespace;
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper FROM pg_catalog.pg_roles;
@@ -134,7 +135,7 @@ FROM pg_catalog.pg_namespace;
 CREATE VIEW information_schema.tables AS
 SELECT 'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name,
     CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
-    CASE WHEN relkind = 'r' AND nspname = 'public' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
+    CASE WHEN relkind = 'r' AND nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
 FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v');
 
 CREATE VIEW information_schema.views AS
@@ -166,17 +167,19 @@ FROM pg_catalog.pg_attribute
 WHERE relkind IN ('r', 'v');
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT 'seamline' AS constraint_catalog, 'public' AS constraint_schema, conname AS constraint_name,
-    'seamline' AS table_catalog, 'public' AS table_schema, relname AS table_name, 'PRIMARY KEY' AS constraint_type,
+SELECT 'seamline' AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
+    'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name, 'PRIMARY KEY' AS constraint_type,
     'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
-FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_class c ON c.oid = conrelid;
+FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_class c ON c.oid = conrelid
+    JOIN pg_catalog.pg_namespace n ON n.oid = connamespace;
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT 'seamline' AS constraint_catalog, 'public' AS constraint_schema, conname AS constraint_name,
-    'seamline' AS table_catalog, 'public' AS table_schema, relname AS table_name, attname AS column_name,
+SELECT 'seamline' AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
+    'seamline' AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
     array_position(conkey, attnum) AS ordinal_position, NULL::int AS position_in_unique_constraint
 FROM pg_catalog.pg_constraint
     JOIN pg_catalog.pg_class c ON c.oid = conrelid
+    JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
     JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey);
 
 CREATE VIEW pg_catalog.pg_settings (name, setting) AS

@@ -1,0 +1,61 @@
+//! Qualified names, and the schemas that `search_path` supplies for the others.
+
+use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
+use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::catalog::name::{PUBLIC, qualify};
+use seamline_core::{Result, SqlState};
+
+use super::{Binder, Context};
+use crate::error::{UNDEFINED_SCHEMA, unsupported};
+use crate::parse::{fold, is_reserved, is_system_schema};
+
+/// The schemas of the session's `search_path` that exist, in its order.
+pub fn search_path(context: &Context) -> Vec<String> {
+    let setting = (context.setting)("search_path").unwrap_or(PUBLIC.into());
+    let names = setting.split(',').map(|name| name.trim().trim_matches('"'));
+    let names = names.map(|name| if name == "$user" { context.user } else { name });
+    names.filter(|name| context.catalog.has_schema(name)).map(String::from).collect()
+}
+
+impl Binder<'_> {
+    /// An object's schema, if that is written; its name; and where it is written.
+    pub(super) fn qualified(&self, name: &ObjectName) -> Result<(Option<String>, String, Location)> {
+        let parts: Vec<&Ident> = name.0.iter().filter_map(|part| part.as_ident()).collect();
+        let at = parts.first().map_or(Location::empty(), |part| part.span.start);
+        let is_name = |part: &&Ident| !part.value.is_empty() && part.quote_style.is_none_or(|quote| quote == '"');
+        match parts[..] {
+            _ if !parts.iter().all(is_name) || parts.first().is_some_and(|first| is_reserved(first)) => {
+                Err(self.at(at, SqlState::SYNTAX_ERROR.error(format!("syntax error at or near \"{name}\""))))
+            }
+            [name] => Ok((None, fold(name), at)),
+            [schema, name] => Ok((Some(fold(schema)), fold(name), at)),
+            [database, schema, name] if fold(database) == "seamline" => Ok((Some(fold(schema)), fold(name), at)),
+            _ => Err(self.at(at, unsupported(format!("the cross-database reference {name}")))),
+        }
+    }
+
+    /// The catalog's name for the user's relation that `name` means in this schema, or else on the search path.
+    pub(super) fn find_name(&self, schema: Option<&str>, name: &str) -> Option<String> {
+        let (catalog, path) = (self.context.catalog, self.search_path.iter().map(String::as_str));
+        let schemas = schema.into_iter().chain(path.filter(|_| schema.is_none()));
+        schemas.filter(|it| catalog.has_schema(it)).map(|it| qualify(it, name)).find(|it| catalog.find(it).is_some())
+    }
+
+    /// The catalog's name for a user's relation. If there is no such relation, it is the name that a new one would get.
+    pub(super) fn own_name(&self, written: &ObjectName) -> Result<String> {
+        let (schema, name, _) = self.qualified(written)?;
+        self.find_name(schema.as_deref(), &name).map_or_else(|| self.new_name(written), Ok)
+    }
+
+    /// The catalog's name for a relation that is being created.
+    pub(super) fn new_name(&self, written: &ObjectName) -> Result<String> {
+        let (schema, name, at) = self.qualified(written)?;
+        let error = match schema.as_ref().or(self.search_path.first()) {
+            Some(schema) if self.context.catalog.has_schema(schema) => return Ok(qualify(schema, &name)),
+            Some(schema) if is_system_schema(schema) => unsupported(format!("changing the schema \"{schema}\"")),
+            Some(schema) => UNDEFINED_SCHEMA.error(format!("schema \"{schema}\" does not exist")),
+            None => UNDEFINED_SCHEMA.error(format!("search_path names no schema that exists, for \"{name}\" to be in")),
+        };
+        Err(self.at(at, error))
+    }
+}
