@@ -609,3 +609,17 @@
 - **Found by** the SQL fuzzer, in seed 356216272: the view trailed for minutes behind a join of millions of rows, which PostgreSQL never ran.
 - **Why the checks missed it.** The answer was right, and small inputs hide the cost.
 - **Fix.** `LIMIT 0` drops an input that reads only plain tables. Test: the end of `cases/queries.txt`.
+
+## A read got `22001` for a value that it never stored
+
+- **Found by** the SQL fuzzer, in seed 356216386.
+- **Cause.** `s IS NOT NULL` was carried across `s = u` with the type of `s`, `varchar(8)`. Pushed below a projection, that became a cast of `u`.
+- **Why the checks missed it.** It needs a long text that is renamed in a subquery and joined to a `varchar(n)` with a test of its own.
+- **Fix.** A carried test drops the length. Test: the end of `cases/guards.txt`.
+
+## A view and its query ordered an `array_agg` differently
+
+- **Found by** the SQL fuzzer, in seed 356216404: `VERIFY` reported a difference between two valid answers.
+- **Cause.** An aggregate without `ORDER BY` keeps to the order of its subquery, across filters. In a view a comparison with `now()` is a join, which lost that order.
+- **Why the checks missed it.** No generated subquery had an order of its own beneath `now()` until `HOP` came.
+- **Fix.** The order passes through that join. Test: the end of `cases/ties.txt`.

@@ -93,7 +93,7 @@ impl Rel {
         self.inputs().into_iter().any(Self::can_fail) || !matches!(self, Self::Values(..)) && is_own()
     }
 
-    fn reads_only_clock(&self) -> bool {
+    pub(super) fn reads_only_clock(&self) -> bool {
         match self {
             Self::Project(input, _) => input.reads_only_clock(),
             _ => matches!(self, Self::Scan(Source::Clock, _)),

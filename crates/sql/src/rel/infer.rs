@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::keys::{classes, take};
 use crate::scalar::{Comparison, Function, Id, Node, Scalar};
+use crate::value::Type;
 
 /// What `(a AND b) OR (a AND c)` implies outright: `a`, which may be a join's key.
 pub(super) fn common_to_choices(test: &Scalar) -> Vec<Scalar> {
@@ -35,7 +36,9 @@ pub(super) fn across_equalities(tests: &[Scalar]) -> Vec<Scalar> {
         let class = classes.iter().find(|class| class.iter().any(|member| member.columns() == test.columns()));
         for other in class.into_iter().flatten() {
             let mut carried = test.clone();
-            carried.replace(&|part| part.as_var().map(|_| Scalar { ty: part.ty, node: other.node.clone() }));
+            // The other column's values need not fit a length that the first has.
+            let ty = |own: Type| if let Type::Varchar(_) = own { own.unbounded() } else { own };
+            carried.replace(&|part| part.as_var().map(|_| Scalar { ty: ty(part.ty), node: other.node.clone() }));
             if !tests.contains(&carried) && !inferred.contains(&carried) {
                 inferred.push(carried);
             }

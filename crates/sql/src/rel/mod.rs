@@ -349,6 +349,10 @@ impl Rel {
         match self {
             Self::Sort { order, .. } => order.clone(),
             Self::Filter(input, _) | Self::Window(input, ..) => input.expose_order(ids),
+            // In a read this is a mere filter, and a view must have the same order as the read that verifies it.
+            Self::Join { left, right, kind: JoinKind::Compare(_), .. } if right.reads_only_clock() => {
+                left.expose_order(ids)
+            }
             Self::Unnest(input, kept, arrays) => {
                 let (place, mut order) = (ids.var(Type::BigInt), input.expose_order(ids));
                 arrays.push((place, arrays[0].1.positions(Type::BigInt)));
