@@ -623,3 +623,17 @@
 - **Cause.** An aggregate without `ORDER BY` keeps to the order of its subquery, across filters. In a view a comparison with `now()` is a join, which lost that order.
 - **Why the checks missed it.** No generated subquery had an order of its own beneath `now()` until `HOP` came.
 - **Fix.** The order passes through that join. Test: the end of `cases/ties.txt`.
+## The readers of a truncated or replaced relation trailed without backlogs
+
+- **Found by** `seamline chaos` (seed 2406649693), in the first run with a client that replaces a view under its reader. Every worker crashed, again at each recovery.
+- **Cause.** Those readers trail from the epoch before, but only the relation that changed got a backlog at once. Their other inputs got one at the epoch's
+  end. A shipment that began in that epoch found none, and changes to another input in that epoch would have been lost to the view.
+- **Why the checks missed it.** No test had a shipment, or a write to a second input, in that very epoch.
+- **Fix.** All backlogs begin with the trailing. Test: `test_a_join_misses_no_change_…` in `test_evolution.py`.
+
+## Queries of a followed table that PostgreSQL refuses gave answers
+
+- **Found by** the CDC fuzzer, once it compared errors too: 15 of 150 seeds. `json` could be grouped and sorted; a `point` could be, in an empty table;
+  `varchar[]` could be compared with `text[]`; and two different types that we lack could be put in one `UNION`.
+- **Why the checks missed it.** The fuzzer compared only queries that both sides answered.
+- **Fix.** These are refused when the query is bound. Columns in `C`, `POSIX` and `C.UTF-8` can still be compared with each other, and the fuzzer excuses that.

@@ -53,11 +53,16 @@ impl Dataflow {
     /// Has the readers of the relations whose rows a barrier's definitions have changed trail from the epoch before.
     pub(super) fn detach_readers(&mut self, barrier: &Barrier) {
         let inputs = Vec::from_iter(barrier.definitions.iter().filter_map(Definition::rewritten).map(rows_of));
+        if inputs.is_empty() {
+            return;
+        }
         let previous = Epoch(barrier.epoch.0 - 1);
-        for view in self.views.values_mut().filter(|view| !inputs.is_empty() && view.is_in_epoch()) {
+        for view in self.views.values_mut().filter(|view| view.is_in_epoch()) {
             if view.graph.flows.iter().flat_map(|flow| &flow.inputs).any(|input| inputs.contains(input)) {
                 view.trail(Overrun::BulkChange, previous, &self.partitions);
             }
         }
+        // Their other inputs need backlogs too, before this epoch changes any.
+        self.keep_backlogs(previous);
     }
 }
