@@ -346,6 +346,16 @@ pub enum Event {
         views: Vec<Listed>,
         call: Call,
     },
+    /// A statement that alters, truncates or fills the evolving table, or replaces the view on it.
+    Evolved {
+        sql: String,
+        call: Call,
+    },
+    /// The one row of a query of that table and its views.
+    EvolutionRead {
+        cells: Row,
+        call: Call,
+    },
     /// This many surges have been acknowledged.
     Surged {
         count: i64,

@@ -19,6 +19,8 @@ pub type Row = Vec<Value>;
 /// Producers below this number feed `events`; this one feeds `accounts`.
 pub const ACCOUNTS_PRODUCER: i64 = 3;
 pub const PRODUCERS: i64 = ACCOUNTS_PRODUCER + 1;
+/// The rows of the table that keeps being altered and truncated, unless it is empty.
+pub const EVOLVING_ROWS: i64 = 200;
 /// The rows that one surge inserts.
 pub const SURGE_ROWS: i64 = 6;
 /// The `producer` column of a row that must never be applied.

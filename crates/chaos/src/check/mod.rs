@@ -6,6 +6,7 @@
 mod contents;
 mod epochs;
 mod errors;
+mod evolution;
 mod replacements;
 mod report;
 mod sources;
@@ -38,6 +39,7 @@ pub fn judge(history: &[Event]) -> Report {
     sources::check(&index, &mut report);
     subscriptions::check(&index, &mut report);
     surges::check(&index, &mut report);
+    evolution::check(&index, &mut report);
     report
 }
 

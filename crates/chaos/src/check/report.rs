@@ -49,6 +49,7 @@ promises! {
     LongReadsExact: "a long read is as exact as a short one",
     NeverStalls: "commits resume within 10 s of a hang, or of any heal",
     TrailsExactly: "a view that trails is late, but never wrong",
+    EvolvesAtOnce: "ALTER, TRUNCATE and a replacement reach all views at once",
 }
 
 #[derive(Default)]

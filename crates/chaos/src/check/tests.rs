@@ -55,6 +55,10 @@ fn listing(at: u64, view: ViewId, state: &str, rows_scanned: i64) -> Event {
     Event::Listing { views, call: call(at, Outcome::Ok) }
 }
 
+fn evolution_read(cells: [i64; 7]) -> Event {
+    Event::EvolutionRead { cells: cells.map(Some).into(), call: call(3, Outcome::Ok) }
+}
+
 fn surges_read(at: u64, how: SurgeRead, epoch: i64, rows: i64) -> Event {
     Event::SurgesRead { how, cells: vec![Some(epoch), Some(rows)], call: call(at, Outcome::Ok) }
 }
@@ -114,6 +118,7 @@ fn sound() -> Vec<Event> {
     vec![
         Event::Start { seed: 0, own_faults: true },
         create(1, VIEW, Outcome::Ok),
+        evolution_read([200, 20100, 200, 20100, 3, 3, 3]),
         Event::Surged { count: 2, at: second(2) },
         surges_read(3, SurgeRead::Table, 4, 12),
         create(1, REFUSED_VIEW, error("57P03")),
@@ -510,4 +515,12 @@ fn a_trailing_view_that_is_wrong_for_its_epoch_or_stale_unasked() {
     assert_breaks([surges_read(4, SurgeRead::StaleView, 4, 6)], &[TrailsExactly]);
     assert_breaks([surges_read(4, SurgeRead::StaleView, 3, 11)], &[TrailsExactly]);
     assert_breaks([surges_read(4, SurgeRead::View, 3, 6)], &[TrailsExactly]);
+}
+
+#[test]
+fn a_read_that_mixes_two_worlds_of_an_evolving_table_is_caught() {
+    for cells in [[200, 20100, 200, 40200, 3, 3, 3], [200, 20100, 200, 20100, 2, 2, 3], [100, 5050, 100, 5050, 3, 3, 3]]
+    {
+        assert_breaks([evolution_read(cells)], &[EvolvesAtOnce]);
+    }
 }

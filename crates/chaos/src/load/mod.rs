@@ -4,6 +4,7 @@
 //! moment it comes back, while the others carry on. No call is abandoned unrecorded: each ends, if only by a timeout.
 
 mod builder;
+mod evolution;
 mod producer;
 mod reader;
 mod session;
@@ -124,6 +125,7 @@ impl Load {
         for may_wait in [false, true] {
             load.tasks.spawn(surges::read(load.clone(), may_wait, rng()));
         }
+        load.tasks.spawn(evolution::run(load.clone(), rng()));
         Ok(load)
     }
 
