@@ -21,8 +21,7 @@ pub struct SqlCompiler;
 
 impl Compiler for SqlCompiler {
     fn compile(&self, code: &[u8]) -> Result<Arc<dyn expr::Function>> {
-        let code = postcard::from_bytes::<Code>(code);
-        Ok(Arc::new(code.map_err(|error| SqlState::INTERNAL.error(format!("unreadable expression: {error}")))?))
+        Ok(Arc::new(Code::decode(code).ok_or_else(|| SqlState::INTERNAL.error("unreadable expression"))?))
     }
 
     fn conjuncts(&self, test: &Expr) -> Vec<Expr> {
@@ -66,11 +65,55 @@ fn decode(call: &Expr) -> Option<Scalar> {
     postcard::from_bytes(code).ok().map(|code: Code| code.scalar)
 }
 
-#[derive(Serialize, Deserialize)]
 struct Code {
     scalar: Scalar,
     /// Whether its value, an array, is wanted as Arrow's list.
     as_list: bool,
+}
+
+/// One node of a scalar, as it is stored: in JSON, so that functions and types go by their names and not by their places in
+/// an enum; and in postfix order, so that no depth is too much for the decoder.
+#[derive(Serialize, Deserialize)]
+enum Instruction {
+    Column(Id),
+    Literal(Option<String>),
+    /// With the number of its arguments.
+    Call(Function, usize),
+}
+
+impl Code {
+    fn encode(self) -> Vec<u8> {
+        let (mut pending, mut program) = (vec![self.scalar], Vec::new());
+        while let Some(Scalar { ty, node }) = pending.pop() {
+            let instruction = match node {
+                Node::Column(id) => Instruction::Column(id),
+                Node::Literal(text) => Instruction::Literal(text),
+                Node::Call(function, arguments) => {
+                    let count = arguments.len();
+                    pending.extend(arguments);
+                    Instruction::Call(function, count)
+                }
+            };
+            program.push((instruction, ty));
+        }
+        program.reverse();
+        serde_json::to_vec(&(program, self.as_list)).expect("plain data")
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let ((program, as_list), mut stack): ((Vec<_>, _), _) = (serde_json::from_slice(bytes).ok()?, Vec::new());
+        for (instruction, ty) in program {
+            let node = match instruction {
+                Instruction::Column(id) => Node::Column(id),
+                Instruction::Literal(text) => Node::Literal(text),
+                Instruction::Call(function, count) => {
+                    Node::Call(function, stack.split_off(stack.len().checked_sub(count)?))
+                }
+            };
+            stack.push(Scalar { ty, node });
+        }
+        Some(Self { scalar: stack.pop()?, as_list })
+    }
 }
 
 impl expr::Function for Code {
@@ -121,7 +164,7 @@ impl Scalar {
     fn encode_call(&self, row: &[Var], as_list: bool) -> Expr {
         let (ids, scalar) = self.close();
         Expr::Call {
-            code: postcard::to_stdvec(&Code { scalar, as_list }).expect("writing to memory").into(),
+            code: Code { scalar, as_list }.encode().into(),
             arguments: ids.into_iter().map(|id| position(id, row)).collect(),
             returns: if as_list { self.ty.list_type() } else { self.ty.data_type() },
             can_fail: self.can_fail(),

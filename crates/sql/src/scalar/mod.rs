@@ -73,7 +73,7 @@ pub enum Node {
     Call(Function, Vec<Scalar>),
 }
 
-/// These are stored in views' definitions by their position, so new ones go at the end, here and in each family.
+/// These are stored in views' definitions by name, so renaming one, here or in any family, changes the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Function {
     /// These four evaluate an argument only for the rows that those before it left undecided.
