@@ -181,18 +181,21 @@ def test_truncate_empties_a_table_under_its_views_and_subscribers(cluster, oracl
             subscriber.agrees()
 
 
-def test_a_join_misses_no_change_to_its_other_input_in_the_epoch_of_a_truncation(cluster, oracle):
-    [feed] = oracle.load(orders())
-    oracle.run("CREATE TABLE shops (shop bigint PRIMARY KEY)")
-    oracle.create_views({"v": "SELECT count(shops.shop) AS known, sum(cents) FROM orders LEFT JOIN shops USING (shop)"})
-    cluster.await_ready("v")
-    # A backfill that is under way begins a shipment in most epochs.
-    Clock(cluster)
-    with churn(feed):
-        for _ in range(8):
-            feed.scramble_anywhere(50)
-            oracle.run("TRUNCATE shops", "INSERT INTO shops VALUES (1), (2)")
-            oracle.check()
+def test_a_join_misses_no_change_to_its_other_input_in_the_epoch_of_a_truncation(launch, postgres):
+    # Every epoch takes writes, and commits.
+    cluster = launch(early_commit="off", commit_every=1)
+    with Oracle(cluster, postgres) as oracle:
+        [feed] = oracle.load(orders())
+        oracle.run("CREATE TABLE shops (shop bigint PRIMARY KEY)")
+        oracle.create_views({"v": "SELECT count(shops.shop) AS known, sum(cents) FROM orders LEFT JOIN shops USING (shop)"})
+        cluster.await_ready("v")
+        # A backfill that is under way begins a shipment in most epochs.
+        Clock(cluster)
+        with churn(feed):
+            for _ in range(8):
+                feed.scramble_anywhere(50)
+                oracle.run("TRUNCATE shops", "INSERT INTO shops VALUES (1), (2)")
+                oracle.check()
 
 
 def orders():
