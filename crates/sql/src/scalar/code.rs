@@ -62,7 +62,7 @@ impl Compiler for SqlCompiler {
 /// The scalar of a call, over its arguments.
 fn decode(call: &Expr) -> Option<Scalar> {
     let Expr::Call { code, .. } = call else { return None };
-    postcard::from_bytes(code).ok().map(|code: Code| code.scalar)
+    Code::decode(code).map(|code| code.scalar)
 }
 
 struct Code {
