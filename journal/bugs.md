@@ -627,8 +627,8 @@
 
 - **Found by** `seamline chaos` (seed 2406649693), in the first run with a client that replaces a view under its reader. Every worker crashed, again at each recovery.
 - **Cause.** Those readers trail from the epoch before, but only the relation that changed got a backlog at once. Their other inputs got one at the epoch's
-  end. A shipment that began in that epoch found none, and changes to another input in that epoch would have been lost to the view.
-- **Why the checks missed it.** No test had a shipment, or a write to a second input, in that very epoch.
+  end. A shipment that began in that epoch found none, and changes to another input in that epoch were **lost to the view**.
+- **Why the checks missed it.** No test had a shipment, or a write to a second input, in that very epoch: DDL usually has a barrier to itself.
 - **Fix.** All backlogs begin with the trailing. Test: `test_a_join_misses_no_change_…` in `test_evolution.py`.
 
 ## Queries of a followed table that PostgreSQL refuses gave answers

@@ -2,7 +2,7 @@
 
 **Problem.** A column couldn't be added, a table couldn't be emptied, and a view with readers couldn't be replaced. Each must work while streams
 flow and other views stay within 5 s, so none may cost an epoch time in proportion to the data. [docs/changes.md](../docs/changes.md) says what a user
-sees. The options here were reasoned about, not measured.
+sees. The options here were reasoned about, and only the chosen ones were built.
 
 ## Columns
 
@@ -48,6 +48,19 @@ refused. That refuses some that would be right.
 `CREATE TABLE AS` writes to a staging table in ordinary epochs, and moves its runs at the end. Building it as a view would be quicker, but a
 table without a key needs a unique hidden one, which no maintainable query gives.
 
+One run, with a debug build on a busy machine: 5M rows of about 50 bytes, two workers of 2 threads and 512 MiB. On the table is a copying view, on that
+a grouped `max`, and on both a join. Meanwhile a client writes to another table and reads its view on the other worker, again and again.
+
+| statement | took | readers caught up after | slowest write and read of the other view |
+| --- | --- | --- | --- |
+| `CREATE TABLE AS` | 8.9 s | | 0.2 s |
+| `ALTER TABLE ADD COLUMN ... DEFAULT` | 0.02 s | | 0.05 s |
+| replacing the copy by one without 1% of its rows | 7.5 s | 11 s | 1.1 s |
+| `TRUNCATE` | 0.01 s | 19 s | 1.0 s |
+
+The workers peaked at 443 MiB. Catching up took longer than the readers' own backfills (5.6 s), as a step reads old and new rows alike. After a `TRUNCATE`, a
+reader of that table alone could simply be emptied; that is not built.
+
 ## Retention
 
 A timer that runs `DELETE ... WHERE at < cutoff` fails once a backlog exceeds what one statement may change, and no cutoff splits the rows of one
@@ -69,3 +82,9 @@ replacements treat it as a reader with no code of their own.
 
 A sink to Kafka is not built. Ending with exactly the view's rows needs transactions to fence a worker that was paused, and neither of the brokers
 that the tests can start is known to fence.
+
+## Stored formats
+
+A view's expressions were stored with each function as its place in an enum, so adding a function in the middle changed the meaning of stored views. They
+are now JSON, in postfix order because the decoder limits nesting. Everything else is still positional. `tests/test_formats.py` keeps a digest of each stored
+type's definition beside the format's version. A stored sample would have caught only the variants that it happened to contain.

@@ -124,3 +124,8 @@ no cause, or else refusing everything would pass. It found no wrong answer, so s
 
 Most of its DDL had been aimed at types that the table didn't have, and it attached a partition only after dropping one, which starts a copy anyway.
 Its own failures were mistakes in its oracle: PostgreSQL's sum of floats depends on the order of rows, and a widened column may reject for good.
+
+It now also requires each reject to be in a column that has had an odd value or another type, and each query that PostgreSQL refuses to be refused.
+That found [four lenient checks of types](bugs.md). Then one seed of 200 failed, 575026109, through one more mistake in the oracle. Upstream swapped the names
+of an `int` and a `bigint` column; after `REFRESH TABLE` the `int` here rightly rejected a `bigint` value, and the oracle hadn't counted a swap as a change of type.
+An earlier run had failed once, and its output was lost. The older oracle had the same hole, so this is its likely cause, but that can't be shown.

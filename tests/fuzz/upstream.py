@@ -238,6 +238,14 @@ class Table:
             self.retyped_columns.add(column)
             return [f"{alter} ALTER {column} TYPE {self.fill(new.name)} {using}"]
 
+        def swap_names():
+            """After a `REFRESH`, each of the two names may have the other's type and values."""
+            if self.columns[column] != self.columns[other]:
+                self.retyped_columns |= {column, other}
+            if self.odd_columns & {column, other}:
+                self.odd_columns |= {column, other}
+            return [swap, self.write(), *random.choice([[], [swap]])]
+
         def widen():
             wider = {
                 "smallint": named("int"),
@@ -284,7 +292,7 @@ class Table:
             widen,
             widen,
             lambda: [f"{alter} DROP {column}; {alter} ADD {column} {self.fill(kind.name)} DEFAULT {constant}"],
-            lambda: [swap, self.write(), *random.choice([[], [swap]])],
+            swap_names,
             lambda: [f"CREATE TABLE {child} () INHERITS ({name}); INSERT INTO {child} SELECT * FROM ONLY {name}"],
             lambda: [publication("DROP"), self.write(), self.write(), publication("ADD")],
             lambda: [
