@@ -5,7 +5,7 @@
 //! where it fails that view. Otherwise any input that found a bug could take down one worker after another.
 
 use std::io::IsTerminal;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use seamline_store::Store;
@@ -17,7 +17,7 @@ use super::priority;
 /// Planning recurses as deep as a statement nests. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
-const PURGE_DELAY_MS: libc::c_long = 1000;
+const PURGE_DELAY: Duration = Duration::from_secs(1);
 /// Memory that the cache leaves alone. A few batches under way take this much on a worker of any size, and sooner than
 /// what the cache gives up can go back to the system.
 const BURST_BYTES: u64 = 192 << 20;
@@ -104,12 +104,17 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
         Some(resident.saturating_sub(of_files) * page_bytes)
     };
     std::thread::Builder::new().name("memory".into()).spawn(move || {
+        // The most that the cache has held since the last purge. What it has evicted is still resident, and if that counted
+        // as other work's, the slightest excess would be taken from the cache again at each look, until it was empty.
+        let (mut cache_bytes, mut last_purge) = (0, Instant::now());
         while let Some(bytes) = held() {
-            let spare_bytes = (watched.stats().memory_bytes + low_water).saturating_sub(bytes);
+            cache_bytes = watched.stats().memory_bytes.max(cache_bytes);
+            let spare_bytes = (cache_bytes + low_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
-            if bytes > high_water {
+            if bytes > high_water || spare_bytes < cache_bytes && last_purge.elapsed() > PURGE_DELAY {
                 // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
                 unsafe { libmimalloc_sys::mi_collect(true) };
+                (cache_bytes, last_purge) = (0, Instant::now());
             }
             std::thread::sleep(WATCH_EVERY);
         }
@@ -143,7 +148,7 @@ pub fn prepare() {
     let mut files = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     // SAFETY: no other thread is allocating yet, and the limits are passed as pointers to a live `rlimit`.
     unsafe {
-        libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS);
+        libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY.as_millis() as _);
         if libc::getrlimit(libc::RLIMIT_NOFILE, &mut files) == 0 {
             libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: files.rlim_max, ..files });
         }
