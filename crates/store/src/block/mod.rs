@@ -103,8 +103,16 @@ impl Block {
         let footer_start = bytes.len();
         let mut bytes = postcard::to_extend(&footer, bytes).expect("writing to memory");
         bytes.extend(((bytes.len() - footer_start) as u32).to_le_bytes());
-        // A copy, as an allocator may shrink a buffer without freeing any of it, and a cache is charged for the length.
-        Self::new(Bytes::copy_from_slice(&bytes), footer)
+        bytes.shrink_to_fit();
+        Self::new(bytes.into(), footer)
+    }
+
+    /// A copy in a buffer of just its size, for the cache. An allocator may shrink a buffer without freeing any of it.
+    pub(crate) fn trimmed(self) -> Self {
+        match Arc::try_unwrap(self.0) {
+            Ok(Contents { bytes, footer, .. }) => Self::new(Bytes::copy_from_slice(&bytes), footer),
+            Err(shared) => Self(shared, self.1),
+        }
     }
 
     /// The sum of some blocks.

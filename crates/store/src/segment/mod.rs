@@ -73,7 +73,7 @@ impl Segment {
                 let first = places.key(start);
                 separators.push(first.lower_bound(first.bytes_to_tell_from(&places.key(start - 1))));
             }
-            let block = Block::pack(&sorted.slice(start..end));
+            let block = Block::pack(&sorted.slice(start..end)).trimmed();
             (start, sample) = (end, (block.rows(), block.bytes().len()));
             blocks.push(with_checksum(block));
         }
