@@ -35,7 +35,7 @@ impl SampleRead {
     pub async fn run(self, host: &Host) -> Result<Sample> {
         let manifest = host.store.manifest(self.manifest).await?;
         let Some(trace) = manifest.traces.get(&self.arrangement).cloned() else { return Ok(Sample::default()) };
-        let store = host.store.clone();
+        let (store, is_beyond_memory) = (host.store.clone(), trace.bytes_in_bucket() > host.memory_bytes / 2);
         run_on(&host.foreground, async move {
             let wanted = self.rows.min(trace.rows_in(MAX_SAMPLE_BYTES));
             // A page ends between partitions if it can, so room for two is sure to give a whole one.
@@ -45,7 +45,7 @@ impl SampleRead {
             let rows = if page.rows() > 0 { page.present(Some(&self.columns)) } else { trace.layout().nothing() };
             let (rows, count) = (rows.project(&self.columns), rows.len().min(wanted));
             let places = UInt32Array::from(scattered(count, rows.len()));
-            Ok(Sample { rows: rows.take(&places), relation_rows: trace.net_rows() })
+            Ok(Sample { rows: rows.take(&places), relation_rows: trace.net_rows(), is_beyond_memory })
         })
         .await
     }
@@ -70,5 +70,6 @@ pub(crate) fn combine(parts: &[Sample], share: f64) -> Sample {
         return Sample::default();
     }
     let relation_rows = (parts.iter().map(|part| part.relation_rows as f64).sum::<f64>() / share) as u64;
-    Sample { rows: Changes::concat(parts.iter().map(|part| &part.rows)), relation_rows }
+    let is_beyond_memory = parts.iter().any(|part| part.is_beyond_memory);
+    Sample { rows: Changes::concat(parts.iter().map(|part| &part.rows)), relation_rows, is_beyond_memory }
 }

@@ -55,6 +55,11 @@ impl Statistics {
         rows.map_or(Self::UNKNOWN_ROWS, |rows| rows as f64)
     }
 
+    /// Whether a relation is known to be too large for the workers' memory caches.
+    pub(crate) fn is_beyond_memory(&self, relation: RelationId) -> bool {
+        self.relations.get(&relation).is_some_and(|(_, sample)| sample.is_beyond_memory)
+    }
+
     /// The columns of a relation that the statement reads, if it has been sampled.
     pub(crate) fn columns(&self, relation: RelationId) -> impl Iterator<Item = usize> {
         self.relations.get(&relation).into_iter().flat_map(|(columns, _)| columns.iter().copied())

@@ -156,11 +156,14 @@ pub struct Sample {
     pub rows: Changes,
     /// About how many rows they were drawn from.
     pub relation_rows: u64,
+    /// Whether a worker's part of the relation is too large for its memory cache, so that each scan reads the disk.
+    pub is_beyond_memory: bool,
 }
 
 impl Default for Sample {
     fn default() -> Self {
-        Self { rows: Changes { columns: Vec::new(), weights: Vec::new().into() }, relation_rows: 0 }
+        let rows = Changes { columns: Vec::new(), weights: Vec::new().into() };
+        Self { rows, relation_rows: 0, is_beyond_memory: false }
     }
 }
 

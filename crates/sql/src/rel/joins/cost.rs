@@ -47,7 +47,8 @@ const MAX_BROADCAST_ROWS: f64 = 4e6;
 const MIN_SCAN_ROWS: f64 = 1e5;
 /// The most rows, for each thread, that a change to a broadcast input may have to scan: about 50 ms for one column.
 const MAX_RESCAN_ROWS: f64 = 32e6;
-/// The same where no other view can share the scan: it is of an intermediate result, or the key comes from another join.
+/// The same where the scan reads the disk, or where no other view can share it: it is of an intermediate result, or the key
+/// comes from another join.
 const MAX_PRIVATE_RESCAN_ROWS: f64 = 2e6;
 
 /// The largest share of its rows that a reduced input may keep. A reduced copy of a `WITH` query is computed by itself.

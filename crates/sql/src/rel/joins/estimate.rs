@@ -35,7 +35,7 @@ pub(super) struct Estimate {
 pub(super) struct Scan {
     /// How many rows it reads.
     pub rows: f64,
-    /// Whether it reads tables or views, and not an intermediate result.
+    /// Whether it reads tables or views that fit in memory, and neither the disk nor an intermediate result.
     pub is_of_relations: bool,
 }
 
@@ -110,7 +110,8 @@ impl Estimate {
                         fraction: (len as f64 / rows).min(1.0),
                     }
                 }));
-                Self { samples, scan: Some(Scan { rows, is_of_relations: true }), ..Self::exactly(rows) }
+                let scan = Scan { rows, is_of_relations: !statistics.is_beyond_memory(*id) };
+                Self { samples, scan: Some(scan), ..Self::exactly(rows) }
             }
             Rel::Scan(Source::Clock, _) => Self::exactly(1.0),
             &Rel::Scan(Source::Series { start, stop, step }, _) => {
