@@ -5,6 +5,7 @@ use std::ops::Range;
 use seamline_core::Result;
 
 use crate::segment::Part;
+use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place};
 use crate::{Block, Key, Store, Trace};
 
@@ -34,7 +35,7 @@ impl Trace {
     ) -> Result<()> {
         let root = match &entry.place {
             Place::Memory(block) => Part::Block(block.clone()),
-            Place::Stored(segment) => store.parts(&[segment.root()]).await?.remove(0),
+            Place::Stored(segment) => store.parts(&[segment.root()], Access::Scan).await?.remove(0),
         };
         match root {
             Part::Block(block) => self.count_back(&block, range, lacking),
@@ -42,7 +43,9 @@ impl Trace {
                 let segment = entry.segment().expect("only a stored segment has an index");
                 let mut blocks = index.block_at(&range.start)..=index.block_at(&range.end);
                 while let Some(block) = blocks.next_back().filter(|_| *lacking > 0) {
-                    let Part::Block(block) = store.parts(&[index.address(segment, block)]).await?.remove(0) else {
+                    let Part::Block(block) =
+                        store.parts(&[index.address(segment, block)], Access::Scan).await?.remove(0)
+                    else {
                         unreachable!("an index leads only to blocks")
                     };
                     self.count_back(&block, range, lacking);

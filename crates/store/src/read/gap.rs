@@ -11,6 +11,7 @@ use seamline_core::Result;
 
 use crate::block::{Pick, Size};
 use crate::segment::{Address, Index, Part};
+use crate::storage::store::Access;
 use crate::trace::run::Entry;
 use crate::{Key, Layout, Store};
 
@@ -97,7 +98,7 @@ impl Gaps {
     ) -> Result<bool> {
         let Self { list, store: Some(store) } = self else { return Ok(false) };
         let wanted = Vec::from_iter(list.extract_if(.., |gap| is_wanted(gap)));
-        let parts = store.parts(&Vec::from_iter(wanted.iter().map(|gap| gap.address))).await?;
+        let parts = store.parts(&Vec::from_iter(wanted.iter().map(|gap| gap.address)), Access::Lookup).await?;
         for (gap, part) in wanted.iter().zip(parts) {
             match part {
                 Part::Block(block) => {

@@ -14,6 +14,7 @@ use crate::order::gallop;
 use crate::read::gap::Gaps;
 use crate::read::probes::Probes;
 use crate::segment::{Address, Index, Part, Route};
+use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Found, Key, Located, Rows, Sorted, Store, Trace};
 
@@ -44,7 +45,8 @@ impl Trace {
             let batch = search.missing.split_off(search.missing.len() - count);
             let addresses = Vec::from_iter(batch.iter().map(|(address, ..)| *address));
             let picks_before = search.located.picks.len();
-            for (part, (_, run, entry, wanted)) in store.parts(&addresses).await?.into_iter().zip(batch) {
+            for (part, (_, run, entry, wanted)) in store.parts(&addresses, Access::Lookup).await?.into_iter().zip(batch)
+            {
                 search.visit_part(part, run, entry, wanted);
             }
             search.copy_out(picks_before);
@@ -97,7 +99,7 @@ impl<'a> Search<'a> {
     }
 
     fn visit(&mut self, address: Address, run: &'a Run, entry: &'a Entry, wanted: Range<usize>) {
-        match self.store.cached(address) {
+        match self.store.cached(address, Access::Lookup) {
             Some(part) => self.visit_part(part, run, entry, wanted),
             None => self.missing.push((address, run, entry, wanted)),
         }

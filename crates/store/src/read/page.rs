@@ -18,6 +18,7 @@ use super::probes::{Probes, Stretch};
 use super::vector::{Bounds, Vector};
 use crate::block::{Pick, unpack, unpack_sorted};
 use crate::segment::{Index, Part};
+use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
 
@@ -98,12 +99,12 @@ impl Trace {
         // any that is dense just here: without them, the page would be cut short by whichever of many runs is.
         let total = runs.iter().map(|(_, density)| density).sum::<f64>().max(f64::MIN_POSITIVE);
         let (mut allowed, mut spare) = (0, max_rows / 5);
-        let (is_bulk, mut next_segments) = (store.is_bulk(self.unpacked_bytes()), Vec::new());
+        let (access, mut next_segments) = (store.access_for_scan(self.unpacked_bytes()), Vec::new());
         for (entries, density) in runs {
             allowed = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed);
             let mut rest = entries;
             while let Some(entry) = rest.first().filter(|entry| entry.bounds.start < page.end) {
-                page.add_segment(store, entry, &mut allowed, is_bulk).await?;
+                page.add_segment(store, entry, &mut allowed, access).await?;
                 rest = &rest[1..];
             }
             // The next page will enter about as many segments as this one has.
@@ -111,7 +112,7 @@ impl Trace {
             next_segments.extend(rest.iter().take(entered.count()).filter_map(Entry::extent));
             allowed = allowed.saturating_add(std::mem::take(&mut spare));
         }
-        if is_bulk && !next_segments.is_empty() {
+        if access == Access::BulkScan && !next_segments.is_empty() {
             store.disk.read_ahead(next_segments);
         }
         if page.end < range.end {
@@ -258,11 +259,11 @@ impl Page {
     }
 
     /// Picks a segment's rows, and reads just the blocks that they are in.
-    async fn add_segment(&mut self, store: &Store, entry: &Entry, allowed: &mut usize, is_bulk: bool) -> Result<()> {
+    async fn add_segment(&mut self, store: &Store, entry: &Entry, allowed: &mut usize, access: Access) -> Result<()> {
         let root = match &entry.place {
             Place::Memory(block) => Part::Block(block.clone()),
             Place::Stored(_) if self.skip(store, entry, None) => return Ok(()),
-            Place::Stored(segment) => store.parts(&[segment.root()]).await?.remove(0),
+            Place::Stored(segment) => store.parts(&[segment.root()], Access::Scan).await?.remove(0),
         };
         let (index, segment) = match root {
             Part::Index(index) => (index, entry.segment().expect("only a stored segment has an index")),
@@ -290,7 +291,7 @@ impl Page {
             if batch.is_empty() {
                 return Ok(());
             }
-            for part in if is_bulk { store.bulk_parts(&batch).await? } else { store.parts(&batch).await? } {
+            for part in store.parts(&batch, access).await? {
                 let Part::Block(block) = part else { unreachable!("an index leads only to blocks") };
                 self.add(entry.view(&self.layout, block), &entry.gone, allowed);
             }

@@ -9,6 +9,7 @@ use seamline_core::plan::SortKey;
 use seamline_core::{Changes, Generation, ObjectName};
 
 use crate::segment::Segment;
+use crate::storage::store::Access;
 use crate::trace::run::Run;
 use crate::{Bucket, Cut, Key, Layout, Sorted, Store, Trace};
 
@@ -149,6 +150,28 @@ async fn a_restarted_store_finds_a_wide_row_among_twenty_runs_in_three_reads_and
 }
 
 #[tokio::test]
+async fn batches_of_cold_keys_cost_about_one_read_each_once_the_indexes_of_their_runs_fit_in_memory() {
+    let (bucket, folder, mut runs, rng) =
+        (bucket(), tempfile::tempdir().unwrap(), Vec::new(), &mut StdRng::seed_from_u64(0));
+    for run in 0..8 {
+        let numbers = Vec::from_iter((0..50_000).map(|it| it * 8 + run));
+        runs.push(stored(&start(&bucket, folder.path()), &rows(PLAIN, &numbers, 15), 1_000, 2_000).await);
+    }
+    let trace = Trace::new(runs[0].layout.clone(), runs.iter().flat_map(|it| it.runs.clone()).collect());
+    let (store, mut reads) = (start(&bucket, folder.path()).caching_at_most(trace.bytes_in_bucket() / 8), Vec::new());
+    let mut range = Key::everything();
+    while !range.is_empty() {
+        range.start = trace.page(&store, &range, 10_000, Cut::Anywhere).await.unwrap().end;
+    }
+    for _ in 0..3 {
+        let numbers = Vec::from_iter((0..300).map(|_| rng.random_range(0..400_000)));
+        trace.lookup(&store, &rows(PLAIN, &numbers, 15).1.keys(&trace.layout)).await.unwrap();
+        reads.push(store.stats().disk_reads);
+    }
+    assert!(reads[2] - reads[1] < 400, "{reads:?}");
+}
+
+#[tokio::test]
 async fn keys_above_all_that_are_stored_cost_no_reads() {
     let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &Vec::from_iter(0..30_000), 1));
     let trace = stored(&start(&bucket, folder.path()), &all, 30_000, 500).await;
@@ -174,8 +197,8 @@ async fn a_full_disk_cache_fetches_a_block_and_not_its_segment() {
     let trace = stored(&Store::new(bucket.clone(), None).unwrap(), &all, 30_000, 1_000).await;
     let store = Store::new(bucket, Some((folder.path().into(), trace.bytes_in_bucket()))).unwrap();
     let segment = trace.runs[0].entries[0].segment().unwrap();
-    store.parts(&[segment.root()]).await.unwrap();
-    let root = store.cached(segment.root()).unwrap();
+    store.parts(&[segment.root()], Access::Scan).await.unwrap();
+    let root = store.cached(segment.root(), Access::Scan).unwrap();
     let store = store.caching_at_most(1 << 20);
     store.keep(segment.root().extent, root);
     std::fs::remove_file(folder.path().join(segment.extent.object.to_string())).unwrap();

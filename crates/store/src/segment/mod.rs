@@ -157,9 +157,14 @@ impl Address {
         (self.extent != self.segment.root().extent).then_some(Stored { extent: self.extent, index: None })
     }
 
+    /// Whether the part here is an index.
+    pub fn is_index(self) -> bool {
+        self.segment.index.is_some() && self.extent == self.segment.root().extent
+    }
+
     /// The part here, from `bytes` that have passed its checksum.
     pub fn open(self, bytes: Bytes) -> Result<Part> {
-        if self.segment.index.is_some() && self.extent == self.segment.root().extent {
+        if self.is_index() {
             Ok(Part::Index(Arc::new(Index::decode(&bytes)?)))
         } else {
             Block::open(bytes).map(Part::Block)

@@ -44,6 +44,18 @@ pub struct Store {
     fetch_bytes: u64,
 }
 
+/// Why parts are read, which decides their place in the memory cache.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Access {
+    /// For some keys. The indexes that it uses are kept before all else.
+    Lookup,
+    /// For a range.
+    Scan,
+    /// For the blocks of a range of a trace that is larger than the cache. It leaves a full cache as it is; its buffers are
+    /// freed with its page and reused for the next, so they stay in the processor's cache.
+    BulkScan,
+}
+
 /// The readers of one priority, who wait only for each other.
 struct Lane {
     /// Bounds the parts that have been asked for and not yet handed to their readers.
@@ -200,44 +212,35 @@ impl Store {
     }
 
     /// The part, if it is in memory.
-    pub(crate) fn cached(&self, address: Address) -> Option<Part> {
-        self.memory.get(address.extent)
+    pub(crate) fn cached(&self, address: Address, access: Access) -> Option<Part> {
+        match access {
+            Access::Lookup => self.memory.get_for_lookup(address),
+            Access::Scan => self.memory.get(address),
+            Access::BulkScan => self.memory.peek(address.extent),
+        }
     }
 
-    /// Some parts. Those that are not in memory are read together, and kept there.
-    pub(crate) async fn parts(&self, addresses: &[Address]) -> Result<Vec<Part>> {
-        let cached = addresses.iter().map(|&address| self.cached(address)).collect();
-        self.complete(addresses, cached, |_| true).await
+    /// How the blocks of a scan over this many unpacked bytes are cached.
+    pub(crate) fn access_for_scan(&self, unpacked_bytes: u64) -> Access {
+        if unpacked_bytes > self.memory.capacity_bytes() { Access::BulkScan } else { Access::Scan }
     }
 
-    /// Whether a scan of this many unpacked bytes is a *bulk* scan: one too large to be worth a place in the memory cache.
-    pub(crate) fn is_bulk(&self, unpacked_bytes: u64) -> bool {
-        unpacked_bytes > self.memory.capacity_bytes()
-    }
-
-    /// The next blocks of a bulk scan, which leaves a full memory cache as it is. Its buffers are freed with its page and
-    /// reused for the next, so they stay in the processor's cache. Only the last block is kept, as the next page may start in it.
-    pub(crate) async fn bulk_parts(&self, addresses: &[Address]) -> Result<Vec<Part>> {
-        let cached = Vec::from_iter(addresses.iter().map(|address| self.memory.peek(address.extent)));
-        let has_room = cached.iter().any(Option::is_none) && !self.memory.is_full();
-        let last = addresses.last().map(|address| address.extent);
-        self.complete(addresses, cached, |extent| has_room || Some(extent) == last).await
-    }
-
-    /// Reads the parts that are missing from `cached`, and caches those that `is_kept` chooses.
-    async fn complete(
-        &self,
-        addresses: &[Address],
-        cached: Vec<Option<Part>>,
-        is_kept: impl Fn(Extent) -> bool,
-    ) -> Result<Vec<Part>> {
+    /// Some parts. Those that are not in memory are read together.
+    pub(crate) async fn parts(&self, addresses: &[Address], access: Access) -> Result<Vec<Part>> {
+        let cached = Vec::from_iter(addresses.iter().map(|&address| self.cached(address, access)));
         let missing = Vec::from_iter(addresses.iter().zip(&cached).filter(|(_, it)| it.is_none()).map(|(&it, _)| it));
         let mut read = Vec::new();
         for batch in missing.chunks(READS_AT_ONCE) {
             read.extend(self.read(batch).await?);
         }
-        let kept = missing.iter().zip(&read).filter(|(address, _)| is_kept(address.extent));
-        kept.for_each(|(address, part)| self.keep(address.extent, part.clone()));
+        // The next page of a bulk scan may start in its last block.
+        let is_bypassed = access == Access::BulkScan && read.len() > 1 && self.memory.is_full();
+        for (address, part) in missing.iter().zip(&read).skip(if is_bypassed { read.len() - 1 } else { 0 }) {
+            match access {
+                Access::Lookup => self.memory.insert_for_lookup(address.extent, part.clone()),
+                Access::Scan | Access::BulkScan => self.keep(address.extent, part.clone()),
+            }
+        }
         let mut read = read.into_iter();
         Ok(cached.into_iter().filter_map(|part| part.or_else(|| read.next())).collect())
     }
