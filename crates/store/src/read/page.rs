@@ -5,7 +5,9 @@ use std::cell::LazyCell;
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
@@ -17,7 +19,7 @@ use super::gap::Gaps;
 use super::probes::{Probes, Stretch};
 use super::vector::{Bounds, Vector};
 use crate::block::{Pick, unpack, unpack_sorted};
-use crate::segment::{Index, Part};
+use crate::segment::{Address, Index, Part};
 use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place, Run};
 use crate::{Block, Key, Layout, Located, Sorted, Store, Trace};
@@ -79,12 +81,30 @@ impl Trace {
     pub async fn page(&self, store: &Store, range: &Range<Key>, mut max_rows: usize, cut: Cut) -> Result<Page> {
         let max_bytes = max_rows.saturating_mul(self.row_bytes());
         loop {
-            let page = self.page_of_rows(store, range, max_rows, cut).await?;
+            let mut page = pin!(self.page_of_rows(store, range, max_rows, cut));
+            let page = match futures::poll!(&mut page) {
+                Poll::Ready(page) => page?,
+                Poll::Pending => futures::join!(page, self.preload(store, range)).0?,
+            };
             if page.bytes() / 2 <= max_bytes || max_rows <= 1 || page.rows() > max_rows.saturating_mul(2) {
                 return Ok(page);
             }
             max_rows = (max_bytes / (page.bytes() / page.rows())).clamp(1, max_rows / 2);
         }
+    }
+
+    /// Reads the blocks of all runs in which `range` begins into the memory cache, in two batches. A page visits one run after
+    /// another, so it would wait for the disk or the bucket twice for each. Any error is left for the page to meet.
+    async fn preload(&self, store: &Store, range: &Range<Key>) -> Result<()> {
+        let entries = self.runs.iter().filter_map(|run| run.entries_within(range).first());
+        let begun = entries.filter(|entry| entry.bounds.start <= range.start);
+        let roots = Vec::from_iter(begun.filter_map(|entry| Some(entry.segment()?.root())));
+        let first_block = |(root, part): (&Address, Part)| match part {
+            Part::Index(index) => Some(index.address(root.segment, index.block_at(&range.start))),
+            Part::Block(_) => None,
+        };
+        let blocks = Vec::from_iter(roots.iter().zip(store.parts(&roots, Access::Scan).await?).filter_map(first_block));
+        store.parts(&blocks, Access::Scan).await.map(drop)
     }
 
     async fn page_of_rows(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {

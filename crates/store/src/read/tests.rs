@@ -62,7 +62,7 @@ async fn stored(store: &Store, (layout, sorted): &(Layout, Sorted), segment_rows
         let (place, _) = segment.append_to(object, &mut bytes);
         run.push(segment, place);
     }
-    store.disk.write(object, 0, &bytes);
+    store.disk.write(object, 0, bytes.clone().into()).await;
     store.bucket().put(object, bytes.into()).await.unwrap();
     Trace::new(Arc::new(layout.clone()), vec![Arc::new(run)])
 }
@@ -169,6 +169,19 @@ async fn batches_of_cold_keys_cost_about_one_read_each_once_the_indexes_of_their
         reads.push(store.stats().disk_reads);
     }
     assert!(reads[2] - reads[1] < 400, "{reads:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_page_waits_for_all_its_runs_together() {
+    let (bucket, mut runs) = (bucket(), Vec::new());
+    for run in 0..20 {
+        let numbers = Vec::from_iter((0..4_000).map(|it| it * 20 + run));
+        runs.push(stored(&Store::new(bucket.clone(), None).unwrap(), &rows(PLAIN, &numbers, 1), 4_000, 1_000).await);
+    }
+    let trace = Trace::new(runs[0].layout.clone(), runs.iter().flat_map(|it| it.runs.clone()).collect());
+    let (store, began) = (Store::new(bucket.slowed(), None).unwrap(), tokio::time::Instant::now());
+    trace.page(&store, &(Key::start_of(100)..Key::start_of(101)), 1_000, Cut::Anywhere).await.unwrap();
+    assert_eq!(began.elapsed().as_millis(), 100, "one round trip");
 }
 
 #[tokio::test]

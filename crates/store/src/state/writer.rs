@@ -199,7 +199,7 @@ impl Writer<'_> {
         let (store, name, bytes) = (self.objects.store.clone(), *name, Bytes::from(bytes));
         self.uploads.spawn(async move {
             let upload = persevere(|| store.bucket().put(name, bytes.clone()));
-            let keep = async { store.disk.write(name, 0, &bytes) };
+            let keep = store.disk.write(name, 0, bytes.clone());
             futures::join!(upload, keep).0
         });
         self.wait_for_uploads(UPLOADS_AT_ONCE).await

@@ -82,11 +82,7 @@ impl DiskCache {
             first += adjacent.len();
         }
         if !slow.is_empty() {
-            // A runtime with one thread is a test's or the simulation's, where a second thread would be a source of chance.
-            let done = match Handle::current().runtime_flavor() {
-                RuntimeFlavor::CurrentThread => read_together(slow),
-                _ => tokio::task::spawn_blocking(|| read_together(slow)).await.unwrap_or_default(),
-            };
+            let done = off_thread(|| read_together(slow)).await;
             done.into_iter().for_each(|read| read.verify_into(&mut found));
         }
         found
@@ -99,13 +95,18 @@ impl DiskCache {
             let file = File::open(folder.join(extent.object.to_string())).ok()?;
             fadvise(file, extent.offset, NonZeroU64::new(extent.len), Advice::WillNeed).ok()
         };
-        if Handle::current().runtime_flavor() != RuntimeFlavor::CurrentThread {
+        if has_threads() {
             tokio::task::spawn_blocking(move || extents.into_iter().for_each(|extent| _ = advise(extent)));
         }
     }
 
-    /// Keeps some bytes of an object, if there is room on the disk.
-    pub fn write(&self, name: ObjectName, offset: u64, bytes: &[u8]) {
+    /// Keeps some bytes of an object, if there is room on the disk. The caller's thread doesn't wait for the device.
+    pub async fn write(self: &Arc<Self>, name: ObjectName, offset: u64, bytes: Bytes) {
+        let this = self.clone();
+        off_thread(move || this.write_blocking(name, offset, &bytes)).await
+    }
+
+    fn write_blocking(&self, name: ObjectName, offset: u64, bytes: &[u8]) {
         self.make_room(name, if self.folder.is_some() { bytes.len() as u64 } else { 0 });
         let Some(path) = self.path(name) else { return };
         let file = File::options().create(true).write(true).truncate(false).open(&path);
@@ -199,6 +200,16 @@ impl Index {
         (object.last_use, object.sweeps_unneeded) = (self.uses, 0);
         object
     }
+}
+
+/// Whether there is a blocking pool to use. Tests and the simulation have one thread, where a second would be a source of chance.
+fn has_threads() -> bool {
+    Handle::try_current().is_ok_and(|runtime| runtime.runtime_flavor() != RuntimeFlavor::CurrentThread)
+}
+
+/// Runs work that may wait for the device on the blocking pool, if there is one.
+async fn off_thread<T: Default + Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if has_threads() { tokio::task::spawn_blocking(work).await.unwrap_or_default() } else { work() }
 }
 
 /// One system call's worth of reading: adjacent extents of a file, each into a buffer of its own.

@@ -94,14 +94,20 @@ impl Fetcher {
         answer
     }
 
-    /// Puts a fetched segment into the caches, and returns its `wanted` parts.
-    fn keep(&self, segment: Stored, bytes: &Bytes, wanted: &BTreeSet<Extent>) -> Result<Parts> {
-        let parts = segment.open(bytes)?;
-        self.disk.write(segment.extent.object, segment.extent.offset, bytes);
+    /// Validates a fetched segment, writes it to the disk cache, and returns its parts.
+    async fn store(&self, segment: Stored, bytes: Result<Bytes>) -> Result<Vec<(Extent, Part)>> {
+        let bytes = bytes?;
+        let parts = segment.open(&bytes)?;
+        self.disk.write(segment.extent.object, segment.extent.offset, bytes).await;
+        Ok(parts)
+    }
+
+    /// Puts a segment's parts into the memory cache if they are needed there, and returns those that are `wanted`.
+    fn keep(&self, segment: Stored, parts: Vec<(Extent, Part)>, wanted: &BTreeSet<Extent>) -> Parts {
         if !wanted.is_empty() || !self.disk.is_noted(segment.extent) {
             parts.iter().for_each(|(extent, part)| self.memory.insert(*extent, part.clone()));
         }
-        Ok(Arc::new(parts.into_iter().filter(|(extent, _)| wanted.contains(extent)).collect()))
+        Arc::new(parts.into_iter().filter(|(extent, _)| wanted.contains(extent)).collect())
     }
 }
 
@@ -109,19 +115,24 @@ impl Pending {
     async fn run(self) -> Result<Segments> {
         let fetcher = &*self.0;
         let _turn = fetcher.turns.acquire().await;
-        let extents = self.with_request(|request| {
+        let segments = self.with_request(|request| {
             request.is_sent = true;
-            Vec::from_iter(request.segments.keys().map(|segment| segment.extent))
+            Vec::from_iter(request.segments.keys().copied())
         });
+        let extents = Vec::from_iter(segments.iter().map(|segment| segment.extent));
         let end = extents.iter().map(|extent| extent.offset.saturating_add(extent.len)).max();
         let _reserved = fetcher.budget.reserve(end.expect("a segment") - extents[0].offset).await;
         let fetched = fetcher.bucket.get_together(&extents).await?;
+        let mut opened = Vec::new();
+        for (segment, bytes) in segments.into_iter().zip(fetched) {
+            opened.push(fetcher.store(segment, bytes).await);
+        }
         // No caller can join it from here on, as it would ask for parts too late.
         let segments = self.with_request(|request| std::mem::take(&mut request.segments));
-        let keep = |((segment, wanted), bytes): (_, Result<Bytes>)| {
-            (segment, bytes.and_then(|bytes| fetcher.keep(segment, &bytes, &wanted)))
+        let keep = |((segment, wanted), parts): (_, Result<_>)| {
+            (segment, parts.map(|parts| fetcher.keep(segment, parts, &wanted)))
         };
-        Ok(Arc::new(segments.into_iter().zip(fetched).map(keep).collect()))
+        Ok(Arc::new(segments.into_iter().zip(opened).map(keep).collect()))
     }
 
     fn with_request<T>(&self, change: impl FnOnce(&mut Request) -> T) -> T {
