@@ -110,6 +110,12 @@ impl<'a> Column<'a> {
         Self { values, width, nulls, descending: by.descending, nulls_first: by.nulls_first }
     }
 
+    /// Its values, if they are packed integers without NULLs.
+    #[inline]
+    pub fn as_integers(&self) -> Option<Integers<'a>> {
+        if let (Values::Packed(integers), None) = (self.values, self.nulls) { Some(integers) } else { None }
+    }
+
     #[inline]
     pub fn is_null(&self, row: usize) -> bool {
         self.nulls.is_some_and(|nulls| nulls.is_null(row))

@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
-use super::{Column, Key, Values};
+use super::{Column, Key};
 use crate::packed::Integers;
 
 /// Some leading columns of an order, to compare rows of one partition by.
@@ -53,10 +53,7 @@ impl<'a> Columns<'a> {
 
     /// Its values, if it is one packed column of integers without NULLs. Such keys get loops of their own.
     pub fn as_integers(&self) -> Option<Integers<'a>> {
-        match self.0[..] {
-            [Column { values: Values::Packed(integers), nulls: None, .. }] => Some(integers),
-            _ => None,
-        }
+        if let [column] = &self.0[..] { column.as_integers() } else { None }
     }
 
     fn write_key(&self, partition: Partition, row: usize, key: &mut Key) {

@@ -12,11 +12,14 @@ use seamline_core::Result;
 use crate::block::Pick;
 use crate::order::gallop;
 use crate::read::gap::Gaps;
-use crate::read::probes::Probes;
+use crate::read::probes::{Probes, Stretch};
 use crate::segment::{Address, Index, Part, Route};
 use crate::storage::store::Access;
 use crate::trace::run::{Entry, Place, Run};
-use crate::{Found, Key, Located, Rows, Sorted, Store, Trace};
+use crate::{Block, Found, Key, Located, Rows, Sorted, Store, Trace};
+
+/// How many blocks are searched together: enough for their cache misses to overlap, and few enough to stay in the processor's cache.
+const BLOCKS_AT_ONCE: usize = 64;
 
 impl Trace {
     /// All rows of `keys`, which have the layout [`Layout::of_key`](crate::Layout::of_key).
@@ -37,8 +40,10 @@ impl Trace {
         let located =
             Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new(), gaps: Gaps::default() };
         let (places, probes, hashes) = (keys.rows(&self.layout.of_key()), Probes::new(keys), OnceLock::new());
-        let mut search = Search { store, keys, places, probes, hashes, located, missing: Vec::new() };
+        let mut search =
+            Search { store, keys, places, probes, hashes, located, queued: Vec::new(), missing: Vec::new() };
         runs.iter().filter(|_| !keys.is_empty()).for_each(|run| search.visit_run(run));
+        search.search_queued();
 
         while !search.missing.is_empty() {
             let count = store.reads_at_once(search.missing.iter().rev().map(|(address, ..)| address));
@@ -49,6 +54,7 @@ impl Trace {
             {
                 search.visit_part(part, run, entry, wanted);
             }
+            search.search_queued();
             search.copy_out(picks_before);
         }
         Ok(search.located)
@@ -64,6 +70,8 @@ struct Search<'a> {
     /// The hash of each key, once a Bloom filter has needed them.
     hashes: OnceLock<Vec<u64>>,
     located: Located,
+    /// Blocks that are in memory, and wait to be searched together.
+    queued: Vec<(Block, Vec<Stretch>)>,
     /// The parts that are not in memory, each with its run, its segment's entry and the keys that it may have.
     missing: Vec<(Address, &'a Run, &'a Entry, Range<usize>)>,
 }
@@ -108,7 +116,12 @@ impl<'a> Search<'a> {
     fn visit_part(&mut self, part: Part, run: &'a Run, entry: &'a Entry, wanted: Range<usize>) {
         match part {
             Part::Block(block) => {
-                self.located.search(entry.view(&self.located.layout, block), Some(entry), &self.probes, wanted)
+                let block = entry.view(&self.located.layout, block);
+                let stretches = self.probes.stretches(&block, wanted, |partition| entry.gone.contains(&partition));
+                self.queued.extend((!stretches.is_empty()).then_some((block, stretches)));
+                if self.queued.len() >= BLOCKS_AT_ONCE {
+                    self.search_queued();
+                }
             }
             Part::Index(index) => {
                 let hashes = self.hashes.get_or_init(|| self.located.layout.of_key().key_hashes(self.keys.changes()));
@@ -122,6 +135,10 @@ impl<'a> Search<'a> {
                 }
             }
         }
+    }
+
+    fn search_queued(&mut self) {
+        self.located.search(&self.probes, std::mem::take(&mut self.queued));
     }
 
     /// The first of some keys that is not above all of a run's, or else their end.

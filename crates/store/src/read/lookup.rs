@@ -13,8 +13,7 @@ use crate::batch::consolidate::{add_sums, add_up};
 use crate::block::{Pick, unpack};
 use crate::order::{self, Columns, indices_of};
 use crate::read::gap::Gaps;
-use crate::read::probes::Probes;
-use crate::trace::run::Entry;
+use crate::read::probes::{Probes, Stretch};
 use crate::{Block, Layout, Sorted};
 
 /// The rows of some keys, added up, in the order of the keys and then in their own.
@@ -113,7 +112,9 @@ impl Located {
     /// Where the same `keys` lie after these changes.
     pub fn with(&self, keys: &Sorted, changes: &Sorted) -> Self {
         let (mut located, probes) = (self.clone(), Probes::new(keys));
-        located.search(Block::pack(changes), None, &probes, 0..keys.len());
+        let block = Block::pack(changes);
+        let stretches = probes.stretches(&block, 0..keys.len(), |_| false);
+        located.search(&probes, vec![(block, stretches)]);
         located
     }
 
@@ -200,12 +201,10 @@ impl Located {
         }
     }
 
-    /// Picks the rows that the `wanted` keys have in a block.
-    pub(super) fn search(&mut self, block: Block, entry: Option<&Entry>, probes: &Probes, wanted: Range<usize>) {
-        let is_gone = |partition| entry.is_some_and(|entry| entry.gone.contains(&partition));
-        let ranges = probes.search(&self.layout, &block, probes.stretches(&block, wanted, is_gone));
-        if !ranges.is_empty() {
-            self.picks.push(Pick { block, ranges });
-        }
+    /// Picks the rows that keys have in some stretches of some blocks.
+    pub(super) fn search(&mut self, probes: &Probes, blocks: Vec<(Block, Vec<Stretch>)>) {
+        let found = probes.search_all(&self.layout, &blocks).into_iter().zip(blocks);
+        self.picks
+            .extend(found.filter(|(ranges, _)| !ranges.is_empty()).map(|(ranges, (block, _))| Pick { block, ranges }));
     }
 }

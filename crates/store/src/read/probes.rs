@@ -1,9 +1,10 @@
-//! Searching a block for many sorted keys.
+//! Searching blocks for many sorted keys.
 //!
 //! Where they are dense among its rows, the two are walked side by side. Sparse keys would cost a chain of cache misses
-//! and wrong guesses each, so they are halved in on in step, many at a time and without a branch.
+//! and wrong guesses each, so their binary searches run in step, many at a time and without a branch.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::cmp::Ordering;
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -11,7 +12,7 @@ use std::ops::Range;
 use seamline_core::Partition;
 use seamline_core::plan::SortKey;
 
-use crate::order::{Columns, Values, gallop};
+use crate::order::{Column, Columns, gallop};
 use crate::{Block, Layout, Sorted};
 
 /// The index of a key, and the rows that it has or may yet have.
@@ -26,6 +27,8 @@ pub(crate) struct Stretch {
 
 /// About as many loads as a processor can wait for at once.
 const IN_STEP: usize = 16;
+/// So few keys are searched for sooner than a cache miss could show that they lie above a stretch.
+const FEW_KEYS: usize = 3;
 
 /// The keys that are looked for.
 pub(crate) struct Probes<'a> {
@@ -60,33 +63,49 @@ impl<'a> Probes<'a> {
 
     /// The rows of each key that has any, in order. So must the stretches be.
     pub fn search(&self, layout: &Layout, block: &Block, stretches: Vec<Stretch>) -> Vec<Candidates> {
-        let ours = block.columns(layout.key());
-        let (mut found, mut sparse) = (Vec::new(), Vec::new());
-        for Stretch { mut keys, rows } in stretches {
-            // Where keys grow with time, most that are written lie above all but the latest runs.
-            if ours.compare(rows.end - 1, &self.columns, keys.end - 1).is_lt() {
-                keys.end = gallop(keys.clone(), |key| ours.compare(rows.end - 1, &self.columns, key).is_ge());
-            }
-            if keys.len() >= 4 * IN_STEP && rows.len() <= keys.len() * 16 {
-                self.walk(&ours, keys, rows, &mut found);
-            } else {
-                sparse.extend(keys.map(|key| (key as u32, rows.start as u32..rows.end as u32)));
-            }
-        }
-        for (index, (ours, theirs)) in ours.0.iter().zip(&self.columns.0).enumerate() {
-            let is_unique = index + 1 == layout.order().len();
-            match (ours.values, ours.nulls, &self.integers[index]) {
-                (Values::Packed(ours), None, Some(theirs)) => {
-                    narrow(&mut sparse, is_unique, |key| theirs[key], |row, key| ours.get(row).cmp(&key))
+        self.search_all(layout, &[(block.clone(), stretches)]).remove(0)
+    }
+
+    /// The same for each of several blocks. Their sparse keys are searched for in step, as a block often has just one.
+    pub fn search_all(&self, layout: &Layout, blocks: &[(Block, Vec<Stretch>)]) -> Vec<Vec<Candidates>> {
+        // Each of the `sparse` candidates names its block and its key by an index into `pairs`.
+        let (mut found, mut sparse, mut pairs) = (vec![Vec::new(); blocks.len()], Vec::new(), Vec::new());
+        for (at, (block, stretches)) in blocks.iter().enumerate() {
+            let ours = LazyCell::new(|| block.columns(layout.key()));
+            for Stretch { mut keys, rows } in stretches.iter().cloned() {
+                // Where keys grow with time, most that are written lie above all but the latest runs.
+                if keys.len() > FEW_KEYS && ours.compare(rows.end - 1, &self.columns, keys.end - 1).is_lt() {
+                    keys.end = gallop(keys.clone(), |key| ours.compare(rows.end - 1, &self.columns, key).is_ge());
                 }
-                _ => narrow(&mut sparse, is_unique, |key| key, |row, key| ours.compare(row, theirs, key)),
+                if keys.len() >= 4 * IN_STEP && rows.len() <= keys.len() * 16 {
+                    self.walk(&ours, keys, rows, &mut found[at]);
+                } else {
+                    let rows = rows.start as u32..rows.end as u32;
+                    sparse.extend((pairs.len()..).take(keys.len()).map(|pair| (pair as u32, rows.clone())));
+                    pairs.extend(keys.map(|key| (at as u32, key as u32)));
+                }
             }
         }
-        if found.is_empty() {
-            return sparse;
+        for (index, (&by, theirs)) in layout.key().iter().zip(&self.columns.0).enumerate() {
+            let ours = Vec::from_iter(blocks.iter().map(|(block, _)| block.column(by)));
+            let is_unique = index + 1 == layout.order().len();
+            let pair = |pair: usize| (pairs[pair].0 as usize, pairs[pair].1 as usize);
+            match (ours.iter().map(Column::as_integers).collect::<Option<Vec<_>>>(), &self.integers[index]) {
+                (Some(ours), Some(theirs)) => {
+                    let value_of = |at| (pair(at).0, theirs[pair(at).1]);
+                    narrow(&mut sparse, is_unique, value_of, |row, (block, key)| ours[block].get(row).cmp(&key))
+                }
+                _ => narrow(&mut sparse, is_unique, pair, |row, (block, key)| ours[block].compare(row, theirs, key)),
+            }
         }
-        found.append(&mut sparse);
-        found.sort_by_key(|(key, _)| *key);
+        for of_block in sparse.chunk_by(|a, b| pairs[a.0 as usize].0 == pairs[b.0 as usize].0) {
+            let found = &mut found[pairs[of_block[0].0 as usize].0 as usize];
+            let is_mixed = !found.is_empty();
+            found.extend(of_block.iter().map(|(pair, rows)| (pairs[*pair as usize].1, rows.clone())));
+            if is_mixed {
+                found.sort_by_key(|(key, _)| *key);
+            }
+        }
         found
     }
 
