@@ -84,7 +84,11 @@ impl Trace {
             let mut page = pin!(self.page_of_rows(store, range, max_rows, cut));
             let page = match futures::poll!(&mut page) {
                 Poll::Ready(page) => page?,
-                Poll::Pending => futures::join!(page, self.preload(store, range)).0?,
+                Poll::Pending => {
+                    // Any error is left for the page to meet.
+                    let ahead = self.prefetch(store, range, max_rows.saturating_mul(2));
+                    futures::join!(page, self.preload(store, range), ahead).0?
+                }
             };
             if page.bytes() / 2 <= max_bytes || max_rows <= 1 || page.rows() > max_rows.saturating_mul(2) {
                 return Ok(page);
@@ -94,7 +98,7 @@ impl Trace {
     }
 
     /// Reads the blocks of all runs in which `range` begins into the memory cache, in two batches. A page visits one run after
-    /// another, so it would wait for the disk or the bucket twice for each. Any error is left for the page to meet.
+    /// another, so it would wait for the disk or the bucket twice for each.
     async fn preload(&self, store: &Store, range: &Range<Key>) -> Result<()> {
         let entries = self.runs.iter().filter_map(|run| run.entries_within(range).first());
         let begun = entries.filter(|entry| entry.bounds.start <= range.start);
