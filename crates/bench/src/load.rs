@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -60,6 +60,8 @@ pub(crate) async fn send_history(
 pub(crate) struct Load {
     workload: Arc<Workload>,
     rate: AtomicU64,
+    /// Whether nothing falls due, not even the changes to carriers, which come at any rate.
+    is_paused: AtomicBool,
     ledger: watch::Sender<Ledger>,
     /// The changes that have fallen due beyond the rate.
     bursts: AtomicU64,
@@ -85,7 +87,7 @@ impl Load {
     pub(crate) fn new(workload: Arc<Workload>, rate: u64, start: Instant) -> Self {
         let ledger = watch::Sender::new(Ledger { batches: Default::default(), through: start });
         let progress = Table::ALL.map(|_| (0..workload.producers).map(|_| Arc::default()).collect());
-        Self { workload, rate: rate.into(), ledger, bursts: AtomicU64::new(0), progress }
+        Self { workload, rate: rate.into(), is_paused: false.into(), ledger, bursts: AtomicU64::new(0), progress }
     }
 
     /// Has each producer go on from the offset that the cluster has for it, which is 0 unless runs came before.
@@ -108,15 +110,23 @@ impl Load {
         self.rate.store(rate, Relaxed);
     }
 
+    /// Stops all changes from falling due, or lets them go on.
+    pub(crate) fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, Relaxed);
+    }
+
     /// Keeps the ledger, for ever.
     pub(crate) async fn tick(&self) -> Result<()> {
         let start = self.ledger.borrow().through;
-        let (mut now, mut steady) = (start, 0.0);
+        let (mut now, mut running, mut steady) = (start, Duration::ZERO, 0.0);
         loop {
             now += TICK;
             tokio::time::sleep_until(now.into()).await;
-            let seconds = (now - start).as_secs_f64();
-            steady += TICK.as_secs_f64() * self.rate.load(Relaxed) as f64;
+            if !self.is_paused.load(Relaxed) {
+                running += TICK;
+                steady += TICK.as_secs_f64() * self.rate.load(Relaxed) as f64;
+            }
+            let seconds = running.as_secs_f64();
             let due = steady as u64 + self.bursts.load(Relaxed);
             self.ledger.send_modify(|Ledger { batches, through }| {
                 for (table, batches) in Table::ALL.into_iter().zip(batches) {

@@ -1,7 +1,7 @@
 //! The same views, built from warm caches, and then each from empty ones.
 //!
-//! The load's updates look rows up all over the tables, which would fill the caches within a second. So it stops for each
-//! restart, and goes on at the moment that the view is created.
+//! The load's updates look rows up all over the tables, and one change to a carrier has broadcast joins scan them, which would fill
+//! the caches within a second. So it stops for each restart, and goes on at the moment that the view is created.
 
 use std::time::Duration;
 
@@ -13,19 +13,19 @@ use crate::report::seconds;
 use crate::run::{Built, Run};
 use crate::workload::View;
 
-pub(super) async fn compare(run: &Run, views: &[View], rate: u64) -> Result<Vec<Built>> {
+pub(super) async fn compare(run: &Run, views: &[View]) -> Result<Vec<Built>> {
     let processes = run.cluster.processes().context("this scenario needs a cluster of its own")?;
     let warm: Duration = in_turn(run, views, "").await?.iter().map(Built::took).sum();
     run.check_and_drop(views).await?;
 
     let (warm_bytes, mut built) = (processes.cached_bytes()?, Vec::new());
     for view in views {
-        run.load.set_rate(0);
+        run.load.set_paused(true);
         run.catch_up().await?;
         restart_workers(run, processes).await?;
         let bytes = processes.cached_bytes()?;
         ensure!(bytes < warm_bytes / 10, "the caches already hold {bytes} bytes of {warm_bytes}: use more --rows");
-        run.load.set_rate(rate);
+        run.load.set_paused(false);
         built.extend(in_turn(run, [view], "").await?);
     }
     let cold: Duration = built.iter().map(Built::took).sum();

@@ -200,7 +200,7 @@ impl Scenario {
             Self::LoadSteps => return pressure::in_steps(run, capacity, create()).await,
             Self::Jam => jam::brake(run, &views[0], rate).await?,
             Self::Scanners => return scanners::compare(run, views, details.scanners, create).await,
-            Self::ColdCache => return cold::compare(run, views, rate).await,
+            Self::ColdCache => return cold::compare(run, views).await,
             Self::SmallTable => small::views(run).await?,
             Self::Hostile => hostile::views(run).await?,
             Self::Runaway => trailing::runaways(run, Duration::from_secs(details.seconds)).await?,
