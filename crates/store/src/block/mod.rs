@@ -22,6 +22,7 @@ use bytes::Bytes;
 use seamline_core::plan::SortKey;
 use seamline_core::{Partition, Result, SqlState};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use self::padding::Padding;
 pub(crate) use self::unpack::{Pick, unpack, unpack_encoded, unpack_sorted};
@@ -39,6 +40,7 @@ pub struct Block(Arc<Contents>, Option<Arc<Padding>>);
 struct Contents {
     bytes: Bytes,
     footer: Footer,
+    /// For each column up to the last that has any.
     nulls: Vec<Option<NullBuffer>>,
     running_totals: OnceLock<Vec<i64>>,
 }
@@ -47,9 +49,21 @@ struct Contents {
 struct Footer {
     size: Size,
     /// Each partition that has rows, and where they end.
-    partitions: Vec<(Partition, usize)>,
+    #[serde(serialize_with = "as_slice", deserialize_with = "by_way_of_vec")]
+    partitions: PartitionEnds,
     columns: Vec<PackedColumn>,
     weights: Plane,
+}
+
+/// A cached block has few partitions, which need no allocation of their own: see [`Key`].
+type PartitionEnds = SmallVec<[(Partition, usize); 4]>;
+
+fn as_slice<S: Serializer>(ends: &[(Partition, usize)], serializer: S) -> Result<S::Ok, S::Error> {
+    ends.serialize(serializer)
+}
+
+fn by_way_of_vec<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PartitionEnds, D::Error> {
+    Vec::deserialize(deserializer).map(|ends| PartitionEnds::from_slice(&ends))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -261,13 +275,14 @@ impl Block {
     fn new(bytes: Bytes, footer: Footer) -> Self {
         let rows = footer.size.rows as usize;
         let nulls_at = |start: usize| NullBuffer::new(BooleanBuffer::new(bytes.slice(start..).into(), 0, rows));
-        let nulls = footer.columns.iter().map(|column| column.validity.map(nulls_at)).collect();
+        let nullable = footer.columns.iter().rposition(|column| column.validity.is_some()).map_or(0, |last| last + 1);
+        let nulls = footer.columns[..nullable].iter().map(|column| column.validity.map(nulls_at)).collect();
         Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new() }), None)
     }
 
     fn nulls(&self, column: usize) -> Option<&NullBuffer> {
         let (contents, column) = self.source(column);
-        contents.nulls[column].as_ref()
+        contents.nulls.get(column)?.as_ref()
     }
 
     fn values(&self, column: usize) -> Values<'_> {

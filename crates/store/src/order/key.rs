@@ -3,11 +3,14 @@
 //! A key is the partition in two bytes, then any number of leading columns. No column's encoding is a prefix of
 //! another value's, so a shorter key sorts just before all the rows that begin with it.
 
+use std::fmt;
 use std::ops::Range;
 
 use arrow::datatypes::DataType;
 use seamline_core::Partition;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::de::Visitor;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use super::column::{Column, float_order};
 
@@ -20,11 +23,38 @@ const BEYOND: u8 = 0xff;
 const ESCAPE: u8 = 1;
 
 /// A place in the order of an arrangement's rows. Ranges of keys include their start and not their end.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Key(#[serde(serialize_with = "all_at_once")] Vec<u8>);
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key(#[serde(serialize_with = "all_at_once", deserialize_with = "from_bytes")] KeyBytes);
+
+/// Most keys need no allocation. The many that the cache keeps would fragment the allocator's smallest size classes, and
+/// every short-lived allocation in the process would then miss the processor's cache.
+type KeyBytes = SmallVec<[u8; 32]>;
+
+fn from_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<KeyBytes, D::Error> {
+    struct Bytes;
+    impl Visitor<'_> for Bytes {
+        type Value = KeyBytes;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("the bytes of a key")
+        }
+
+        fn visit_bytes<E>(self, bytes: &[u8]) -> Result<KeyBytes, E> {
+            Ok(KeyBytes::from_slice(bytes))
+        }
+    }
+    deserializer.deserialize_bytes(Bytes)
+}
 
 fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
+}
+
+/// By hand, as `SmallVec` clones one byte at a time.
+impl Clone for Key {
+    fn clone(&self) -> Self {
+        Self(KeyBytes::from_slice(&self.0))
+    }
 }
 
 impl Key {
@@ -35,7 +65,7 @@ impl Key {
 
     /// Just before all rows of `partition`.
     pub fn start_of(partition: Partition) -> Self {
-        Self(partition.to_be_bytes().into())
+        Self(KeyBytes::from_slice(&partition.to_be_bytes()))
     }
 
     /// Just after all rows that begin with this key.
@@ -47,13 +77,15 @@ impl Key {
     /// Just before the rows that begin with this key, and then have `value` in an ascending `Int64` column.
     pub fn with_integer(mut self, value: i64) -> Self {
         self.0.push(VALUE);
-        self.0.extend((value ^ i64::MIN).to_be_bytes());
+        self.0.extend_from_slice(&(value ^ i64::MIN).to_be_bytes());
         self
     }
 
     /// The same place in another partition.
     pub fn in_partition(&self, partition: Partition) -> Self {
-        Self([&partition.to_be_bytes(), &self.0[2..]].concat())
+        let mut key = Self::start_of(partition);
+        key.0.extend_from_slice(&self.0[2..]);
+        key
     }
 
     /// The partition that it lies in.
@@ -78,7 +110,7 @@ impl Key {
 
     /// What it takes in memory, in bytes.
     pub(crate) fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.0.capacity()
+        size_of::<Self>() + if self.0.spilled() { self.0.capacity() } else { 0 }
     }
 
     /// The length of the shortest prefix in which it differs from `other`, and that still names a partition.
@@ -89,7 +121,7 @@ impl Key {
 
     /// A key of `len` bytes at most that is not above this one.
     pub(crate) fn lower_bound(&self, len: usize) -> Self {
-        Self(self.0[..len.min(self.0.len())].into())
+        Self(KeyBytes::from_slice(&self.0[..len.min(self.0.len())]))
     }
 
     /// A key of `len` bytes at most, two or more, that is above all rows that begin with this one.
@@ -119,7 +151,7 @@ impl Key {
 
     pub(super) fn restart(&mut self, partition: Partition) {
         self.0.clear();
-        self.0.extend(partition.to_be_bytes());
+        self.0.extend_from_slice(&partition.to_be_bytes());
     }
 
     pub(super) fn push(&mut self, column: &Column, row: usize) {
@@ -129,7 +161,7 @@ impl Key {
         self.0.push(VALUE);
         let start = self.0.len();
         if let Some(width) = column.width.map(encoded_width) {
-            self.0.extend((column.values.integer(row) << (8 * (16 - width))).to_be_bytes());
+            self.0.extend_from_slice(&(column.values.integer(row) << (8 * (16 - width))).to_be_bytes());
             self.0.truncate(start + width);
             self.0[start] ^= 0x80;
         } else {
@@ -137,7 +169,7 @@ impl Key {
             self.0.reserve(string.len() + 2);
             if string.contains(&0) {
                 string.iter().for_each(|&byte| {
-                    self.0.extend(if byte == 0 { &[0, ESCAPE] } else { std::slice::from_ref(&byte) })
+                    self.0.extend_from_slice(if byte == 0 { &[0, ESCAPE] } else { std::slice::from_ref(&byte) })
                 });
             } else {
                 self.0.extend_from_slice(string);
