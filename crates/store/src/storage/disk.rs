@@ -22,12 +22,16 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 
 /// The sweeps that an unneeded object survives, as reads of the last commits may still want it.
 const SWEEPS_OF_GRACE: u32 = 2;
+/// The most files that are kept open between reads.
+const MAX_OPEN_FILES: usize = 128;
 
 pub(crate) struct DiskCache {
     /// Without a folder every read misses, and only the use of objects is tracked.
     folder: Option<PathBuf>,
     pub capacity_bytes: u64,
     index: Mutex<Index>,
+    /// The files that have been read since the last sweep. A scan comes back to the same few for each page.
+    open: Mutex<BTreeMap<ObjectName, Arc<File>>>,
 }
 
 #[derive(Default)]
@@ -53,7 +57,7 @@ pub(crate) type Spared = Arc<()>;
 
 impl DiskCache {
     pub fn open(folder: Option<PathBuf>, capacity_bytes: u64) -> io::Result<Self> {
-        let cache = Self { folder, capacity_bytes, index: Mutex::default() };
+        let cache = Self { folder, capacity_bytes, index: Mutex::default(), open: Mutex::default() };
         if let Some(folder) = &cache.folder {
             fs::create_dir_all(folder)?;
             for file in fs::read_dir(folder)? {
@@ -111,6 +115,8 @@ impl DiskCache {
         let Some(path) = self.path(name) else { return };
         let file = File::options().create(true).write(true).truncate(false).open(&path);
         let is_written = file.and_then(|file| file.write_all_at(bytes, offset)).is_ok();
+        // If the file had been deleted, the one that is open is another.
+        let _closed = self.open.lock().remove(&name);
         if !self.index.lock().objects.contains_key(&name) {
             // It was evicted meanwhile, so nothing else would remove the file.
             let _ = fs::remove_file(path);
@@ -145,7 +151,7 @@ impl DiskCache {
 
     /// Drops the objects that have for a while been neither `needed` nor read, and returns their names.
     pub fn sweep(&self, needed: &BTreeSet<ObjectName>) -> BTreeSet<ObjectName> {
-        let mut unneeded = BTreeSet::new();
+        let (mut unneeded, _closed) = (BTreeSet::new(), std::mem::take(&mut *self.open.lock()));
         for (name, object) in &mut self.index.lock().objects {
             let is_needed = needed.contains(name) || Arc::strong_count(&object.spared) > 1;
             object.sweeps_unneeded = if is_needed { 0 } else { object.sweeps_unneeded + 1 };
@@ -156,11 +162,18 @@ impl DiskCache {
     }
 
     fn open_file(&self, name: ObjectName) -> Option<Arc<File>> {
-        let file = File::open(self.path(name)?).ok()?;
+        if let Some(file) = self.open.lock().get(&name) {
+            return Some(file.clone());
+        }
+        let file = Arc::new(File::open(self.path(name)?).ok()?);
         self.index.lock().touch(name);
         // Each read names all that it needs, so read-ahead would be waste.
         let _ = fadvise(&file, 0, None, Advice::Random);
-        Some(Arc::new(file))
+        let mut open = self.open.lock();
+        let closed = (open.len() >= MAX_OPEN_FILES).then(|| std::mem::take(&mut *open));
+        open.insert(name, file.clone());
+        drop((open, closed));
+        Some(file)
     }
 
     /// Counts `bytes` more of an object, and evicts the least recently used ones until all fit.
@@ -185,6 +198,7 @@ impl DiskCache {
             let mut index = self.index.lock();
             index.bytes -= index.objects.remove(&name).map_or(0, |object| object.bytes);
         }
+        let _closed = self.open.lock().remove(&name);
         self.path(name).map(fs::remove_file);
     }
 
