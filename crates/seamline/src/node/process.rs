@@ -18,6 +18,8 @@ use super::priority;
 const STACK_BYTES: usize = 32 << 20;
 /// How long the allocator keeps freed memory for reuse: about an epoch, after which it goes back to the system.
 const PURGE_DELAY: Duration = Duration::from_secs(1);
+/// By then freed memory has gone back, as the allocator keeps whole pages four times as long as parts of them.
+const PURGED_WITHIN: Duration = Duration::from_secs(5);
 /// Memory that the cache leaves alone. A few batches under way take this much on a worker of any size, and sooner than
 /// what the cache gives up can go back to the system.
 const BURST_BYTES: u64 = 192 << 20;
@@ -111,9 +113,11 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
             cache_bytes = watched.stats().memory_bytes.max(cache_bytes);
             let spare_bytes = (cache_bytes + low_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
-            if bytes > high_water || spare_bytes < cache_bytes && last_purge.elapsed() > PURGE_DELAY {
+            if bytes > high_water {
                 // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
                 unsafe { libmimalloc_sys::mi_collect(true) };
+            }
+            if bytes > high_water || last_purge.elapsed() > PURGED_WITHIN {
                 (cache_bytes, last_purge) = (0, Instant::now());
             }
             std::thread::sleep(WATCH_EVERY);
