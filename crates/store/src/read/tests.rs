@@ -221,6 +221,18 @@ async fn a_full_disk_cache_fetches_a_block_and_not_its_segment() {
 }
 
 #[tokio::test]
+async fn a_full_disk_cache_fetches_an_index_by_itself_too() {
+    let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &Vec::from_iter(0..30_000), 5));
+    let trace = stored(&Store::new(bucket.clone(), None).unwrap(), &all, 10_000, 1_000).await;
+    let segment = trace.runs[0].entries[0].segment().unwrap();
+    let store = Store::new(bucket, Some((folder.path().into(), segment.extent.len))).unwrap();
+    store.parts(&[segment.root()], Access::Scan).await.unwrap();
+
+    assert_eq!(trace.lookup(&store, &all.1.keys(&all.0).slice(25_000..25_001)).await.unwrap().keys, [0]);
+    assert!(store.stats().bucket_bytes < segment.extent.len * 5 / 4, "{:?}", store.stats());
+}
+
+#[tokio::test]
 async fn the_first_rows_and_the_count_of_a_large_key_cost_a_few_reads() {
     let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &[7; 100_000], 1));
     let trace = stored(&start(&bucket, folder.path()), &all, 5_000, 200).await;

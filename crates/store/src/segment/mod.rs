@@ -145,16 +145,15 @@ impl Stored {
             Ok((address.extent, part))
         };
         let root = open(self.root())?;
-        let Part::Index(index) = root.1.clone() else { return Ok(vec![root]) };
+        let (Part::Index(index), false) = (root.1.clone(), root.0 == self.extent) else { return Ok(vec![root]) };
         (0..index.len()).map(|block| open(index.address(self, block))).chain([Ok(root)]).collect()
     }
 }
 
 impl Address {
-    /// A block of a segment, as if it were a segment of its own. A root is never fetched alone, so that a cache that
-    /// has one can be taken to have the rest.
-    pub fn as_segment(self) -> Option<Stored> {
-        (self.extent != self.segment.root().extent).then_some(Stored { extent: self.extent, index: None })
+    /// The part here, as if it were a segment of its own.
+    pub fn as_segment(self) -> Stored {
+        Stored { extent: self.extent, index: self.segment.index.filter(|_| self.is_index()) }
     }
 
     /// Whether the part here is an index.

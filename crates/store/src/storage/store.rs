@@ -270,9 +270,13 @@ impl Store {
             }
         }
         if self.disk.is_full() {
-            // The rest of a segment would only push out another, so a lone block is fetched by itself.
-            let lone = |wanted: &[usize]| addresses[wanted[0]].as_segment().filter(|_| wanted.len() == 1);
-            absent = absent.into_iter().map(|(segment, wanted)| (lone(&wanted).unwrap_or(segment), wanted)).collect();
+            // The rest of a segment would only push out another, so a small share of one is fetched part by part.
+            let is_sparse = |segment: &Stored, wanted: &mut Vec<usize>| {
+                wanted.iter().map(|&at| addresses[at].extent.len).sum::<u64>() * 4 < segment.extent.len
+            };
+            for at in Vec::from_iter(absent.extract_if(.., is_sparse).flat_map(|(_, wanted)| wanted)) {
+                absent.entry(addresses[at].as_segment()).or_default().push(at);
+            }
         }
         let at_once = self.fetches_at_once(absent.keys().map(|segment| segment.extent));
         let fetch = |(segment, wanted): (_, Vec<usize>)| async move {
