@@ -26,6 +26,9 @@ const BURST_BYTES: u64 = 192 << 20;
 /// The threads that wait for files on behalf of a pool that reads the store, beyond one for each thread of the pool. Each has
 /// a heap of its own, whose freed buffers only it can reuse, so a thread for each read would cost 2 MiB a read.
 const SPARE_READ_THREADS: usize = 3;
+/// The least `--memory` at which transparent huge pages are used. They round each thread's heap up, by some 100 MiB in all,
+/// which on a smaller worker is most of what the cache could have.
+const MIN_BYTES_FOR_HUGE_PAGES: u64 = 1 << 30;
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 
 /// A set of threads with one job.
@@ -95,6 +98,10 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
     let high_water = memory_bytes - BURST_BYTES.clamp(memory_bytes / 8, memory_bytes / 4);
     let (min_cache_bytes, low_water) = (memory_bytes / 32, high_water - memory_bytes / 8);
     let max_cache_bytes = (memory_bytes.saturating_sub(BURST_BYTES) / 2).max(min_cache_bytes);
+    if memory_bytes < MIN_BYTES_FOR_HUGE_PAGES {
+        // SAFETY: it only sets a flag of the process, and takes no pointers.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
+    }
     let store = store.caching_at_most(max_cache_bytes);
     let watched = store.clone();
     // SAFETY: it only reads a constant.
