@@ -225,7 +225,7 @@ async fn a_full_disk_cache_fetches_an_index_by_itself_too() {
     let (bucket, folder, all) = (bucket(), tempfile::tempdir().unwrap(), rows(PLAIN, &Vec::from_iter(0..30_000), 5));
     let trace = stored(&Store::new(bucket.clone(), None).unwrap(), &all, 10_000, 1_000).await;
     let segment = trace.runs[0].entries[0].segment().unwrap();
-    let store = Store::new(bucket, Some((folder.path().into(), segment.extent.len))).unwrap();
+    let store = Store::new(bucket, Some((folder.path().into(), segment.extent.len * 9 / 8))).unwrap();
     store.parts(&[segment.root()], Access::Scan).await.unwrap();
 
     assert_eq!(trace.lookup(&store, &all.1.keys(&all.0).slice(25_000..25_001)).await.unwrap().keys, [0]);
