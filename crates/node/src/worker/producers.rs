@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
@@ -20,10 +21,16 @@ use seamline_core::{Epoch, Generation, Ownership, RelationId, Result, SqlState};
 use seamline_dataflow::offsets;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
 
 use super::snapshots::{Pinned, Snapshots};
 use super::{Seat, Shared, recovering};
 use crate::network::{Encoded, Link, Purpose};
+
+/// Batches that are further apart than this are taken to be new ones, and not a backlog that is being resent.
+const RESEND_GAP: Duration = Duration::from_millis(15);
+/// The longest that a generation's first intake waits for resent batches. Those that miss it wait for a whole epoch.
+const MAX_RESEND_WAIT: Duration = Duration::from_millis(250);
 
 /// A table, and a producer's name.
 pub(super) type Key = (RelationId, String);
@@ -33,6 +40,19 @@ pub(super) type Key = (RelationId, String);
 pub(super) struct Producers {
     streams_opened: AtomicU64,
     positions: Mutex<BTreeMap<Key, Position>>,
+    /// How many batches have been admitted.
+    batch_count: AtomicU64,
+}
+
+impl Producers {
+    /// Waits while batches arrive back to back, as those do that are resent after a recovery.
+    pub(super) async fn await_resends(&self) {
+        let (deadline, mut seen) = (Instant::now() + MAX_RESEND_WAIT, 0);
+        while std::mem::replace(&mut seen, self.batch_count.load(Ordering::Relaxed)) < seen && Instant::now() < deadline
+        {
+            sleep(RESEND_GAP).await;
+        }
+    }
 }
 
 struct Position {
@@ -182,6 +202,7 @@ impl AtHome {
         let offsets = vec![(self.key.0, name.clone(), position.offset)];
         let pending = seat.inbox.admit_batch(room, Batch { writes: vec![batch], offsets });
         drop(positions);
+        seat.producers.batch_count.fetch_add(1, Ordering::Relaxed);
 
         Ok(Box::pin(async move {
             let (outcome, epoch) = pending.receipt().await?;

@@ -144,7 +144,7 @@ impl Seat {
         mut dataflow: Dataflow,
         mut barriers: mpsc::UnboundedReceiver<Barrier>,
     ) -> Result<Infallible> {
-        let mut last = self.terms.epoch();
+        let (mut last, mut has_taken_in) = (self.terms.epoch(), false);
         loop {
             self.inbox.row_sizes.set(dataflow.row_sizes());
             let barrier = tokio::select! {
@@ -157,6 +157,9 @@ impl Seat {
                 }
             };
             last = barrier.epoch;
+            if barrier.intake && !std::mem::replace(&mut has_taken_in, true) {
+                self.producers.await_resends().await;
+            }
             let (began, cache_before) = (Instant::now(), host.store.stats());
             let sealed = dataflow.run_epoch(&barrier, self.inbox.take(&barrier)).await;
             if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {
