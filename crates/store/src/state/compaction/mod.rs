@@ -25,6 +25,9 @@ use crate::{ArrangementId, Cut, Key, Store, Trace};
 
 /// How long a lane waits after a look at all arrangements, for each of them. That bounds what looking costs.
 const PAUSE_PER_ARRANGEMENT: Duration = Duration::from_micros(200);
+/// How many such pauses come before a generation's first merges. Inherited runs make a merge due in every arrangement at
+/// once, and the epoch that catches up after a failover has more need of the threads.
+const FIRST_PAUSE_FACTOR: u32 = 4;
 /// Each commit adds a run meanwhile, which every lookup has to visit.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// How much of a run is checked for damage at a time.
@@ -45,6 +48,11 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
     let (mut stored, store) = (shared.stored.subscribe(), &shared.objects.store);
     let store = if lane == Lane::Unfinished { &store.in_background() } else { store };
     let errand = if lane == Lane::Large { Errand::FueledMerge } else { Errand::Merge };
+    let pause = || PAUSE_PER_ARRANGEMENT * shared.arrangements.lock().len() as u32;
+    if stored.changed().await.is_ok() {
+        tokio::time::sleep(MAX_PAUSE.min(FIRST_PAUSE_FACTOR * pause())).await;
+        stored.mark_changed();
+    }
     while stored.changed().await.is_ok() {
         let (arrangements, slices): (Vec<_>, Vec<_>) = claim(&shared, lane).into_iter().unzip();
         let is_idle = slices.is_empty();
@@ -64,8 +72,7 @@ pub(super) async fn run(shared: Arc<Shared>, lane: Lane) -> Result<()> {
             shared.stored.send_replace(());
         }
         if is_idle || lane == Lane::Small {
-            let arrangements = shared.arrangements.lock().len() as u32;
-            tokio::time::sleep(MAX_PAUSE.min(PAUSE_PER_ARRANGEMENT * arrangements)).await;
+            tokio::time::sleep(MAX_PAUSE.min(pause())).await;
         }
     }
     Ok(())
