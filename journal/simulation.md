@@ -31,7 +31,7 @@ workers the two must agree. That uses the engine's own operators, so commits are
 ## Mistakes, planted
 
 `crates/simulation/mistakes/plant` applies each patch there to a copy of the source, so production code has no switches.
-It takes about 3 minutes, nearly all of it compiling, and is not part of `./test`, which checks that the patches still apply.
+It takes about 25 s for each on 8 cores, nearly all of it compiling, and is not part of `./test`, which checks that the patches still apply.
 
 | mistake | caught by |
 | --- | --- |
@@ -50,7 +50,10 @@ It takes about 3 minutes, nearly all of it compiling, and is not part of `./test
 | a minimum is read from an index in another order | a commit with wrong rows |
 | a view leaves its filters behind on a shared index | a commit with wrong rows |
 | a batch is acknowledged before its commit | the acknowledgement isn't in the log |
-| a leader that loses writes the next entry anyway | an entry that doesn't follow from the last |
+| a leader that loses writes the next entry anyway | a commit by a deposed leader |
+| the copy of the log's latest entry is deleted | the audit of the mirror's deletions |
+| a replacement that trails is swapped in | the check of each barrier's definitions |
+| an index is failed for a stall | a view that fails without cause |
 | garbage collection ignores readers | a pinned object is deleted |
 | a leader deletes without asking the log | a deletion by a deposed leader |
 | the leader heeds reports of an older generation | the leader's own assertion, that epochs finish in order |
@@ -63,6 +66,14 @@ Hence the faults `Coma` and `Straggler`, and faults in bursts. The bugs that it 
 up only after that.
 Five more were planted once and caught: a trusted cache, orphans kept, objects collected before their commit, a stream
 that isn't fenced, and a write in doubt that is tried again.
+
+## Faults aimed at each step
+
+Random faults seldom hit a step that lasts one epoch: in 200 seeds, partitions moved 170 times during a shipment, but 3 times as a view began
+to trail, 4 times in a sweep and 4 times at a rejoin. So the audit now names the *phase* that each epoch ends in: committing, shipping, ingested,
+overrun, sweeping or rejoining. For each it counts the generations that ended there, with and without a move of partitions, and the suite fails if one
+of those twelve counts is zero. Half of the seeds from 3,000,000 also pick a phase, and crash a node, reset its connections, or have a worker
+join or drain just as it is reached. Lower seeds keep their stories.
 
 ## Ways that backfills have broken elsewhere
 
@@ -166,9 +177,17 @@ No seed has yet shown a wrong row or a lost write. A seed's story changes with t
 Of the 18, four were the reviewer's wrong time for a return, and pass without it. One was seed 119472. The other 13 were
 needless recoveries, when a worker's own lack of the bucket overlapped an outage for all, and are [fixed](bugs.md).
 
-**Since views trail and commits clock themselves,** a few thousand fresh seeds have run, in parts as the code changed. Two things are open:
+**Since views trail and commits clock themselves:**
 
-- Seed 1000259 fails at `1fb18a8`: one view's scan returns to its start in the commit in which another begins to be rebuilt. We have not traced it.
-- 31 of the 32 planted mistakes are caught. `stale_reports` no longer is in 500 seeds, probably because only one barrier is in flight; three of the leader's scenarios fail with it.
+| run | failures |
+| --- | --- |
+| seed 1000259 | [an index failed for a stall](bugs.md#an-index-was-failed-for-a-query-that-it-doesnt-have) |
+| `3000000..3006000`, but for the last hundred of one machine | **7**: three of [a sweep that never ended](bugs.md#a-sweep-that-moved-to-another-worker-never-ended), and four of two wrong checks |
+| `3010000..3012880`, with second homes in a ring and resumed links | none |
+
+- One check compared a status with the latest commit at the time of the answer, though a view can fail while that travels (seed 3003933). Now some
+  commit during the call must have the view ready.
+- The scenario's operator didn't rebuild a log that had lost one entry, as that mends itself. But a leader that outlives the restore mirrors one
+  more, and the coordinators then rightly ask for a rebuild (seed 3005032). Now the operator runs it whenever they would, within the same 15 s.
 
 Seeds 2001075 and 2001583 failed on a wrong check, which expected a trailing view to keep a result from before it was rebuilt. A second reader agreed with its replacement.
