@@ -69,10 +69,10 @@ impl Trace {
         let (share, mut fetches) = (rows as f64 / self.stored_rows().max(1) as f64, Vec::new());
         for run in &self.runs {
             let entries = run.entries_within(range).iter().take((run.entries.len() as f64 * share).ceil() as usize);
-            fetches.extend(entries.filter(|entry| !store.is_local(entry)));
+            fetches.extend(entries.filter(|entry| !store.is_local(entry)).filter_map(Entry::segment));
         }
-        let at_once = store.fetches_at_once(fetches.iter().filter_map(|entry| entry.extent()));
-        let fetches: Vec<_> = fetches.into_iter().map(|entry| store.make_local(entry)).collect();
+        let at_once = store.fetches_at_once(fetches.iter().map(|segment| segment.extent));
+        let fetches: Vec<_> = fetches.chunks(1).map(|segment| store.make_local(segment)).collect();
         stream::iter(fetches).buffered(at_once).try_for_each(async |_| Ok(())).await
     }
 

@@ -70,8 +70,11 @@ impl Fetcher {
 
     /// Fetches a segment into the disk cache, and returns the `wanted` parts of it, perhaps among others. The memory
     /// cache gets the segment too if any part is wanted, or if the disk has no room.
-    pub async fn fetch(self: &Arc<Self>, segment: Stored, wanted: &[Extent]) -> Result<Parts> {
-        self.join(segment, wanted).await?[&segment].clone()
+    ///
+    /// The segment joins a request at once, but that is sent only when first awaited. So a caller that asks for many
+    /// before it awaits any gets them in the fewest requests.
+    pub fn fetch(self: &Arc<Self>, segment: Stored, wanted: &[Extent]) -> impl Future<Output = Result<Parts>> + use<> {
+        self.join(segment, wanted).map(move |segments| segments?[&segment].clone())
     }
 
     fn join(self: &Arc<Self>, segment: Stored, wanted: &[Extent]) -> Shared<Answer> {

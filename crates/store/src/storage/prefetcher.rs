@@ -4,15 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::{Commit, Extent, ObjectName, Partition, RelationId, Result};
+use seamline_core::{Commit, ObjectName, Partition, RelationId, Result};
 
 use crate::Store;
 use crate::storage::disk::Spared;
-use crate::trace::run::Entry;
 
-/// How many segments are asked for at a time. The fetcher joins neighbours into one request, so this is far more than it
-/// has requests in flight.
-const SEGMENTS_AT_ONCE: usize = 2048;
+/// How many objects are fetched from at a time. A large one takes eight requests.
+const OBJECTS_AT_ONCE: usize = 8;
 
 /// Fetches partitions, and keeps their objects from being swept out of the cache, as no state of this worker names them.
 pub struct Prefetcher {
@@ -56,19 +54,16 @@ impl Prefetcher {
             free_bytes = left;
             spared.entry(extent.object).or_insert_with(|| store.disk.spare(extent.object));
             if !store.is_local(entry) {
-                cold.push((extent, entry.clone()));
+                cold.extend(entry.segment());
             }
         }
         self.spared = spared;
 
-        // In the order of the objects, so that requests are few and large.
-        cold.sort_by_key(|(extent, _)| (extent.object, extent.offset));
-        let fetch = |(extent, entry): (Extent, Entry)| async move {
-            store.make_local(&entry).await?;
-            tokio::task::coop::consume_budget().await;
-            Ok(extent.len)
-        };
-        let fetches = stream::iter(cold).map(fetch).buffer_unordered(SEGMENTS_AT_ONCE);
-        fetches.try_fold(0, async |sum, len| Ok(sum + len)).await
+        // An object at a time, so that requests are few and large.
+        cold.sort_by_key(|segment| (segment.extent.object, segment.extent.offset));
+        let fetches =
+            Vec::from_iter(cold.chunk_by(|a, b| a.extent.object == b.extent.object).map(|it| store.make_local(it)));
+        stream::iter(fetches).buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
+        Ok(cold.iter().map(|segment| segment.extent.len).sum())
     }
 }

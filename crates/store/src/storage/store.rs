@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::CacheStats;
 use seamline_core::{Catalog, Epoch, Extent, ObjectName, Result, SqlState};
@@ -295,16 +296,18 @@ impl Store {
         entry.segment().is_none_or(|it| self.disk.is_noted(it.extent) || self.memory.contains(it.root().extent))
     }
 
-    /// Fetches a segment into the disk cache, unless that has its root, and so most likely all of it. The memory cache
-    /// gets it only if the disk has no room.
-    pub(crate) async fn make_local(&self, entry: &Entry) -> Result<()> {
-        let Some(segment) = entry.segment() else { return Ok(()) };
-        if self.disk.read(&[segment.root().extent]).await[0].is_some() {
-            self.disk.note(segment.extent.object, segment.extent.offset, segment.extent.len);
-        } else {
-            self.fetch(segment, &[]).await?;
+    /// Fetches segments into the disk cache, but for those whose root that has, and so most likely all of them. The memory
+    /// cache gets them only if the disk has no room.
+    pub(crate) async fn make_local(&self, segments: &[Stored]) -> Result<()> {
+        let roots = self.disk.read(&Vec::from_iter(segments.iter().map(|segment| segment.root().extent))).await;
+        let mut fetches = Vec::new();
+        for (&segment, root) in segments.iter().zip(roots) {
+            match root {
+                Some(_) => self.disk.note(segment.extent.object, segment.extent.offset, segment.extent.len),
+                None => fetches.push(self.fetch(segment, &[])),
+            }
         }
-        Ok(())
+        try_join_all(fetches).await.map(drop)
     }
 
     /// Puts a part in the memory cache.
@@ -313,12 +316,12 @@ impl Store {
     }
 
     /// See [`Fetcher::fetch`].
-    async fn fetch(&self, segment: Stored, wanted: &[Extent]) -> Result<Parts> {
-        let parts = self.lane.fetcher.fetch(segment, wanted).await?;
-        let mut reads = self.reads.lock();
-        reads.bucket_reads += 1;
-        reads.bucket_bytes += segment.extent.len;
-        Ok(parts)
+    fn fetch(&self, segment: Stored, wanted: &[Extent]) -> impl Future<Output = Result<Parts>> + use<'_> {
+        self.lane.fetcher.fetch(segment, wanted).inspect_ok(move |_| {
+            let mut reads = self.reads.lock();
+            reads.bucket_reads += 1;
+            reads.bucket_bytes += segment.extent.len;
+        })
     }
 
     /// Drops from the caches the objects that have for a while been neither `needed` nor read.
