@@ -5,7 +5,9 @@
 //! `/proc` who owns the socket. Without `/proc`, only connections *to* a node are cut.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -29,7 +31,11 @@ pub struct Cut {
 pub struct Network {
     cuts: watch::Sender<Vec<Cut>>,
     pids: Arc<Mutex<BTreeMap<String, u32>>>,
+    owners: Arc<tokio::sync::Mutex<Option<Owners>>>,
 }
+
+/// The node that held each socket, by its local and remote ports, and when that search began.
+type Owners = (Instant, BTreeMap<(u16, u16), String>);
 
 impl Network {
     /// Stands in front of a party's address, and returns the address to dial instead.
@@ -59,16 +65,25 @@ impl Network {
         self.cuts.send_modify(|all| all.retain(|cut| !cuts.contains(cut)));
     }
 
+    /// The node that holds the socket with these local and remote ports, which has been open `since` then.
+    ///
+    /// One search serves all connections that were open when it began. A search for each held up all traffic for seconds
+    /// at the start of a cut, among eight workers on a busy machine.
+    async fn owner_of(&self, ports: (u16, u16), since: Instant) -> Option<String> {
+        let mut owners = self.owners.lock().await;
+        if owners.as_ref().is_none_or(|(began, found)| *began < since || !found.contains_key(&ports)) {
+            let (began, pids) = (Instant::now(), self.pids.lock().clone());
+            *owners = Some((began, tokio::task::spawn_blocking(|| socket_owners(pids)).await.ok()?));
+        }
+        owners.as_ref()?.1.get(&ports).cloned()
+    }
+
     async fn relay(self, dialled: TcpStream, party: String, target: String) -> std::io::Result<()> {
         let onward = TcpStream::connect(target).await?;
         let ports = (dialled.peer_addr()?.port(), dialled.local_addr()?.port());
         // Asking is slow, and so waits until there is a cut.
-        let dialler = tokio::sync::OnceCell::new();
-        let identify = async || {
-            let pids = self.pids.lock().clone();
-            let owner = || async { tokio::task::spawn_blocking(move || owner_of(ports, pids)).await.ok().flatten() };
-            dialler.get_or_init(owner).await.clone()
-        };
+        let (dialler, accepted_at) = (tokio::sync::OnceCell::new(), Instant::now());
+        let identify = async || dialler.get_or_init(|| self.owner_of(ports, accepted_at)).await.clone();
         for socket in [&dialled, &onward] {
             socket.set_nodelay(true)?;
         }
@@ -99,19 +114,20 @@ impl Network {
     }
 }
 
-/// The node that holds the socket with these local and remote ports.
-fn owner_of((local, remote): (u16, u16), pids: BTreeMap<String, u32>) -> Option<String> {
-    let (local, remote) = (format!(":{local:04X}"), format!(":{remote:04X}"));
-    let sockets = std::fs::read_to_string("/proc/net/tcp").ok()?;
-    let mut table = sockets.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
-    let socket =
-        table.find(|fields| fields.len() > 9 && fields[1].ends_with(&local) && fields[2].ends_with(&remote))?;
-    let link = format!("socket:[{}]", socket[9]);
-    let holds = |pid: &u32| {
-        let mut files = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        files.any(|file| std::fs::read_link(file.path()).is_ok_and(|to| to.as_os_str() == link.as_str()))
+/// The node that holds each TCP socket, by its local and remote ports.
+fn socket_owners(pids: BTreeMap<String, u32>) -> BTreeMap<(u16, u16), String> {
+    let mut by_link = BTreeMap::new();
+    for (node, pid) in &pids {
+        let files = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        by_link.extend(files.filter_map(|file| Some((std::fs::read_link(file.path()).ok()?.into_os_string(), node))));
+    }
+    let owner = |line: &str| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        let node = by_link.get(OsStr::new(&format!("socket:[{}]", fields.get(9)?)))?;
+        let port = |address: &str| u16::from_str_radix(address.split_once(':')?.1, 16).ok();
+        Some(((port(fields[1])?, port(fields[2])?), node.to_string()))
     };
-    pids.into_iter().find(|(_, pid)| holds(pid)).map(|(node, _)| node)
+    std::fs::read_to_string("/proc/net/tcp").unwrap_or_default().lines().filter_map(owner).collect()
 }
 
 #[cfg(all(test, target_os = "linux"))]
