@@ -37,7 +37,8 @@ impl Shared {
         *self.warming.lock() = Some(AbortOnDropHandle::new(task));
     }
 
-    /// Follows the partitions of which it is the second home, for ever.
+    /// Follows the partitions of which it is the second home, for ever. It runs in the background, as it has hundreds of
+    /// MiB to fetch just after a failover, when the epochs need the threads most.
     pub(super) async fn keep_second_home(self: Arc<Self>) {
         let mut prefetcher = Prefetcher::new(self.host.store.in_background());
         let mut named = self.second_home.subscribe();

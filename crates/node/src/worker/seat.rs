@@ -160,22 +160,11 @@ impl Seat {
             if barrier.intake && !std::mem::replace(&mut has_taken_in, true) {
                 self.producers.await_resends().await;
             }
-            let (began, cache_before) = (Instant::now(), host.store.stats());
             let sealed = dataflow.run_epoch(&barrier, self.inbox.take(&barrier)).await;
             if let Some(error) = sealed.as_ref().err().filter(|it| it.is_damage() || it.state == SqlState::REFUSED) {
                 self.leader.report(Progress::Impasse(dataflow.failed_view(), error.clone()));
             }
             let mut sealed = sealed?;
-            let cache = host.store.stats();
-            tracing::debug!(
-                took = ?began.elapsed(),
-                rows = sealed.report.row_count,
-                barrier.intake,
-                barrier.commit,
-                bucket_reads = cache.bucket_reads - cache_before.bucket_reads,
-                bucket_bytes = cache.bucket_bytes - cache_before.bucket_bytes,
-                "ran epoch {last}"
-            );
             if let Some(observer) = &hooks.observer {
                 observer(self.terms.generation, &barrier, &dataflow, &sealed.report);
             }
