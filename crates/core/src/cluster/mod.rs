@@ -189,4 +189,13 @@ pub trait Producer: Send {
     /// An offset that was already applied is skipped and acknowledged. A gap is an `INVALID_ARGUMENT`; after a newer
     /// stream has opened, everything is `FENCED`.
     async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement>;
+
+    /// Sends batches whose offsets are consecutive, and yields what [`Self::send`] would for each. They may travel together,
+    /// so that a backlog of small batches doesn't cost a round trip for each. The caller must stop at the first error.
+    fn send_all(&mut self, batches: Vec<(u64, Put)>) -> BoxStream<'_, Result<Acknowledgement>> {
+        Box::pin(futures::stream::unfold((self, batches.into_iter()), |(this, mut batches)| async move {
+            let (offset, batch) = batches.next()?;
+            Some((this.send(offset, batch).await, (this, batches)))
+        }))
+    }
 }

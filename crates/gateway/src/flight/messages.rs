@@ -9,7 +9,7 @@ use std::time::Duration;
 use arrow_flight::FlightData;
 use axum::body::{Body, BodyDataStream};
 use bytes::{Buf, Bytes};
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use prost::Message;
 use seamline_core::Result;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -81,6 +81,14 @@ impl Messages {
             }
         }
         FlightData::decode(Bytes::from(message)).map(Some).map_err(unreadable)
+    }
+
+    /// The next message, if it is small and all of it has arrived, and the last one holds none of the budget.
+    pub async fn next_if_ready(&mut self) -> Result<Option<FlightData>> {
+        self.has_more().now_or_never().transpose()?;
+        let len = self.unread.get(1..HEADER_BYTES).map(|mut header| header.get_u32() as usize);
+        let is_ready = len.is_some_and(|len| len <= FREE_BYTES && HEADER_BYTES + len <= self.unread.len());
+        if is_ready && self.turn.is_none() { self.next().await } else { Ok(None) }
     }
 
     /// It is safe to cancel.

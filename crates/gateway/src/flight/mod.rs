@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use seamline_core::catalog::name;
 use seamline_core::cluster::{Acknowledgement, Cluster};
 use seamline_core::user::Role;
+use seamline_core::write::Put;
 use seamline_core::{Error, Result, SqlState};
 use seamline_sql::Target;
 use tokio::sync::mpsc;
@@ -48,6 +49,8 @@ use crate::port::{LOGIN_TIMEOUT, Port, Socket, Tls};
 
 /// Enough for a thousand batches a second while commits stall for four minutes. The queue holds no rows.
 const MAX_UNACKNOWLEDGED: usize = 1 << 18;
+/// The most batches that are handed to the cluster together, and the decoded bytes after which no more are added.
+const MAX_GROUP: (usize, usize) = (256, 1 << 20);
 /// gRPC clients put all their streams on one connection, where those that are held back must not starve the rest.
 const MAX_STREAMS: u32 = 256;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -122,18 +125,35 @@ async fn receive(
     let target = Target::find(&catalog, &name::qualify(schema, own))?;
     let mut decoder = Decoder::new(target.clone());
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
-    let mut batch = decoder.decode(first)?;
+    let mut batches = Vec::from_iter(decoder.decode(first)?);
     let mut producer = cluster.produce(target.table, &name).await?;
     loop {
-        if let Some((offset, put)) = batch {
-            COUNTERS.streamed_rows.inc_by(put.rows.num_rows() as u64);
-            let acknowledgement = producer.send(offset, put).await?;
-            if unacknowledged.send((offset, acknowledgement)).await.is_err() {
-                return Ok(());
+        let gathered = gather(&mut messages, &mut decoder, &mut batches).await;
+        while let Some(&(first, _)) = batches.first() {
+            let is_consecutive = |(at, (offset, _)): &(u64, &(u64, Put))| offset.checked_sub(*at) == Some(first);
+            let group = Vec::from_iter(batches.drain(..(0..).zip(&batches).take_while(is_consecutive).count()));
+            COUNTERS.streamed_rows.inc_by(group.iter().map(|(_, put)| put.rows.num_rows() as u64).sum());
+            let mut admitted = producer.send_all(group).zip(stream::iter(first..=u64::MAX));
+            while let Some((acknowledgement, offset)) = admitted.next().await {
+                if unacknowledged.send((offset, acknowledgement?)).await.is_err() {
+                    return Ok(());
+                }
             }
         }
+        gathered?;
         let Some(message) = messages.next().await? else { break };
-        batch = decoder.decode(message)?;
+        batches.extend(decoder.decode(message)?);
+    }
+    Ok(())
+}
+
+/// Adds to `batches` the small ones that have already arrived, without waiting for any.
+async fn gather(messages: &mut Messages, decoder: &mut Decoder, batches: &mut Vec<(u64, Put)>) -> Result<()> {
+    let size = |(_, put): &(u64, Put)| put.rows.get_array_memory_size();
+    let mut bytes: usize = batches.iter().map(size).sum();
+    while bytes < MAX_GROUP.1 && batches.len() < MAX_GROUP.0 {
+        let Some(message) = messages.next_if_ready().await? else { break };
+        batches.extend(decoder.decode(message)?.inspect(|batch| bytes += size(batch)));
     }
     Ok(())
 }

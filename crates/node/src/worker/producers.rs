@@ -12,6 +12,7 @@ use std::time::Duration;
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use seamline_core::cluster::{Acknowledgement, Producer, Snapshot};
@@ -98,7 +99,7 @@ impl Shared {
             return Err(recovering());
         };
         opened?;
-        let (batches, to_forward) = mpsc::channel(1);
+        let (batches, to_forward) = mpsc::unbounded_channel();
         // The producer hears that its home is gone as soon as the leader knows.
         self.serving.spawn(async move { peers.unless_gone(&address, forward(link, to_forward).map(Ok)).await });
         Ok(Box::new(Away(batches)))
@@ -213,28 +214,43 @@ impl AtHome {
 
 type Verdict = oneshot::Sender<Result<Acknowledgement>>;
 
-/// A stream whose home is another worker.
-struct Away(mpsc::Sender<(Encoded, Verdict)>);
+/// A stream whose home is another worker. Its queue is bounded by its callers, who wait for the home's verdicts.
+struct Away(mpsc::UnboundedSender<(Encoded, Verdict)>);
+
+impl Away {
+    /// Puts a batch on its way at once, and returns the wait for its verdict.
+    fn post(&self, offset: u64, batch: Put) -> impl Future<Output = Result<Acknowledgement>> + use<> {
+        let (verdict, admitted) = oneshot::channel();
+        let posted = Encoded::new(&(offset, batch)).map(|batch| drop(self.0.send((batch, verdict))));
+        async move {
+            posted?;
+            admitted.await.map_err(|_| recovering())?
+        }
+    }
+}
 
 #[async_trait]
 impl Producer for Away {
     async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
-        let ((verdict, admitted), batch) = (oneshot::channel(), Encoded::new(&(offset, batch))?);
-        let _ = self.0.send((batch, verdict)).await;
-        admitted.await.map_err(|_| recovering())?
+        self.post(offset, batch).await
+    }
+
+    fn send_all(&mut self, batches: Vec<(u64, Put)>) -> BoxStream<'_, Result<Acknowledgement>> {
+        let verdicts = Vec::from_iter(batches.into_iter().map(|(offset, batch)| self.post(offset, batch)));
+        stream::iter(verdicts).then(|verdict| verdict).boxed()
     }
 }
 
 /// Sends batches to their home, and passes on its answers, until none are left to come.
-async fn forward(mut link: Link, mut batches: mpsc::Receiver<(Encoded, Verdict)>) -> Option<()> {
-    let (mut unadmitted, mut unacknowledged) = (None::<Verdict>, VecDeque::new());
+async fn forward(mut link: Link, mut batches: mpsc::UnboundedReceiver<(Encoded, Verdict)>) -> Option<()> {
+    let (mut unadmitted, mut unacknowledged) = (VecDeque::<Verdict>::new(), VecDeque::new());
     let mut is_open = true;
-    while is_open || !unacknowledged.is_empty() {
+    while is_open || !unadmitted.is_empty() || !unacknowledged.is_empty() {
         tokio::select! {
             biased;
             answer = link.receiver.recv() => match answer.ok()? {
                 FromHome::Admitted(admitted) => {
-                    let _ = unadmitted.take()?.send(admitted.map(|()| {
+                    let _ = unadmitted.pop_front()?.send(admitted.map(|()| {
                         let (acknowledge, acknowledged) = oneshot::channel();
                         unacknowledged.push_back(acknowledge);
                         acknowledged.map(|epoch| epoch.map_err(|_| recovering())?).boxed()
@@ -242,10 +258,10 @@ async fn forward(mut link: Link, mut batches: mpsc::Receiver<(Encoded, Verdict)>
                 }
                 FromHome::Acknowledged(epoch) => drop(unacknowledged.pop_front()?.send(epoch)),
             },
-            batch = batches.recv(), if is_open && unadmitted.is_none() => match batch {
+            batch = batches.recv(), if is_open => match batch {
                 Some((batch, verdict)) => {
                     link.sender.post_encoded(batch);
-                    unadmitted = Some(verdict);
+                    unadmitted.push_back(verdict);
                 }
                 None => is_open = false,
             },

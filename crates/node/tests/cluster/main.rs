@@ -5,6 +5,7 @@ mod scanners;
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use seamline_core::SqlState;
 use seamline_core::catalog::Noun;
 use seamline_core::cluster::{Cluster, Command};
@@ -212,6 +213,20 @@ async fn a_silent_connection_between_workers_is_replaced_without_a_recovery() {
         sleep(Duration::from_secs(1)).await;
     }
     assert_eq!((rows(&a).await.len(), generation().await), (60, first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_are_sent_together_are_applied_in_order_and_none_after_a_gap() {
+    let (_rig, a, b) = Rig::start().await;
+    for (worker, done) in [(&a, 0), (&b, 3)] {
+        let mut stream = worker.produce(TABLE, "p").await.unwrap();
+        let batches = |first: u64| Vec::from_iter((first..first + 3).map(|offset| (offset, row(offset as i64))));
+        let refused: Vec<_> = stream.send_all(batches(done + 2)).map(|it| it.err().unwrap().state).collect().await;
+        assert_eq!(refused, [SqlState::INVALID_ARGUMENT; 3]);
+        let admitted: Vec<_> = stream.send_all(batches(done + 1)).map(Result::unwrap).collect().await;
+        assert_eq!(futures::future::try_join_all(admitted).await.unwrap().len(), 3);
+    }
+    assert_eq!(rows(&a).await, [1, 2, 3, 4, 5, 6]);
 }
 
 #[tokio::test(start_paused = true)]
