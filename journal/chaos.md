@@ -135,6 +135,19 @@ Nodes were killed (and came back with their folder, an old one or none), paused,
 - In that run, streams resumed after 11.6 to 13.7 s when faults overlapped. At `fd35673`, two short pauses and costly batches left a producer without an acknowledgement for 9.5 s.
 - Not covered: heavy load, long backfills, S3, etcd, power loss, sources and sinks, and types other than `bigint`. Only `seamline chaos` cut the network.
 
+## Eight workers, and faults while a view trails
+
+`--only` deals one kind of fault, and the report counts the faults that were seen to do what they are for: logs that had really lost entries, and
+kills and resizes that came while a view trailed. The test suite takes etcd back under load that way.
+
+`seamline chaos --workers 8 --faults 40 -- --second-homes on` (seed 3863861764), on a machine with three times the load that it had cores for,
+had no wrong answer, but broke promises 19 and 32:
+
+- **Producers never caught up** after a restart of all nodes. A stream that enters away from its home sent one batch for each round trip, and through
+  starved proxies that was 16 a second, of the 20 that fell due. Batches that have already arrived now travel together.
+- **A dialling cut stopped commits for 12 s,** as all nodes lost even the coordinators. We put that down to the proxies: at a cut, each connection searched `/proc` for
+  its dialler before it passed on another byte. One search now serves them all.
+
 ## Wrong guesses
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and

@@ -40,40 +40,56 @@ In the same drill, with the first version of this work, the next generation bega
 
 ## Second homes
 
-A partition's second home is the worker that `balance` would give it if its owner alone were lost. So there is no second placement to keep in step
-with the first, and a worker's partitions are spread over all others. When shares are 8 or 9 partitions, the same nine workers were the second
-home of everything, until ties were broken by a hash.
+The drill was the same, but now scripted: a fault every 30 s, and the node back after 10 s, with an empty disk if it had been silent. A join of
+the two largest tables was created and dropped without pause. Each figure is the peak staleness from the fault to the next one, in seconds.
+The machines' traffic goes through tunnels that use their own cores, and their speeds differ by up to a factor of two.
 
-## Measured as it is now
+| design | worker killed | worker silent | leader killed | leader silent |
+| --- | --- | --- | --- | --- |
+| 1. A worker's partitions are spread over all others, which follow every 5 to 60 s (`961e5b8`) | 6.8, 12.8 | 9.8, 11.7, 11.8 | 6.7 | 5.9 |
+| 2. They go to two neighbours, which follow every second; the first intake waits for producers | 5.0 | 5.8, 4.6 | 2.8 | 4.3 |
+| 3. A scan's first page doesn't queue; cheaper epochs | 3.9 | 3.7, 5.0, 4.4 | | 4.4 |
+| 4. The first intake waits for resends, and the first merges for it | 4.9, 3.8, 4.6 | 4.2, 4.1, 4.5, 4.2, 4.2, 5.0, 4.3 | **5.2**, 2.5 | 4.0, 4.6, 4.3 |
 
-Only on one machine that other work kept very busy, so this gives a direction and no more. Two clusters ran side by side, and a node of each was stopped
-with SIGSTOP for 15 s, three times. There was no backfill, and without faults staleness peaked at about 3 s. Both runs were exact.
+**The first design was the problem.** It gave each partition to the worker that `balance` would, so that a failure left even shares. But most runs
+of 900 views are a block or two that span all their owner's partitions, so each of seven followers fetched most of what every owner wrote: 100 to 790 MiB a round,
+for a share of 470 MiB. That filled the bucket, so they had been slowed down, and so they were cold after all. A worker that came back had still not caught
+up after 20 s. The next failure gave it partitions anyway, and it fetched 750 MB inside one epoch of 3.7 s.
 
-```text
-seamline bench --scenario steady --seconds 150 --health-checks --workers 4 --threads 1 --memory 2GiB --standing 200 --rows 10000000 \
-    --rate 5000 --views speeding --check-one-copy -- --slow-store --coordinators 2 --second-homes on
-```
+**Now a worker has two followers,** its neighbours in a ring. Each fetches about 10 MB a second, in 0.2 s, and is never more than a second behind; so by
+the time a silent worker is given up, they have its last commit. A failure moves partitions only to them, and a worker that is still warming waits for its
+handover. This is Kafka Streams' standby replica, with Elasticsearch's delayed reallocation.
 
-| | second homes on | off, and so given up after 3 s |
-| --- | --- | --- |
-| slowest barrier in each 15 s before any fault | 1.24, 0.75, 0.88 s | 1.32, 0.75, 0.96 s |
-| staleness, a silent worker (twice) | **5.3, 6.1 s** | 8.4, 9.4 s |
-| from its silence to the next commit | 3.3, 3.6 s | 5.3, 6.6 s |
-| staleness, a silent leader | **5.2 s** | 5.2 s |
+The price is that two workers carry half as much again, until the lost one returns or `--rebalance-after` has passed. Above two thirds of its capacity a cluster
+falls behind for that time. One follower would have meant twice the load; we didn't measure that, nor three.
 
-**The 5 s are not met,** and the drill on nine machines has not been repeated with second homes as they are now. A run of `--scenario silent-worker` with
-900 views gave nothing: creating its 200 new views one by one, on a slow store, took all its time.
+## Where the seconds go now
 
-What is left to gain: a cluster that already peaks at 3 s has only 2 s for a failover. A fetch reads its owners' manifests one after another, which on a slow store
-takes 2 to 3 s, so the pause grows to 20 or 30 s and a second home lags by up to a minute. And a failure gives partitions to a worker that is still warming
-its cache to join, which once made a first commit take 14 s.
+A silent worker, at the worst moment of the commit cycle (design 4, the run of 5.0 s):
+
+| | s |
+| --- | --: |
+| the age of the last committed intake when the worker fell silent | 2.2 |
+| until the leader gives it up | 1.5 |
+| opening the generation and its first commit (0.15 s), while producers reconnect and resend | 0.3 |
+| the epoch that catches up, with nearly four seconds' changes | 0.7 |
+| its commit, and the client's read | 0.3 |
+
+The first row is the cadence's choice: it lets staleness peak at half the promise, to leave time for backfills. It shrinks with an intake's cost, 0.4 s here.
+Four smaller causes each cost from half a second to a whole epoch:
+
+- **The first intake raced the producers.** It went with the first barrier, so some had not yet reconnected, and views stayed as stale as before for another
+  interval. Now the first barrier only commits the ownership. The intake comes 250 ms later, and waits up to 250 ms more while resent batches still arrive.
+- **Resends took a round trip for each batch** to the producer's home, and a backlog is over a hundred. Batches that have already arrived now travel together.
+- **Small reads queued behind the epoch's tasks,** for up to a second. A scan's first page is now 64 KiB, and is served in place.
+- **Inherited runs made a merge due in every arrangement at once,** which took as much processor time as the epochs. The first merges now wait up to 2 s.
 
 ## Wrong guesses
 
-- **Following every two seconds made everything worse.** That cluster, beside the one above, had barriers of 2.7 s and 6 to 9 s of staleness before any
-  fault, and never caught up after them (52 s). We did not profile it. The likely cause is that small runs span all their owner's partitions, so each of seven
-  followers fetched nearly all that was written, most of it to be merged away seconds later, through one SeaweedFS. Now a follower takes only objects that
-  have outlived a pause of 5 s or more, and spends a tenth of its time on it at most.
+- **Following every two seconds made everything worse.** With seven followers, on one machine, a cluster had barriers of 2.7 s and 6 to 9 s of staleness before any
+  fault, and never caught up after them (52 s). Small runs span all their owner's partitions, so each of seven
+  followers fetched nearly all that was written, most of it to be merged away seconds later, through one SeaweedFS. We then slowed the followers down, which
+  made them useless. The cure was fewer followers.
 - **Workers gave up a silent leader after 1.5 s too.** In that overload one did so wrongly, which cost a recovery. Now a worker only says that it
   doesn't hear the leader, and looks at the log for a successor.
 
