@@ -637,3 +637,9 @@
   `varchar[]` could be compared with `text[]`; and two different types that we lack could be put in one `UNION`.
 - **Why the checks missed it.** The fuzzer compared only queries that both sides answered.
 - **Fix.** These are refused when the query is bound. Columns in `C`, `POSIX` and `C.UTF-8` can still be compared with each other, and the fuzzer excuses that.
+## A cancel came too late for a view that nobody could read
+
+- **Found by** seed 3023335: a cancel did nothing, and the commit that answered it had the view as failed, though no commit had ever had it ready.
+- **Cause.** The leader judged the cancel by its own catalog, in which the view had become ready an epoch earlier.
+- **Fix.** A view can be cancelled until the commit that makes it readable has begun.
+- **Missed because** it takes a cancel and then a stall, both between a view's last epoch and the next commit.

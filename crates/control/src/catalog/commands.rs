@@ -19,6 +19,11 @@ const OBJECT_IN_USE: SqlState = SqlState::new("55006");
 
 type Decision = (Vec<Definition>, Outcome);
 
+/// Removes a view that no client can have read yet, with all that are built on it.
+pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
+    remove(catalog, catalog.get(id).map(|_| id).into_iter().collect(), true, Vec::new())
+}
+
 /// The definitions that carry `command` out, and what to tell the client once they are committed.
 pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
     match command {
@@ -93,7 +98,7 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         Command::Cancel(id) => {
             let unfinished =
                 catalog.get(id).is_some_and(|view| !view.is_ready() || view.is_replacement() || view.is_staging);
-            remove(catalog, unfinished.then_some(id).into_iter().collect(), true, Vec::new())
+            if unfinished { cancel(catalog, id) } else { Ok(Decision::default()) }
         }
         Command::Refresh(id) => Ok((refresh(catalog, id), Outcome::default())),
         Command::SetRateLimit(name, limit) => {

@@ -48,6 +48,8 @@ struct Uncommitted {
     has_commands: bool,
     /// The drops among those commands.
     drops: Vec<(Asker, Command)>,
+    /// The views that have become ready. Nobody can read them yet, so they can still be cancelled.
+    newly_ready: BTreeSet<RelationId>,
 }
 
 /// The commit in flight.
@@ -227,7 +229,13 @@ impl LiveGeneration {
             self.uncommitted.drops.push((asker, command.clone()));
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
-        let outcome = commands::decide(&self.catalog, command).map(|(definitions, outcome)| {
+        let decision = match command {
+            Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
+                commands::cancel(&self.catalog, view)
+            }
+            command => commands::decide(&self.catalog, command),
+        };
+        let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
             self.define(definitions);
             outcome
@@ -243,7 +251,12 @@ impl LiveGeneration {
 
     fn define(&mut self, mut definitions: Vec<Definition>) {
         while !definitions.is_empty() {
-            definitions.iter().for_each(|definition| self.catalog.apply(definition));
+            for definition in &definitions {
+                self.catalog.apply(definition);
+                if let &Definition::SetState(view, ViewState::Ready { .. }) = definition {
+                    self.uncommitted.newly_ready.insert(view);
+                }
+            }
             self.definitions.append(&mut definitions);
             self.uncommitted.catalog_changed = true;
             self.ask(Need::Barrier, self.cadence.next_epoch());

@@ -66,6 +66,15 @@ fn cancelling_takes_the_queued_views_too_but_spares_a_view_that_is_ready() {
 }
 
 #[test]
+fn a_view_can_be_cancelled_until_the_commit_that_makes_it_readable_has_begun() {
+    let mut story = backfilling(true);
+    story.stall(UPLOADS).command(Command::Flush).finish_stages("a", 2).finish_stages("b", 2).wait(1000);
+    assert!(story.catalog.get(RelationId(3)).unwrap().is_ready());
+    story.command(Command::Cancel(RelationId(3))).resume().wait(1000);
+    assert!(story.committed.get(RelationId(3)).is_none());
+}
+
+#[test]
 fn a_flush_waits_for_a_command_that_it_may_have_overtaken() {
     let mut story = Story::running(true);
     story.stall(UPLOADS).command(Command::Flush).create("t", None).expect("2!; 3 +t");
