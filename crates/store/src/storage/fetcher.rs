@@ -174,7 +174,7 @@ mod tests {
         let began = tokio::time::Instant::now();
         let blocks = join_all(segments.iter().map(|&segment| fetcher.fetch(segment, &[]))).await;
         assert!(blocks.iter().all(Result::is_ok) && fetcher.requests.lock().is_empty());
-        assert_eq!(began.elapsed().as_millis(), 200, "after the first 32, one request for each object");
+        assert_eq!(began.elapsed().as_millis(), 100, "one request for each object");
 
         let began = tokio::time::Instant::now();
         let blocks = join_all(segments[..20].iter().map(|&segment| tight.fetch(segment, &[]))).await;
