@@ -40,14 +40,16 @@ The price is paid when the small side changes, as the large side isn't stored by
 | **one scan for all views** | none | the same, once for each key column |
 
 The second was rejected on paper: by estimate, 99 TPC-DS views have some 300 such joins, which is 9 s of processor time in an epoch that
-changes all dimensions. The views that need a scan in the same epoch put their keys together (`dataflow/broadcast/rescan.rs`). The
+changes all dimensions. The views that need a scan in the same epoch put their keys together (`dataflow/broadcast/shared.rs`). The
 planner takes a broadcast join only up to 32M scanned rows for each thread, and above that the index.
 
 ## What it came to
 
-`peers/run tpc tpcds`, at scale 10 on 8 cores, with all tables changing; [BENCHMARKS.md](../BENCHMARKS.md#tpc-ds-and-tpc-h) has the totals.
+These are the figures of `a6becf5`. [Later work](join-rewrites.md) has newer ones.
 
-| seconds | partitioned joins only (`ddf6b6f`, one run) | now, three runs | DuckDB |
+`peers/run tpc tpcds`, at scale 10 on 8 cores, with all tables changing.
+
+| seconds | partitioned joins only (`ddf6b6f`, one run) | `a6becf5`, three runs | DuckDB |
 | --- | --: | --: | --: |
 | q3, two dimensions | 1.35 | 0.14, 0.14, 0.12 | 0.03 |
 | q21, 133M rows of inventory | 3.19 | 0.23, 0.31, 0.27 | 0.03 |
@@ -80,7 +82,5 @@ plan must pay, as one store is joined with a hundredth of the facts. How much is
 
 - A view keeps its plan. If its large side grows a hundredfold, a change to the small side takes long enough for the view to trail.
   It should then get an index in the background.
-- A scan unpacks every column that it needs before the first join drops most rows.
-- `EXPLAIN` doesn't show the estimates.
 - A table that is still empty gets partitioned joins, as before.
 - Joins aren't reordered across a subquery's select list.

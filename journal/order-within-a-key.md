@@ -24,7 +24,6 @@ for each probe is read whole, and a longer one by seeks, whose pages double whil
 A price is the latest up to `t` just when its time is at most `t` and the next price's is not. So a window (`lag`) gives each price the
 end of its range, and a range join does the rest (`sql/rel/as_of.rs`); `LIMIT n` is `lag(n)`. `DISTINCT ON` keeps its top N above such
 a join, which now feeds it only the candidates. The price is that a new price splits a range, and so visits the orders since the price before.
-`ASOF JOIN` is not parsed: in PostgreSQL, `orders ASOF JOIN prices` is a plain join with an alias.
 
 `ON a OR b` is a union of equi-joins, the second without the pairs of the first (`sql/rel/or_join.rs`).
 
@@ -72,6 +71,7 @@ equalled DuckDB's by a digest; that of the time range was checked only at 2M ord
 views with windows used to be tried for 3 s. The old runs' failures may have slowed the queries after them.
 
 The band with no key built a seek for each probe and level, six million for a page, though it was going to read nearly all rows. Dense probes now
-make one range for each level; a debug build on a busy machine then took 7 s, and 6.4 s of processor time to DuckDB's 5.6. It still runs on one worker.
+make one range for each level; a debug build on a busy machine then took 7 s, and 6.4 s of processor time to DuckDB's 5.6. It still ran on one worker.
+Since `9dec6f2` a bucket of time [is added to the key](join-rewrites.md) where one side is points: 0.52 s to DuckDB's 0.72, in one run.
 
 A change to a long partition costs about 80 µs. It makes small reads of its own, which could be batched across partitions.
