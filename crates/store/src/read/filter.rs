@@ -18,7 +18,8 @@ const TELLING_ROWS: usize = 4096;
 /// A set of integers as a bitmap, which may have a few more: exact over a small range, and hashed over a large one.
 pub struct RuntimeFilter {
     range: RangeInclusive<i64>,
-    /// A value's bit is its distance from the start of the range, times the first of these, shifted right by the second.
+    /// The multiplier and the shift that turn a value's distance from the start of the range into its bit. An exact
+    /// filter's are 1 and 0, which leave the distance as it is.
     hash: (u64, u32),
     /// The last bit is never set.
     bits: Vec<u64>,
@@ -43,7 +44,9 @@ impl RuntimeFilter {
 
     #[inline(always)]
     fn bit_of(&self, value: i64) -> usize {
-        let hash = (value.wrapping_sub(*self.range.start()) as u64).wrapping_mul(self.hash.0) >> self.hash.1;
+        let product = (value.wrapping_sub(*self.range.start()) as u64).wrapping_mul(self.hash.0);
+        // A product alone is linear, so evenly spaced keys, such as times, would collide all together.
+        let hash = (product ^ product >> 32).wrapping_mul(self.hash.0) >> self.hash.1;
         hash.min(self.bits.len() as u64 * 64 - 1) as usize
     }
 }
