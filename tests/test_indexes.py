@@ -293,3 +293,8 @@ def test_filtered_counts_share_an_index_only_where_groups_are_small(cluster):
         cluster.sql("UPDATE visits SET ms = 99 - ms WHERE id % 3 = 0")
         assert cluster.sql("SELECT * FROM counted ORDER BY 1") == cluster.sql(f"{query.format('visitor')} ORDER BY 1")
         cluster.sql("DROP MATERIALIZED VIEW counted")
+
+    cluster.sql("CREATE TABLE names (id int PRIMARY KEY, kind int)", "INSERT INTO names SELECT n, n % 3 FROM generate_series(0, 9000) n")
+    summed = "SELECT kind, sum(ms) FROM visits v JOIN names n ON n.id = v.{} WHERE ms > 30 GROUP BY 1"
+    plan = lambda key: cluster.sql("SET broadcast_joins = never", f"EXPLAIN CREATE MATERIALIZED VIEW v AS {summed.format(key)}")
+    assert "by_visitor" in str(plan("visitor")) and "by_page" not in str(plan("page"))

@@ -48,8 +48,8 @@ pub enum Plan {
         keys: Vec<usize>,
         /// What to compute for each group.
         aggregates: Vec<Aggregate>,
-        /// Whether the groups that are counted, or the distinct values within them, are expected to have only a few rows
-        /// each. Those rows may then be counted in a shared index, instead of in totals. It changes no result.
+        /// Whether the groups that are counted, the distinct values within them, or the keys of a join below, are expected to
+        /// have only a few rows each. Those rows may then be read from a shared index, instead of in totals. It changes no result.
         has_small_groups: bool,
     },
     /// The left columns, then the right ones.

@@ -79,7 +79,7 @@ impl Lowering<'_> {
     ) -> Stream {
         let Tallies { tallies, mut readings } = Tallies::of(aggregates, keys.len());
         if let [(Tally::Totals, measures)] = &tallies[..]
-            && let Some(totals) = self.totals_through_join(input, keys, measures)
+            && let Some(totals) = self.totals_through_join(input, keys, measures, has_small_groups)
         {
             self.describe(totals, input, keys, measures);
             let totals = self.whole(totals);
@@ -117,10 +117,15 @@ impl Lowering<'_> {
     /// the rows themselves; so filtered rows are then read from an index, which other views can share.
     fn distinct(&mut self, (plan, input): (&Plan, &Stream), columns: &[usize], has_small_groups: bool) -> Stream {
         let (rows, key) = (input.clone().select(columns), Vec::from_iter(0..columns.len()));
-        let is_filtered = self.lens(&rows).is_some_and(|(_, lens)| !lens.filters.is_empty());
-        let indexed = if has_small_groups && is_filtered { self.keyed(&rows, &key, true) } else { None };
+        let indexed =
+            if has_small_groups && self.is_filtered_relation(&rows) { self.keyed(&rows, &key, true) } else { None };
         let values = indexed.unwrap_or_else(|| self.tally((plan, input), columns, Tally::Totals, Vec::new(), false));
         self.reduce(vec![values], Vec::new())
+    }
+
+    /// Whether `rows` are some columns of just the rows of one relation that pass a filter.
+    fn is_filtered_relation(&mut self, rows: &Stream) -> bool {
+        self.lens(rows).is_some_and(|(_, lens)| !lens.filters.is_empty())
     }
 
     fn tally(
@@ -197,7 +202,13 @@ impl Lowering<'_> {
     /// If all that is summed comes from one side of a join, that side is summed *before* the join, which then carries
     /// the sums along as it does weights. Many facts joined to a small table become one row for each key and group, so
     /// a change to the small table costs that many rows, and not one for each fact.
-    fn totals_through_join(&mut self, input: &Plan, keys: &[usize], measures: &[Measure]) -> Option<ArrangementId> {
+    fn totals_through_join(
+        &mut self,
+        input: &Plan,
+        keys: &[usize],
+        measures: &[Measure],
+        has_small_groups: bool,
+    ) -> Option<ArrangementId> {
         let (join, exprs) = match input {
             Plan::Project(join, exprs) => (&**join, exprs.clone()),
             join => (join, (0..join.width()).map(Expr::Column).collect()),
@@ -226,7 +237,8 @@ impl Lowering<'_> {
         // A relation that is stored by the join key has one row for each, and is joined where it lies.
         let summed_key = Vec::from_iter(on.iter().map(|&(left, right)| [left, right][side]));
         let summed = self.lower(summed);
-        if self.is_stored_by(&summed, &summed_key) {
+        // Sums of a few rows each save little, and unlike an index of those rows can't be shared.
+        if self.is_stored_by(&summed, &summed_key) || has_small_groups && self.is_filtered_relation(&summed) {
             return None;
         }
 

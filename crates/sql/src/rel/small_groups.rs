@@ -6,7 +6,7 @@
 use recursive::recursive;
 use seamline_core::RelationId;
 use seamline_core::expr::Expr;
-use seamline_core::plan::{Aggregate, Plan};
+use seamline_core::plan::{Aggregate, JoinStrategy, Plan};
 use seamline_core::statistics::SampledKeys;
 
 use crate::statistics::Statistics;
@@ -29,10 +29,15 @@ pub(super) fn mark(plan: &mut Plan, statistics: &Statistics) {
     plan.inputs_mut().into_iter().for_each(|input| mark(input, statistics));
 }
 
-/// If `plan` aggregates the filtered rows of one relation: the sets of that relation's columns by which it counts rows,
-/// and which an index could serve. Those are each distinct operand with the keys, and the keys of a minimum or a maximum.
+/// If `plan` is an aggregate: the sets of columns by which it would total the filtered rows of a relation, and which an index
+/// could serve. Those are each distinct operand with the keys; the keys of a minimum or a maximum; or the key of a join below.
 pub fn counted_groupings(plan: &Plan) -> Vec<(RelationId, Vec<usize>)> {
     let Plan::Aggregate { input, keys, aggregates, .. } = plan else { return Vec::new() };
+    let below = if let Plan::Project(below, _) = &**input { below } else { input };
+    if let Plan::Join { left, right, on, strategy: JoinStrategy::ToOne | JoinStrategy::ManyToMany, .. } = &**below {
+        let (left_key, right_key) = on.iter().copied().unzip();
+        return filtered_columns(left, left_key).into_iter().chain(filtered_columns(right, right_key)).collect();
+    }
     let grouping = |aggregate: &Aggregate| match *aggregate {
         Aggregate::Count(of) | Aggregate::Sum(of) if of.distinct => Some([&keys[..], &[of.column]].concat()),
         Aggregate::Min(_) | Aggregate::Max(_) if aggregates.contains(&Aggregate::CountRows) => Some(keys.clone()),
