@@ -1,6 +1,7 @@
 //! Text to syntax. `sqlparser` reads queries, edits and column lists; the statements around them are read here, so that
 //! a clause that we don't honour can't slip by in a field that we didn't look at.
 
+mod blame;
 mod control;
 mod cursor;
 mod define;
@@ -412,17 +413,15 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Has `sqlparser` read something. Its errors give their place only within their message.
+    /// Has `sqlparser` read something.
     fn with<T>(&mut self, parse: impl FnOnce(&mut Parser<'a>) -> Result<T, ParserError>) -> Result<T> {
-        let message = match parse(&mut self.parser) {
-            Ok(parsed) => return Ok(parsed),
-            Err(ParserError::RecursionLimitExceeded) => return Err(too_complex()),
-            Err(ParserError::ParserError(message) | ParserError::TokenizerError(message)) => message,
-        };
-        let place = message.rsplit_once(" at Line: ").and_then(|(message, place)| {
-            let (line, column) = place.split_once(", Column: ")?;
-            Some((message.rsplit_once("found: ")?.1, Location::new(line.parse().ok()?, column.parse().ok()?)))
-        });
-        Err(place.map_or_else(|| self.unexpected(), |(found, at)| self.syntax_error(found, at)))
+        match parse(&mut self.parser) {
+            Ok(parsed) => Ok(parsed),
+            Err(ParserError::RecursionLimitExceeded) => Err(too_complex()),
+            Err(error) => Err(match blame::blamed_token(&error, self.text) {
+                Some((found, at)) => self.syntax_error(&found, at),
+                None => self.unexpected(),
+            }),
+        }
     }
 }

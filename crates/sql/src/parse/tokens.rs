@@ -32,6 +32,11 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             (Token::Word(word), _) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull") => {
                 return Err(unsupported("ISNULL"));
             }
+            (Token::Word(word), Token::Word(next))
+                if word.keyword == Keyword::BETWEEN && next.keyword == Keyword::SYMMETRIC =>
+            {
+                return Err(unsupported("BETWEEN SYMMETRIC"));
+            }
             (Token::Word(word), next) if is_name(word.keyword, next) => word.keyword = Keyword::NoKeyword,
             _ => {}
         }

@@ -40,9 +40,12 @@ pub const MAX_PRECISION: u8 = 38;
 pub const MAX_NAME_BYTES: usize = 63;
 
 /// PostgreSQL's types that we lack. A name that is neither ours nor one of these is a mistake.
-const MISSING_TYPES: &str = "bigserial bit box bpchar char character cidr circle inet interval jsonpath line macaddr \
-    money path point polygon serial serial2 serial4 serial8 smallserial time timestamp timestamptz timetz tsquery \
-    tsvector varbit xml";
+const MISSING_TYPES: &str = "aclitem bigserial bit box bpchar char character cid cidr circle datemultirange daterange inet \
+    int4multirange int4range int8multirange int8range interval jsonpath line lseg macaddr macaddr8 \
+    money nummultirange numrange path pg_lsn point polygon record refcursor regcollation regconfig \
+    regdictionary regoper regoperator regprocedure regrole serial serial2 serial4 serial8 \
+    smallserial tid time timestamp timestamptz timetz trigger tsmultirange tsquery tsrange \
+    tstzmultirange tstzrange tsvector varbit void xid xid8 xml";
 
 /// What an OID stands for, which decides how it is read and shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

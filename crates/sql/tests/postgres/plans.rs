@@ -260,3 +260,17 @@ async fn long_chains_of_guarded_subqueries_stay_within_the_limit_on_operators() 
         execute(&mut memory, &format!("{query}; CREATE MATERIALIZED VIEW v AS {query}")).await.expect(&query);
     }
 }
+
+#[test]
+fn a_syntax_error_in_a_subquery_is_at_its_own_token() {
+    for sql in [
+        "SELECT * FROM (SELECT a, b FROM m WHERE a = ^= 1) s",
+        "SELECT * FROM (SELECT 1) r, (SELECT * FROM (SELECT a FROM m WHERE a = ^= 1) s) t",
+        "SELECT * FROM m WHERE x IN (SELECT a, b FROM m WHERE a = ^= 1)",
+        "SELECT * FROM ((SELECT a FROM m WHERE a = ^= 1) UNION (SELECT 1)) s",
+        "SELECT * FROM (SELECT 1) s WHERE a = ^= 1",
+    ] {
+        let error = parse(&sql.replace('^', "")).err().expect(sql);
+        assert_eq!(error.position, sql.find('^').map(|at| at as u32 + 1), "{sql}");
+    }
+}

@@ -27,9 +27,16 @@ const CHANGING: &str = "clock_timestamp current_catalog current_database current
     current_schema current_schemas current_setting current_time current_timestamp current_user gen_random_uuid localtime localtimestamp now \
     pg_backend_pid random session_user statement_timestamp timeofday transaction_timestamp user version";
 
-/// The better known of PostgreSQL's functions that we lack, and the beginnings of whole families of them.
-const MISSING: &str = "array* bit_* cosh cot current_* factorial has_* json* localtime make_* nextval \
-    pg_* regexp_* row row_to_json sha* sinh tanh timeofday to_* txid_*";
+/// PostgreSQL's documented functions that we lack, and the beginnings of whole families of them.
+const MISSING: &str = "abbrev acl* acosd acosh area array* asind asinh atan2d atand atanh bit_* bound_box broadcast \
+    center cosd cosh cot cotd current_* currval database_to_xml* daterange diagonal diameter enum_* \
+    factorial family get_bit get_byte has_* height host hostmask inet_* int4range int8range \
+    is_normalized isclosed isempty isopen json* lastval lo_* localtime lower_inc lower_inf make_* \
+    masklen min_scale netmask network nextval normalize npoints numrange pg_* phraseto_tsquery \
+    plainto_tsquery query_to_xml* radius range_* regexp_* row row_to_json schema_to_xml* set_bit \
+    set_byte set_masklen setseed setval setweight sha* sind sinh slope table_to_xml* tand tanh \
+    timeofday to_* trim_array ts_* tsrange tstzrange txid_* unistr upper_inc upper_inf \
+    websearch_to_tsquery width xml* xpath*";
 
 impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
