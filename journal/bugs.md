@@ -643,3 +643,9 @@
 - **Cause.** The leader judged the cancel by its own catalog, in which the view had become ready an epoch earlier.
 - **Fix.** A view can be cancelled until the commit that makes it readable has begun.
 - **Missed because** it takes a cancel and then a stall, both between a view's last epoch and the next commit.
+
+## `width_bucket` just below its range, and `nullif` of a `"char"`
+
+- **Found by** the function fuzzer, in seeds 3701507000 and 1826432501.
+- **Cause.** A numeric 1e-16383 below the lower bound gave a quotient that rounded to 0, and so the first bucket. `nullif("char", text)` compares texts, and so returns one.
+- **Why the checks missed it.** Each needs a pair of rare arguments: about one call in a million. Test: the end of `cases/functions.txt`.

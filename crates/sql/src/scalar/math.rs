@@ -91,6 +91,9 @@ impl Math {
                 let (offset, span) = (x.add(&from.clone().negate()), to.add(&from.negate()));
                 if span.sign() == 0.0 || span.scale().is_none() || offset.sign().is_nan() {
                     return Ok((true, 0.0));
+                } else if offset.sign() == -span.sign() {
+                    // The quotient could round to 0, which is within the first bucket.
+                    return Ok((false, -1.0));
                 }
                 Ok((false, offset.multiply(&Numeric::new(count, 0)).divide(&span)?.round(0, Rounding::Down).roughly()))
             }),

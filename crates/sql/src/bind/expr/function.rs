@@ -139,6 +139,7 @@ impl Binder<'_> {
                 // It is the first value as the comparison saw it, and integers and floats compare as they are.
                 let ty = match (value.ty(), other.ty()) {
                     (Some(own), Some(other)) if other.is_float() && !own.is_float() => Type::Double,
+                    (Some(Type::Char), Some(other)) if other != Type::Char => Type::Text,
                     (Some(own), Some(Type::Oid(_))) if own.is_integer() => Type::OID,
                     (Some(own), Some(other)) if own.is_integer() && !other.is_integer() => Type::Numeric,
                     (Some(own), _) if !matches!(own, Type::Varchar(_)) => own,
