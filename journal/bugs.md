@@ -649,3 +649,10 @@
 - **Found by** the function fuzzer, in seeds 3701507000 and 1826432501.
 - **Cause.** A numeric 1e-16383 below the lower bound gave a quotient that rounded to 0, and so the first bucket. `nullif("char", text)` compares texts, and so returns one.
 - **Why the checks missed it.** Each needs a pair of rare arguments: about one call in a million. Test: the end of `cases/functions.txt`.
+## A seed fed an index that had taken its arrangement's number
+
+- **Found by** seed 216, as a panic. With as many columns on both sides, it would have been a wrong answer.
+- **Cause.** A view's seeds are matched when it is created, but whether its filtered rows come from an index is decided when it starts. A filtered
+  `DISTINCT` then built an index in the arrangement for which a donor's counts had been chosen.
+- **Fix.** No seed is chosen for the arrangement of a filtered index candidate, nor for any later one.
+- **Missed because** the two features were written side by side, and each passed the seeds alone.

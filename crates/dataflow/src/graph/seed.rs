@@ -217,7 +217,11 @@ pub fn list_seeds(catalog: &Catalog, view: &mut View, compiler: &dyn Compiler) {
     }
     let mut graphs = Graphs::default();
     let graph = graphs.lower(catalog, catalog.next_id(), view);
-    let wanted = Vec::from_iter(graph.contents.iter().filter_map(|contents| Described::of(contents, compiler)));
+    // Whether filtered rows come from an index is decided only when the view starts. That changes what their arrangement
+    // holds, and may change the numbers of all later ones.
+    let unsettled = graph.wants.iter().find(|(want, _)| want.is_filtered).map_or(u32::MAX, |(_, id)| id.index);
+    let settled = graph.contents.iter().filter(|contents| contents.arrangement < unsettled);
+    let wanted = Vec::from_iter(settled.filter_map(|contents| Described::of(contents, compiler)));
     let mut found = Vec::new();
     for (id, relation) in catalog.iter().filter(|(_, it)| it.is_ready() && !it.is_replacement()) {
         let Some(donor) = relation.view() else { continue };
