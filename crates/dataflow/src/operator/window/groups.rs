@@ -5,7 +5,7 @@ use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, UInt32Array};
+use arrow::array::{ArrayRef, Int64Array, NullArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::take;
@@ -82,11 +82,9 @@ impl Window {
         let held = reserve(rows.net_rows(), rows.bytes() / rows.len().max(1), output).await;
         let copies = (0..).zip(&rows.weights).flat_map(|(row, &weight)| repeat_n(row, weight as usize));
         let copies = Vec::from_iter(copies);
-        let mut rows =
-            self.compute(layout, rows, &copies, 1, part.as_ref().map(|part| &part.outside[0]), output).await?;
-        if let Some(Part { shown, .. }) = part {
-            rows = rows.filter(&copies.iter().map(|&row| shown[row as usize]).collect());
-        }
+        let values = self.compute(layout, rows, &copies, 1, part.as_ref().map(|part| &part.outside[0]), output).await?;
+        let is_shown = |&row: &u32| part.as_ref().is_none_or(|part| part.shown[row as usize]);
+        let rows = assemble(rows, &copies, values, Vec::from_iter(copies.iter().map(is_shown)), 1);
         output.meter.hold(-held);
         output.emit(&rows).await;
         Ok(())
@@ -110,6 +108,9 @@ impl Window {
         for some in batches::cut(sizes, batch_bytes) {
             let changes = changes.slice(starts[some.start] as usize..starts[some.end] as usize);
             let groups = groups.slice(some.clone());
+            if some.len() == 1 {
+                check_fits(weights[some.start], groups.row_bytes(), &output.host.tuning)?;
+            }
             output.meter.make_room(output.host, groups.bytes(), PARTITION).await?;
             let old = groups.all(None).await?;
             self.emit_difference(layout, &old.partitions(&keys.slice(some)), &old.changes, &changes, None, output)
@@ -140,21 +141,23 @@ impl Window {
         ];
         let kept = kept.map(UInt32Array::from);
         let mut is_changed = BooleanBuffer::new_unset(kept[0].len());
-        for column in rows.columns.len()..sides[0].columns.len() {
-            let [old, new] = [0, 1].map(|side| take(&sides[side].columns[column], &kept[side], None));
+        for column in 0..self.functions.len() {
+            let [old, new] = [0, 1].map(|side| take(&sides[side][column], &kept[side], None));
             is_changed = &is_changed | distinct(&old?, &new?)?.values();
         }
-        for ((side, kept), copies) in sides.iter().zip(&kept).zip(&copies) {
+        for (((values, kept), copies), sign) in sides.into_iter().zip(&kept).zip(&copies).zip([-1, 1]) {
             let is_shown = |&row: &u32| part.as_ref().is_none_or(|part| part.shown[row as usize]);
             let mut emitted = Vec::from_iter(copies.iter().map(is_shown));
             kept.values().iter().zip(&is_changed).for_each(|(&row, is_changed)| emitted[row as usize] &= is_changed);
-            output.emit(&side.filter(&emitted.into())).await;
+            output.emit(&assemble(&rows, copies, values, emitted, sign)).await;
         }
         output.meter.hold(-held);
         Ok(())
     }
 
-    /// The output for the rows that in order are these `copies`, given the totals `outside` them if they are not whole groups.
+    /// The functions' values for the rows that in order are these `copies`, given the totals `outside` them if they are not
+    /// whole groups. Only the columns that the functions and the order read are copied, as the others may be wide. Errors
+    /// are counted with the weight `sign`.
     async fn compute(
         &self,
         layout: &Layout,
@@ -163,11 +166,18 @@ impl Window {
         sign: i64,
         outside: Option<&[Totals; 2]>,
         output: &mut Output<'_>,
-    ) -> Result<Changes> {
+    ) -> Result<Vec<ArrayRef>> {
         let sizes = rows.row_bytes();
         output.meter.make_room(output.host, copies.iter().map(|&row| sizes[row as usize]).sum(), PARTITION).await?;
-        let mut rows = Changes { weights: vec![sign; copies.len()].into(), ..rows.take(&copies.to_vec().into()) };
-        let (width, partitions) = (rows.columns.len(), vec![0; rows.len()]);
+        let mut read = rows.clone();
+        for (column, values) in read.columns.iter_mut().enumerate() {
+            let is_ordered_by = layout.key().iter().chain(&self.order).any(|by| by.column == column);
+            if !is_ordered_by && !self.functions.iter().any(|function| function.expr().columns().contains(&column)) {
+                *values = Arc::new(NullArray::new(rows.len()));
+            }
+        }
+        let mut rows = Changes { weights: vec![sign; copies.len()].into(), ..read.take(&copies.to_vec().into()) };
+        let partitions = vec![0; rows.len()];
         let [groups, peers] = [layout.key().to_vec(), [layout.key(), &self.order].concat()].map(|order| {
             let mut numbers = vec![0; rows.len()];
             Rows::new(&partitions, &rows.columns, &order)
@@ -189,14 +199,36 @@ impl Window {
             let totals = Totals::default().plus(carry.from_start.into(), before).plus(carry.to_end.into(), after);
             values[carry.function] = totals.added_to(carry.total, &values[carry.function]);
         }
-        rows.columns.splice(width.., values);
-        Ok(rows)
+        Ok(values)
     }
+}
+
+/// The output for those of the `copies` of `rows` that are `emitted`, given the functions' `values` for all copies.
+fn assemble(rows: &Changes, copies: &[u32], values: Vec<ArrayRef>, emitted: Vec<bool>, sign: i64) -> Changes {
+    let chosen = UInt32Array::from_iter_values(copies.iter().zip(&emitted).filter(|it| *it.1).map(|it| *it.0));
+    let values = Changes { columns: values, weights: vec![sign; copies.len()].into() }.filter(&emitted.into());
+    Changes { columns: [rows.take(&chosen).columns, values.columns].concat(), weights: values.weights }
+}
+
+/// Fails if a group of so many `rows` is too large for a scan to compute. A large change is allowed more memory than a
+/// scan, for its output; that must not let it compute a group that the worker has no memory for.
+fn check_fits(rows: i64, row_bytes: usize, tuning: &Tuning) -> Result<()> {
+    match working_bytes(rows.max(0).saturating_mul(2), row_bytes) as u64 {
+        bytes if bytes <= tuning.output_bytes / 4 => Ok(()),
+        bytes => Err(SqlState::REFUSED.error(format!(
+            "a single row or group, {PARTITION}, would take {} MiB to compute. Partition it further",
+            bytes >> 20
+        ))),
+    }
+}
+
+fn working_bytes(rows: i64, row_bytes: usize) -> i64 {
+    rows.saturating_mul((ROW_BYTES + 2 * row_bytes) as i64)
 }
 
 /// Copies of a row are stored as one, so a group that is too large has to be stopped before they are made.
 async fn reserve(rows: i64, row_bytes: usize, output: &Output<'_>) -> i64 {
-    let bytes = rows.saturating_mul((ROW_BYTES + 2 * row_bytes) as i64);
+    let bytes = working_bytes(rows, row_bytes);
     output.meter.hold(bytes);
     tokio::task::yield_now().await;
     bytes
