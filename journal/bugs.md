@@ -656,3 +656,9 @@
   `DISTINCT` then built an index in the arrangement for which a donor's counts had been chosen.
 - **Fix.** No seed is chosen for the arrangement of a filtered index candidate, nor for any later one.
 - **Missed because** the two features were written side by side, and each passed the seeds alone.
+## A window's catch-up took a worker 60% past `--memory`
+
+- **Found by** `test_a_partition_of_a_window_that_outgrows_memory…`, in about one run of three: up to 408 MiB of 256.
+- **Why the checks missed it.** The peak depends on how many inserts one step catches up, and was usually just under the test's bound.
+- **Fix.** Work on a large change may hold four times that change, for its output, and a window spent that on copies of one partition. It now refuses a
+  partition that a scan would refuse, and copies only the columns that its functions read. Six runs then peaked at 227 to 261 MiB.
