@@ -141,8 +141,8 @@ impl Window {
         ];
         let kept = kept.map(UInt32Array::from);
         let mut is_changed = BooleanBuffer::new_unset(kept[0].len());
-        for column in 0..self.functions.len() {
-            let [old, new] = [0, 1].map(|side| take(&sides[side][column], &kept[side], None));
+        for (old, new) in sides[0].iter().zip(&sides[1]) {
+            let [old, new] = [take(old, &kept[0], None), take(new, &kept[1], None)];
             is_changed = &is_changed | distinct(&old?, &new?)?.values();
         }
         for (((values, kept), copies), sign) in sides.into_iter().zip(&kept).zip(&copies).zip([-1, 1]) {
