@@ -662,3 +662,18 @@
 - **Why the checks missed it.** The peak depends on how many inserts one step catches up, and was usually just under the test's bound.
 - **Fix.** Work on a large change may hold four times that change, for its output, and a window spent that on copies of one partition. It now refuses a
   partition that a scan would refuse, and copies only the columns that its functions read. Six runs then peaked at 227 to 261 MiB.
+
+## A view lost the test `x = x`
+
+- **Found by** the SQL fuzzer, in seed 960049707: the view had groups whose `x` was NULL. The read was right.
+- **Cause.** The join planner rebuilds equalities from their classes, and a class of one member gives none. Such a test had always been pushed to its table
+  first, until grouping ahead of a join began to lift an input's filter back above its joins.
+- **Why the checks missed it.** It needs a self-comparison in a join of three, beneath a group whose key determines one of them.
+- **Fix.** `x = x` is an ordinary test, not a member of a class. Test: the end of `cases/guards.txt`.
+
+## Two `array_agg`s without an order disagreed
+
+- **Found by** the SQL fuzzer, in seed 10975942, over `HOP`. `unnest` does the same.
+- **Cause.** Each aggregate got a column of its own for its subquery's order. So each had its own window, and broke ties in its own way.
+- **Why the checks missed it.** Only the order of an `unnest` needs a new column, and none was generated beneath such aggregates.
+- **Fix.** The aggregates of one `SELECT` share the order. Test: the end of `cases/ties.txt`.

@@ -132,9 +132,11 @@ impl Binder<'_> {
         let Grouping { keys: values, mut sets } =
             grouping.unwrap_or(Grouping { keys: Vec::new(), sets: vec![Set::new()] });
         let (input, mut aggregates) = (rel.ids(), mem::take(&mut self.scope().aggregates));
+        // All share one order, and so break its ties alike.
+        let mut inner_order = None;
         for (_, aggregate) in &mut aggregates {
             if aggregate.function == Fold::Concatenate && aggregate.order.is_empty() {
-                aggregate.order = rel.expose_order(&mut self.ids);
+                aggregate.order = inner_order.get_or_insert_with(|| rel.expose_order(&mut self.ids)).clone();
             }
         }
         let operands = aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.operands()).map(|operand| &*operand);

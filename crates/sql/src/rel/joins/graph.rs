@@ -190,6 +190,8 @@ impl Graph {
             && !test.can_fail()
             && !test.is_volatile()
             && test.arguments().iter().all(is_of_one)
+            // `x = x` rejects NULL, but its class would have one member, and so give no test.
+            && test.arguments()[0] != test.arguments()[1]
     }
 
     fn add_class(&mut self, number: usize, values: Vec<Scalar>) {
