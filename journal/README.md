@@ -23,6 +23,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [governor](governor.md) | how backfills were first slowed, and views refused |
 | [lane](lane.md) | why unfinished views trail the cluster, and when they may join it |
 | [trailing](trailing.md) | how a ready view that becomes too costly falls behind alone, and why admission no longer predicts |
+| [busy-cluster](busy-cluster.md) | backfills beside a high load; one time allowance for all costly views; how the control loop has shrunk |
 | [near-capacity](near-capacity.md) | why a high load broke the five seconds |
 | [intakes](intakes.md) | what upkeep cost with 900 views, and why most barriers carry no changes |
 
