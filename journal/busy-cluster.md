@@ -1,0 +1,81 @@
+# Backfills on a busy cluster
+
+## The problem
+
+After [trailing](trailing.md), [shipments](shipments.md) and the [commit clock](commit-clock.md), a load of 70% of capacity still broke the five
+seconds in seven runs of eight, and new views were refused or never became ready. An outside check had seen 8.2 s beside two trailing views. And
+nobody had compared an ETA with a real backfill.
+
+We logged each epoch's writes, flows and flush (`SEAMLINE_LOG=seamline_dataflow::runtime=debug,seamline_store::state::flush=debug`), sampled each thread pool's
+processor time, and read `cpu_seconds` in `seamline.views`. Unless stated, a run is `seamline bench --workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60`,
+alone on a 4-core EPYC VM. *Heavy load* adds `--scenario heavy-load --views region_daily --copies 8`, and *load steps* `--scenario load-steps --copies 2 --together`.
+
+## Where the time went
+
+With no new view, at 70%, an intake took 1.0 s of every 1.5 s. Epochs used half of the two cores, flushes and merges a fifth, and sessions 4%. Staleness was 2.8 s,
+and 3.5 to 4.6 s during large merges. So **a quarter of the processor time was left, not 30%,** and it shrank as the tables outgrew the memory cache.
+Anything that adds a fifth to the epochs makes them run back to back. Four things then went wrong.
+
+| | found | what was done |
+| --- | --- | --- |
+| A large fixed cost in every epoch | One top-N view was 30% of the flows' time. `region_daily` is a broadcast join whose small side changes ten times a second, so every intake scanned the large side: 230 ms, at 8 ns a row where the planner assumed 1.5 | Top-N lookups and rescans were made cheaper: see [joins](joins.md) and [scale](scale.md) |
+| Catching up starved the scan | A catch-up came first every 2 s, and for such a join each is a rescan: 62% of the background's time, against 21% for scanning. The governor throttled only scans, which made that worse | While a view can scan, catching up gets a quarter of its time |
+| A scanned view could not become ready | It had to have all its flows within two epochs of the present at one moment. But steps start only between epochs, two at a time, so three flows took turns at being current. One waited 12 s, with 20 ms of work to do | It may also join once one whole catch-up to a fixed epoch has been cheap: under 250 ms, shared by all unfinished views. The rest is done in the epoch that it joins |
+| A slow backfill made the cluster slower | The tables grow by half in two minutes, so a run that is slow meets dearer lookups, which leave it less time | Nothing but the above |
+
+We also tried planning `region_daily` as a partitioned join, by halving the planner's limit on rescans. Its maintenance is next to free, but its backfill takes 5 s of
+processor time instead of about 1. Heavy load then held in two runs (3.96 and 3.77 s) and fell behind in one. We kept the limit: it would have been a threshold chosen for this benchmark.
+
+## One allowance for all costly views
+
+A view was stopped once it had taken half a second, plus 10 µs for each change. That left three ways to hold an epoch for seconds.
+
+- **A joining view got 10 µs for each row of its backlog too,** so one that had trailed for long could take any time. It now gets time only for the epoch's own changes.
+- **Each costly view got its own half second.** Now each gets half a second less a quarter of what the others have taken, so the sum converges to two seconds.
+  When one row made twenty views run away, on workers of one thread, its `INSERT` took **12.8 s** before and **3.4 s** after (one run each, on a machine with a load of 100).
+  `--scenario many-runaways` now does this under the standard load.
+- **An epoch could wait for a hash table that a step was building,** on a thread of the lowest priority. Steps now have their own.
+
+We can't say which of these, if any, caused the 8.2 s, as we never reproduced it. A deadline by the wall clock for a joining view was rejected on paper: with a small cache and a slow store, no attempt would succeed.
+
+## Statements in a flood
+
+A `DROP` or a pause waits for the running epoch and then for a commit. Under a flood the inbox grows to four times its size, and so does the epoch.
+
+| `--scenario jam --views lane_market`, with 30 standing views | the slowest answer, s | |
+| --- | --: | --- |
+| as it was | 2.68 | |
+| beside a backfill, after 5 s of backpressure, shrink the inbox until an intake takes 1 s (`4653fa4`) | 1.72 | **A cluster that falls behind stays behind,** as its fixed costs are then most of an epoch: heavy load reached 33 and 42 s, and load steps 10.8 |
+| beside a backfill, grow to twice the size at most (`64eaea2`, chosen) | 1.75 | |
+
+This is a bound in bytes, not in time, and doesn't cover a `DROP` while nothing is being built. The cure by design is a commit of the catalog alone, which reuses the last commit's
+manifests and so needn't wait for the epoch. It needs epoch numbers that no worker runs, and recovery from manifests that have dropped views; we did not build it.
+
+## The ETA
+
+`seamline bench` now samples `seamline.views` five times a second and compares each ETA with what then happened; `--check-progress` makes a miss a failure. The first runs were
+off by factors of 3.5 and 6 for one view at a time, and by **60 to 820** for sixteen at once.
+
+- A stage that scans groups counted one row for each group done, out of the groups' summed *weights*.
+- A speed was trusted after one report, and reports come a shipment at a time.
+- A view speeds up when another ends, and the waits for epochs after a scan weren't counted.
+
+The first was a bug. For the rest the ETA is withheld (`control/builds/eta.rs`), so a backfill of under six seconds, or one that competes with another, now has none.
+
+## The control loop, before and after
+
+Lines are without tests. The leader's part is the cadence, the governor and admission. The workers' is the scheduler, the lags, the inbox, the epoch's budget and the flow control of steps' output.
+
+| | `ddf6b6f` | `961e5b8` | now |
+| --- | --: | --: | --: |
+| signals that the governor steers by | 5 | 1 | 1 |
+| ways to throttle a backfill | 9 | 1 | 1 |
+| ways to ask for a barrier | 5 | 1 | 1 |
+| ways to judge a view | 7 | 2 | 2 |
+| ways to have caught up | not counted | 1 | 2 |
+| named constants: the leader's, the workers' | 35, 12 | 9, 17 | 10, 19 |
+| lines: the leader's, the workers' | 728, 757 | 373, 959 | 395, 1028 |
+| the ETA's constants and lines | 1, not apart | 3, 61 | 4, 79 |
+
+So the leader's part has halved, the workers' has grown by a third, and the whole has 29 constants where it had 47, in about as many lines. This round added to it and deleted nothing but the backlog's allowance.
+Of the leader's ten constants, three space the barriers, two are the governor's gain and floor, two say whether the epochs have room for another view, and three when to give up on a view or try it again.
