@@ -56,6 +56,8 @@ pub(crate) struct Scheduler {
     next_ticket: Ticket,
     /// The view that last had a turn.
     turn: RelationId,
+    /// The same for the step that is kept for views with nothing to scan.
+    scanned_turn: RelationId,
 }
 
 struct Running {
@@ -100,6 +102,7 @@ impl Scheduler {
             running: Vec::new(),
             next_ticket: 0,
             turn: RelationId::UNIT,
+            scanned_turn: RelationId::UNIT,
         }
     }
 
@@ -125,15 +128,22 @@ impl Scheduler {
             // Twice as many steps as threads, as none is started during an epoch.
             let (scanner, has_room) = (self.idle_scanner(), self.busy(None) < 2 * self.host.threads);
             let may_scan = (scanner.is_some() || has_room) && self.processor.allowance() > 0;
-            let (had_turn, waiting) = unfinished.split_at(unfinished.partition_point(|&id| id <= self.turn));
-            let choose = |id: &RelationId| {
-                let (view, scan) = (&views[id], || self.scan(&views[id], state));
+            let choose = |id: RelationId| {
+                let (view, scan) = (&views[&id], || self.scan(&views[&id], state));
                 // A scan that only the governor holds back keeps its turn, or throttling would just mean more catch-ups.
                 let must_scan = !view.build.as_ref()?.scan_time_owed.is_zero() && scan().is_some();
                 let catch_up = (has_room && !must_scan).then(|| self.catch_up(view, state)).flatten();
-                Some((*id, catch_up.or_else(|| may_scan.then(scan)?)?))
+                Some((id, catch_up.or_else(|| may_scan.then(scan)?)?))
             };
-            let Some((id, choice)) = waiting.iter().chain(had_turn).find_map(choose) else { return };
+            // One step at a time is kept for the views that have only to catch up. Waiting behind every other view's scan,
+            // they would never be current, and would be refused for that.
+            let is_kept_free = self.running.iter().all(|running| running.is_scan);
+            let is_scanned = |id: &_| views[id].build.as_ref().is_some_and(|build| build.is_scanned());
+            let first =
+                after(&unfinished, self.scanned_turn).filter(|id| is_kept_free && is_scanned(id)).find_map(choose);
+            let is_out_of_turn = first.is_some();
+            let Some((id, choice)) = first.or_else(|| after(&unfinished, self.turn).find_map(choose)) else { return };
+            *if is_out_of_turn { &mut self.scanned_turn } else { &mut self.turn } = id;
             let scanner = scanner.filter(|_| choice.max_rows > 0);
             self.start(id, views.get_mut(&id).expect("just chosen"), choice, state, scanner);
         }
@@ -292,7 +302,7 @@ impl Scheduler {
     fn start(&mut self, id: RelationId, view: &mut View, choice: Choice, state: &State, scanner: Option<Scanner>) {
         let Choice { flow, partitions, max_rows, is_split } = choice;
         let (ticket, is_scan, tuning) = (self.next_ticket, max_rows > 0, self.host.tuning);
-        (self.next_ticket, self.turn) = (ticket + 1, id);
+        self.next_ticket += 1;
         let build = view.build.as_mut().expect("an unfinished view");
         let backfill = build.backfills.get_mut(&flow).expect("an attached flow");
         let is_chosen = |partition| partitions.contains(&partition);
@@ -356,6 +366,12 @@ impl Running {
 /// About how many of a backfill's partitions have `rows` out of `all_rows`; one at least.
 fn partitions_with(rows: usize, all_rows: u64, backfill: &Backfill) -> usize {
     (rows * backfill.progress().len()).div_ceil(all_rows.max(1) as usize).max(1)
+}
+
+/// The sorted `views` in the order of their turns, when `last` has just had one.
+fn after(views: &[RelationId], last: RelationId) -> impl Iterator<Item = RelationId> {
+    let (had_turn, waiting) = views.split_at(views.partition_point(|&id| id <= last));
+    waiting.iter().chain(had_turn).copied()
 }
 
 fn unfinished(views: &Views) -> impl Iterator<Item = RelationId> {
