@@ -45,6 +45,9 @@ pub(crate) struct Build {
     pub scan_time_owed: Duration,
     /// Why it was last stopped, if it trails.
     pub overrun: Option<Overrun>,
+    /// The epoch that it was stopped in. However recent that is, trying again before its steps have done it would only
+    /// hold up another.
+    stopped_in: Epoch,
     /// Whether the last report said that the stage is done.
     pub was_done: bool,
     /// While the shipment that is under way is to be ingested for it: whether its steps had caught up as that began.
@@ -124,7 +127,7 @@ impl View {
         let (stage, flows) = (self.stages() - 1, 0..self.graph.flows.len());
         let backfills = || flows.map(|flow| (flow, Backfill::covering(epoch, partitions))).collect();
         let build = self.build.get_or_insert_with(|| Build { stage, backfills: backfills(), ..Build::default() });
-        (build.overrun, build.is_joining) = (Some(overrun), false);
+        (build.overrun, build.stopped_in, build.is_joining) = (Some(overrun), epoch.next(), false);
     }
 
     /// Attaches the flows of the present stage, at the end of `epoch`.
@@ -219,7 +222,8 @@ impl View {
         let is_scanned = self.build.as_ref()?.is_scanned();
         // Behind long epochs, what is emitted always lags by the time that a shipment takes.
         let must_be_close = self.is_built() && !self.build.as_ref()?.was_caught_up;
-        let is_behind = !self.has_seen(state, if must_be_close { lags.settled() } else { lags.stale() });
+        let due = if must_be_close { lags.settled() } else { lags.stale() };
+        let is_behind = !self.has_seen(state, due.max(self.build.as_ref()?.stopped_in));
         self.build.as_mut()?.was_done = is_scanned && !is_behind;
         let build = self.build.as_ref()?;
         let (stages, overrun, hopeless) = (self.stages(), build.overrun, build.hopeless.clone());
