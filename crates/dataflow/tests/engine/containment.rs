@@ -184,6 +184,29 @@ fn a_view_that_is_too_slow_trails_with_the_views_on_it_and_rejoins_across_restar
 }
 
 #[test]
+fn a_stopped_view_holds_up_no_second_epoch_with_the_same_changes() {
+    for_seeds(4, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        cluster.tuning.patience = Duration::ZERO;
+        cluster.restart(3).await;
+        cluster.create_view(Plan::Project(scan(table), vec![Op::Slow(1).of(&[0])]), None, Placement::Owner);
+        cluster.finish_backfills().await;
+        cluster.allowance.share = 0.0;
+        for _ in 0..4 {
+            cluster.commit().await;
+        }
+
+        write(&mut cluster, table, 10..20);
+        cluster.commit().await;
+        let before = PROCESSOR_TIME.get();
+        for _ in 0..4 {
+            cluster.commit().await;
+        }
+        assert_eq!((PROCESSOR_TIME.get(), cluster.trailing.len()), (before, 1));
+    });
+}
+
+#[test]
 fn a_change_to_a_row_that_joins_with_many_is_swept_on_whichever_side_it_is() {
     for_seeds(12, |seed| async move {
         let (mut cluster, facts) = bounded(seed, 0, 1 << 30, 64 << 10).await;
