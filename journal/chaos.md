@@ -148,6 +148,9 @@ had no wrong answer, but broke promises 19 and 32:
 - **A dialling cut stopped commits for 12 s,** as all nodes lost even the coordinators. We put that down to the proxies: at a cut, each connection searched `/proc` for
   its dialler before it passed on another byte. One search now serves them all.
 
+With both changes the same seed had no violation in 41 faults, on a machine with two thirds of that load. Nor had two workers, with `--only DiallingCut` (12 faults)
+and `--only Isolate` (25).
+
 ## Wrong guesses
 
 - For the first two symptoms of uncommitted DDL I blamed the checker, since the system views "show the present", and

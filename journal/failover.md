@@ -50,6 +50,7 @@ The machines' traffic goes through tunnels that use their own cores, and their s
 | 2. They go to two neighbours, which follow every second; the first intake waits for producers | 5.0 | 5.8, 4.6 | 2.8 | 4.3 |
 | 3. A scan's first page doesn't queue; cheaper epochs | 3.9 | 3.7, 5.0, 4.4 | | 4.4 |
 | 4. The first intake waits for resends, and the first merges for it | 4.9, 3.8, 4.6 | 4.2, 4.1, 4.5, 4.2, 4.2, 5.0, 4.3 | **5.2**, 2.5 | 4.0, 4.6, 4.3 |
+| 5. Resends travel together; followers run in the background, with fewer requests | 4.0, 3.4, 3.9 | 4.2, 3.7, 4.7, 4.6, 3.3, 4.9, 4.2, **5.4** | 2.7, 2.6 | 3.2, 3.8, 4.1 |
 
 **The first design was the problem.** It gave each partition to the worker that `balance` would, so that a failure left even shares. But most runs
 of 900 views are a block or two that span all their owner's partitions, so each of seven followers fetched most of what every owner wrote: 100 to 790 MiB a round,
