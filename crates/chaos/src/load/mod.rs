@@ -134,7 +134,9 @@ impl Load {
         let rows: Vec<_> = (0..SHEETS * SLOTS).map(|row| format!("({}, {}, 0)", row / SLOTS, row % SLOTS)).collect();
         let tables = TABLES.iter().map(|(name, columns)| format!("CREATE TABLE {name} ({columns})"));
         let deadline = Instant::now() + Duration::from_secs(60);
-        for sql in tables.chain([PLAIN_VIEW.into(), format!("INSERT INTO ledger VALUES {}", rows.join(", "))]) {
+        // A worker that has just started may still be looking for the leader. Only a FLUSH is safe to lose in that.
+        let definitions = ["FLUSH".into()].into_iter().chain(tables);
+        for sql in definitions.chain([PLAIN_VIEW.into(), format!("INSERT INTO ledger VALUES {}", rows.join(", "))]) {
             loop {
                 let answer = if session.connect().await { Some(session.query(&sql).await) } else { None };
                 match answer {
