@@ -58,6 +58,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [order-within-a-key](order-within-a-key.md) | range and as-of joins without all pairs; windows that read only around a change |
 | [views](views.md) | subqueries, windows and `now()` in views; TPC-H; the fuzzer |
 | [clients](clients.md) | what clients are told |
+| [analysts](analysts.md) | sessions, schemas, `RETURNING`, `serial`, percentiles and approximate counts |
 | [sources](sources.md) | Kafka and PostgreSQL: fencing, the handover from copy to log, and huge transactions |
 | [upstream-schemas](upstream-schemas.md) | PostgreSQL's answer or an error: types that we lack, values that we can't hold, and DDL that isn't logged |
 | [schema-evolution](schema-evolution.md) | `ALTER TABLE`, `TRUNCATE` and replacing a view under its readers, without rewriting rows |
