@@ -27,6 +27,17 @@ SEAMLINE_PATIENCE_S=600 FUZZ_CALLS=1000000 pytest tests/test_functions.py -n 4 -
 The rest were errors where PostgreSQL has a value (negative `oid`s, `0e382483`, `lcm(0, min)`), values where it has an error, and `42883` for overloads that deserve `0A000`.
 Dates, intervals and regular expressions had just been rewritten by PostgreSQL's rules, and gave one difference between them.
 
-A later run of a million calls found four more, all fixed since: `log` and `power` of `NaN`, and `IS DISTINCT FROM NULL` on `json`. No run of a million has yet found none.
+A later run of a million calls found four more, all fixed since: `log` and `power` of `NaN`, and `IS DISTINCT FROM NULL` on `json`.
+
+**Runs of a million calls,** each on four fresh seeds. None has yet found no difference.
+
+| Commit | Seeds | Differences |
+|---|---|---|
+| 961e5b8 | 858802988, 356692667, 1592990059, 3023278892 | 1: `-(-2147483648)`, fixed |
+| 2233ae8 | 3701507000, 1826432501, 317169705, 1881454630 | 6, of three causes: `width_bucket` and `nullif` of `"char"`, fixed; `'20222022-003 BC'::date`, where PostgreSQL's arithmetic overflows and our error is right |
+| fbf16ec | 4215597982, 3848318267, 1867293376, 480818428 | 3: `width_bucket`, fixed; two invalid inputs that both reject, with different codes |
+
+Those two remain. `'1e-1611638383:'::numeric` is both out of range and malformed, and a cast of `jsonb[]` to `smallint[]` had two bad elements.
+PostgreSQL reports the first fault in the input, and we report the first kind of fault that we check.
 
 **A wrong guess.** We expected the rare differences to be in arithmetic. Most were in *choosing* a function, for literals without a type.

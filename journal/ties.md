@@ -34,3 +34,12 @@ break ties that way: the two agree just when the choice was valid and every copy
 PostgreSQL divides by 1 in place of 0, so that an error that was swallowed shows as a difference.
 
 About 10,000 views on fresh seeds found four bugs, which are in [bugs.md](bugs.md), and no wrong row.
+
+**Runs of 20,000 views,** each on 200 fresh seeds.
+
+| Commit | Seeds | Seeds that failed |
+|---|---|---|
+| 961e5b8 | from 349766275 | 4: a guard two subqueries out, and three statements refused as too complex; fixed |
+| 19efbac, debug build | from 47473041 | 19: 18 reads wrongly refused for memory, fixed; 47473211 timed out on a view of over 625,000 rows, and passes in a release build |
+| 66ff1b4 before its rebase, debug build | around 356216300 | 4: `LIMIT 0`, a cast that failed too early, and the order of `now()`, fixed; 356216406 was refused for the size of one row's output, did not recur at 2233ae8, and is unexplained |
+| fbf16ec | 677949519–538, 786711051–110, 960049670–729, 10975899–958 | 2, both **wrong rows**, fixed in 5e0a37c: `WHERE x = x` was dropped when joins were reordered, and unordered `array_agg`s of one group disagreed on their order |
