@@ -45,6 +45,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [expressions](expressions.md) | what expressions cost in a backfill, beside DuckDB |
 | [jsonb](jsonb.md) | `jsonb` in a binary form |
 | [cancellation](cancellation.md) | stopping an expression in mid-row, and the memory of statements |
+| [cache-costs](cache-costs.md) | why the paged layout halved capacity, and the cures; ten times the memory; empty caches |
 | [beyond-memory](beyond-memory.md) | tables and views larger than the machines, and what one epoch may yield |
 | [threads](threads.md) | one table and one flow on all of a worker's threads |
 | [many-views](many-views.md) | lookups that views share; an hour with 900 views; the cost of 30 to 3,000 |

@@ -108,4 +108,4 @@ Five of the six ended when the VM ran out of memory, with the killed worker at 3
 
 The first suspect is [the paged cache](paged-storage.md). Mapped files used as much of the machine's memory as they liked (the old workers' peak was 5.6 GiB), while a block that doesn't fit
 `--memory` is now read and checksummed again. A profile is flat, though: going by addresses in a stripped binary, its highest points are the loads that gather looked-up rows and search a block, about a sixth of the foreground's time.
-Next: the same runs with `--memory 8GiB` and on a real disk, which tells the cost of the bound from the cost of the layout.
+[Cache costs](cache-costs.md) has the causes that were found later.

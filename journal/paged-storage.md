@@ -107,11 +107,9 @@ as the caches had refilled before the fourth view was created. We don't know wha
 
 ## What is still wrong
 
-- **On tables a little larger than memory, capacity has fallen by about half,** and this design is the first suspect ([figures](commit-clock.md#old-against-new-on-tables-larger-than-memory)).
-- **Indexes have no claim on the memory cache.** They compete with blocks, and on a 512 MiB worker other work often leaves the cache its least, 16 MiB.
-  A lookup then reads an index for each run as well. The filters of narrow rows are 4 to 8% of their size.
+- On tables a little larger than memory, capacity fell by about half. [Cache costs](cache-costs.md) has the causes, the cures, and later runs.
 - **Scans from the disk read all columns.** Very wide tables would want their large columns in blocks of their own.
-- Writes to the disk cache, and opening its files, still block the thread that does them.
+- Opening a file of the disk cache still blocks the thread that does it.
 
 ## What went wrong on the way
 
