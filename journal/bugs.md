@@ -641,7 +641,8 @@
 
 - **Found by** seed 3023335: a cancel did nothing, and the commit that answered it had the view as failed, though no commit had ever had it ready.
 - **Cause.** The leader judged the cancel by its own catalog, in which the view had become ready an epoch earlier.
-- **Fix.** A view can be cancelled until the commit that makes it readable has begun.
+- **Fix.** A view can be cancelled until the commit that makes it readable has begun. The first version of this dropped a ready index under its
+  readers, which is what we take seed 3040155 to have met; now that only loses its name.
 - **Missed because** it takes a cancel and then a stall, both between a view's last epoch and the next commit.
 
 ## `width_bucket` just below its range, and `nullif` of a `"char"`

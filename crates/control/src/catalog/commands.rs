@@ -21,6 +21,13 @@ type Decision = (Vec<Definition>, Outcome);
 
 /// Removes a view that no client can have read yet, with all that are built on it.
 pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
+    // Views may have begun to read an index that is ready, so it only loses its name, as when it is dropped.
+    if catalog.get(id).is_some_and(|it| it.is_ready() && it.index().is_some()) {
+        return Ok((
+            vec![Definition::Rename(id, String::new())],
+            Outcome { relations: vec![id], ..Outcome::default() },
+        ));
+    }
     remove(catalog, catalog.get(id).map(|_| id).into_iter().collect(), true, Vec::new())
 }
 

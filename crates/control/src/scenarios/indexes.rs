@@ -108,3 +108,14 @@ fn the_readers_of_an_index_are_built_anew_whether_that_is_rebuilt_or_fails() {
         assert!(is_queued(index) == (state == SqlState::CORRUPT) && is_queued(reader), "{state:?}: {mended:?}");
     }
 }
+
+#[test]
+fn an_index_that_is_cancelled_just_before_its_commit_stays_for_the_views_that_have_begun_to_read_it() {
+    let (mut story, index) = (with_table(), RelationId(3));
+    let table = story.catalog.get(TABLE).unwrap();
+    let relation = Relation::of_index("i".into(), Index::new(TABLE, vec![0], &[], [1]), table);
+    story.stall(UPLOADS).command(Command::Create { relation, if_not_exists: false }).wait(1000);
+    story.want("v", 1, false).command(Command::Cancel(index)).resume().wait(1000);
+    assert!(story.committed.find("v").unwrap().1.view().unwrap().shared().eq([index]));
+    assert!(story.committed.get(index).is_some_and(|index| !index.is_named()));
+}
