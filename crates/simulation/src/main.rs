@@ -12,7 +12,7 @@
 //! Seeds from [`GOVERNED`] on also have a scanner, and work that is now and then so costly that views are refused.
 //! Those from [`EXTENDED`] on may have eight workers or more, dialling cuts, misconfigured newcomers and a commit log
 //! that is restored from a backup; every other one of them is governed. Half of those from [`AIMED`] on also have faults
-//! that are timed to a step of a commit, a shipment or a trailing view.
+//! that are timed to a step of a commit, a shipment or a trailing view, and another quarter have mostly joins of three relations.
 //!
 //! Each seed has a process to itself. That is what makes it repeat (see [`dice`]), and lets any check be an assertion.
 
@@ -32,6 +32,7 @@ use std::collections::BTreeMap;
 use std::num::{NonZero, ParseIntError};
 use std::ops::Range;
 use std::process::{Command, ExitCode};
+use std::sync::atomic::Ordering;
 
 use clap::Parser;
 use parking_lot::Mutex;
@@ -90,6 +91,7 @@ fn replay(seed: u64, quiet: bool) -> ExitCode {
     let log = (!quiet).then(|| log.with_writer(std::io::stderr));
     tracing_subscriber::registry().with(log).with(marks::FromLog).init();
     dice::seed(seed);
+    clients::FAVOURS_JOINS.store(seed >= AIMED && seed % 4 == 2, Ordering::Relaxed);
     scenario::run(
         seed >= GOVERNED && (seed < EXTENDED || seed % 2 == 1),
         seed >= EXTENDED,

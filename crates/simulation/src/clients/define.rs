@@ -1,14 +1,15 @@
 //! Commands: views come, go, and are throttled.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::datatypes::DataType;
 use seamline_core::catalog::{Column, Kind, Noun, Placement, Relation, View};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::index::Index;
-use seamline_core::plan::Plan;
+use seamline_core::plan::{JoinKind, Plan};
 use seamline_core::{RelationId, Result, SqlState};
-use seamline_model::{Planner, SHAPES, recompute};
+use seamline_model::{Planner, SHAPES, Shape, recompute};
 use tokio::time::sleep;
 
 use super::{Session, is_refusal};
@@ -24,6 +25,9 @@ const RATE_LIMITS: [Option<u64>; 8] = [None, None, Some(0), Some(2), Some(8), So
 /// A backfill has to finish without help if it is allowed this many rows a second, and all its rows in this time.
 const AMPLE_RATE: u64 = 8;
 const AMPLE_SECONDS: u64 = 50;
+
+/// Whether most new views are joins of three relations, which are otherwise too rare to see two inputs change in one epoch.
+pub static FAVOURS_JOINS: AtomicBool = AtomicBool::new(false);
 
 impl Session {
     pub(super) async fn create_tables(&self) -> Result<()> {
@@ -207,7 +211,11 @@ impl Session {
             return None;
         }
         let depth = dice::pick(&[0, 1, 1, 1, 1, 2]);
-        let plan = dice::with(|rng| Planner { rng, shapes: &SHAPES, relations }.plan(depth));
+        let (shapes, depth) = match FAVOURS_JOINS.load(Ordering::Relaxed) && dice::chance(0.7) {
+            true => (&[Shape::Join(JoinKind::Inner), Shape::Join(JoinKind::Left)][..], 2),
+            false => (&SHAPES[..], depth),
+        };
+        let plan = dice::with(|rng| Planner { rng, shapes, relations }.plan(depth));
         if recompute(&plan, &|id| latest.rows[&id].clone()).is_ok_and(|rows| rows.len() > MAX_ROWS) {
             return None;
         }

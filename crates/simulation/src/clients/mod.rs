@@ -11,6 +11,7 @@ use seamline_core::{Error, SqlState};
 use seamline_model::Value;
 use seamline_node::Worker;
 
+pub use self::define::FAVOURS_JOINS;
 use crate::dice;
 use crate::marks::Mark;
 use crate::names::Name;
