@@ -35,7 +35,8 @@ def draw(top, bottom, title, path):
     for before, line in zip(lines, lines[1:]):
         if event := membership_change(before, line):
             top.axvline(float(line["seconds"]), color=GREY, linewidth=1, zorder=0)
-            top.text(float(line["seconds"]), 0, f" {event}", rotation=90, size=7, ha="right", va="bottom")
+            place = {"transform": top.get_xaxis_transform(), "ha": "right", "va": "top"}
+            top.text(float(line["seconds"]), 1, event, rotation=90, size=7, **place)
     top.set_title(title, loc="left", size=10, weight="bold")
     bottom.fill_between(seconds, rates(seconds, column("changes_due")), color=GREY, label="live changes")
     bottom.plot(seconds, rates(seconds, column("rows_scanned")), color=BLUE, linewidth=1, label="rows scanned")
@@ -43,7 +44,7 @@ def draw(top, bottom, title, path):
 
 
 def main(out, *runs):
-    figure = Figure(figsize=(3.6 * len(runs), 4.6), layout="constrained")
+    figure = Figure(figsize=(max(3.6 * len(runs), 8), 4.6), layout="constrained")
     tops, bottoms = figure.subplots(2, len(runs), sharex="col", sharey="row", squeeze=False)
     for top, bottom, run in zip(tops, bottoms, runs):
         draw(top, bottom, *run.rsplit("=", 1))
