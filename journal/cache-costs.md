@@ -34,9 +34,10 @@ In the first and the third, one worker's cache was on a loop device, as the disk
 
 **Capacity is back; the new views under load are not.** Their load is a share of the capacity, so it is now the highest of the three. At 20%, epochs take a third of the cores where
 they took a fifth, and read 600 MB a second: what they look up is larger than the cache, which is half of `--memory`, while the mapped engine used all of the machine's 32 GB. The
-backfills' own threads also work about twice as long as they did, and we don't know why. 
+backfills' own threads also work about twice as long as they did. In 15 s of their profile, reading pages was 5%, and hash aggregation and partitioning were half, so look there next.
 **The 5 s were broken** while the load was 90%, at 457,000 changes a second against the mapped engine's 362,000. Afterwards staleness was 3.7 s at most.
-With `-- --freshness 2500ms`, the old cadence, it still reached 10.4 s.
+With `-- --freshness 2500ms`, the old cadence, it still reached 10.4 s, and `region_daily_2` was refused.
+At the mapped engine's own load (`--capacity 402000`, on a third VM that measured 440,000) the new views took 153 s, exact, at 3.6 s of staleness at most.
 
 ## A small worker had no cache
 
@@ -65,6 +66,7 @@ seamline bench --workers 1 --threads 2 --memory 640MiB --rows 100000000 --rate 3
 | a few commits earlier | 89.7 | 2.83 | 492 | exact |
 | `989a164` | 76.5 | 2.78 | 483 | exact |
 | again | 74.0 | 3.24 | 485 | exact |
+| again | 89.1 | 3.23 | 486 | exact |
 | the standard narrow rows, 6.5 GiB: `--rows 240000000 --rate 15600` and no variant | 89.4 | 3.32 | 482 | exact |
 
 At `--rate 10000`, before the planner's rule, the disk was saturated at 1.2 GB a second and `region_daily` was refused.
