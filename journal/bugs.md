@@ -678,3 +678,11 @@
 - **Cause.** Each aggregate got a column of its own for its subquery's order. So each had its own window, and broke ties in its own way.
 - **Why the checks missed it.** Only the order of an `unnest` needs a new column, and none was generated beneath such aggregates.
 - **Fix.** The aggregates of one `SELECT` share the order. Test: the end of `cases/ties.txt`.
+
+## A `count(*)` without `GROUP BY` had no row
+
+- **Found by** the SQL fuzzer, in seed 777067318: a view lacked the rows of its empty grouping sets.
+- **Cause.** An input with at most one row is determined by any key, even by none. So the aggregate was moved below its join with such an input, and gained the
+  join's column as a key. With no match there was then no group, where SQL has one.
+- **Why the checks missed it.** It needs an equality join to a single row without a filter, and no match.
+- **Fix.** An aggregate without keys stays above its joins. Test: the end of `cases/guards.txt`.

@@ -40,7 +40,9 @@ impl Rel {
             Self::Filter(input, tests) => (&**input, &tests[..]),
             other => (other, &[][..]),
         };
+        // An aggregate without keys has a row even if nothing matches, which a later join would drop.
         if let Self::Aggregate { input, keys, aggregates } = aggregate
+            && !keys.is_empty()
             && let Some(grouped) = Joins::of(input).and_then(|joins| joins.group_early(keys, aggregates, having))
         {
             *self = grouped;
@@ -80,9 +82,7 @@ impl Joins {
         // The least or greatest of a value that the key fixes is that value, and so one more key.
         let fixed = self.determined(keys, &Columns::new()).1;
         let (extremes, aggregates): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, call)| {
-            matches!(call.function, Fold::Min | Fold::Max)
-                && call.arguments[0].columns().is_subset(&fixed)
-                && !keys.is_empty()
+            matches!(call.function, Fold::Min | Fold::Max) && call.arguments[0].columns().is_subset(&fixed)
         });
         let extremes = extremes.into_iter().map(|(var, mut call)| (var, call.arguments.remove(0)));
         let keys = &Vec::from_iter(keys.iter().cloned().chain(extremes));
