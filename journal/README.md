@@ -9,6 +9,9 @@ One file for each decision: the problem, the options with their numbers, and the
 | [job-and-target](job-and-target.md) | what is measured, and the size that shaped the design. Start here |
 | [backfill-rule](backfill-rule.md) | the one backfill, and the known bugs that it rules out |
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
+| [vectors](vectors.md) | scans in cache-sized vectors, hash aggregation by packed keys, and why views don't share a scan |
+| [seeds](seeds.md) | starting a filter or a roll-up from another view's state |
+| [hot-keys](hot-keys.md) | scanning one partition on many threads, and salting a hot key |
 | [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |
 | [join-rewrites](join-rewrites.md) | grouping before joins, runtime filters, shared rescans; TPC-DS and TPC-H beside DuckDB |

@@ -96,7 +96,4 @@ first updates to search.
 ## What is left
 
 - A row of a large join or aggregate is still sorted three times: by the scan, by the flush, and by the next stage.
-- `region_daily` is 3.2 times DuckDB, which needs no row for each carrier and day.
-- Views created together don't share a scan, and take as long as one after another.
-- Dictionary-coded strings are unpacked only to be numbered again.
-- The hash table of an aggregate with 200,000 groups waits on memory: it has an array for each key and each sum.
+- [Vectors](vectors.md) goes on from here: dictionary strings, the hash table, and shared scans.

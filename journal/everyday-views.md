@@ -54,4 +54,3 @@ Hashing stops once half of a batch is new, which it is at first even for 200,000
 - A window, or a join that could fan out, is tried on live changes for 3 s, however soon it is built.
 - `min` and `max` of one column keep two arrangements of every row, where one could be read from both ends.
 - A join of many tables has a stage for each, and its profile is flat: sorts, packing and copies.
-- A view with a key of few values and a `min` or `max` still has all its rows on a few workers.

@@ -8,7 +8,6 @@ use seamline_core::Result;
 use seamline_store::Page;
 
 use crate::output::{Output, ProbeInputs};
-use crate::scalar::Scalar;
 
 /// Unpacking rows one by one pays only if under one in this many passes.
 const SELECTIVE: usize = 8;
@@ -21,14 +20,13 @@ pub(super) async fn emit_page(
     probed: &ProbeInputs,
     output: &mut Output<'_>,
 ) -> Result<()> {
-    let (filter, compiler) = (output.common_filter(), &*output.host.compiler);
-    let bounds = |filter: &Scalar| {
-        Vec::from_iter(filter.expr().columns().iter().map(|&column| (column, filter.bounds(compiler, column))))
-    };
-    let vectors = page.vectors(max_rows, &filter.as_deref().map(bounds).unwrap_or_default());
-    let mut filter = filter.filter(|filter| filter.expr().columns().len() < columns.len());
+    let (filters, compiler) = (output.common_filters(), &*output.host.compiler);
+    let bounds =
+        filters.iter().flat_map(|it| it.expr().columns().iter().map(|&column| (column, it.bounds(compiler, column))));
+    let vectors = page.vectors(max_rows, &Vec::from_iter(bounds));
+    let mut filter = filters.first().filter(|filter| filter.expr().columns().len() < columns.len());
     for mut vector in vectors {
-        if let Some(test) = &filter {
+        if let Some(test) = filter {
             let passes = output.test(test, &vector.changes(test.expr().columns()));
             match passes.true_count() * SELECTIVE < passes.len() {
                 true => vector = vector.filter(passes.values()),

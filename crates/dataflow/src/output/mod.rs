@@ -103,8 +103,8 @@ pub(crate) struct Output<'a> {
     ownership: &'a Ownership,
     /// One for each sink.
     buffers: Vec<Buffer<'a>>,
-    /// See [`Self::common_filter`], once that has been asked for.
-    common_filter: Option<Option<Arc<Scalar>>>,
+    /// See [`Self::common_filters`], once that has been asked for.
+    common_filters: Option<Arc<[Scalar]>>,
     errors: Errors,
     pieces: Vec<Piece>,
     /// The hash tables that were last probed, which are thus kept for the next batch and for other tasks.
@@ -142,7 +142,7 @@ impl<'a> Output<'a> {
             errors_target,
             ownership,
             buffers,
-            common_filter: None,
+            common_filters: None,
             errors: BTreeMap::new(),
             pieces: Vec::new(),
             loaded: Default::default(),
@@ -273,14 +273,15 @@ impl<'a> Output<'a> {
         filled.iter().for_each(|rows| self.push(&self.sinks[sink].target, rows));
     }
 
-    /// A filter that can't fail, over the operator's output, with which all sinks begin.
-    pub fn common_filter(&mut self) -> Option<Arc<Scalar>> {
+    /// The filters with which all sinks begin, over the operator's output. None can fail.
+    pub fn common_filters(&mut self) -> Arc<[Scalar]> {
         let find = || {
-            let mut filters = self.sinks.iter().map(Sink::first_filter);
-            let first = filters.next()??;
-            filters.all(|other| other.as_ref() == Some(&first)).then(|| Arc::new(Scalar::from(&first)))
+            let mut lists = self.sinks.iter().map(Sink::first_filters);
+            let mut common = lists.next().unwrap_or_default();
+            lists.for_each(|other| common.retain(|test| other.contains(test)));
+            common.iter().map(Scalar::from).collect()
         };
-        self.common_filter.get_or_insert_with(find).clone()
+        self.common_filters.get_or_insert_with(find).clone()
     }
 
     /// For about how many of `rows` the values of `scalars` make a batch; one at least.
@@ -382,16 +383,20 @@ impl<'a> Output<'a> {
 }
 
 impl Sink {
-    /// The filter that it begins with, over the operator's output, unless that can fail.
-    fn first_filter(&self) -> Option<Expr> {
-        let is_selection = |it: &&Transform| matches!(it, Transform::Project(values) if values.iter().all(|it| matches!(it.expr(), Expr::Column(_))));
-        let (selections, rest) = self.transforms.split_at(self.transforms.iter().take_while(is_selection).count());
-        let Transform::Filter(test) = rest.first()? else { return None };
-        let source = |column: usize, selection: &Transform| match selection {
-            Transform::Project(values) => values[column].expr().columns()[0],
-            _ => unreachable!("a selection"),
-        };
-        (!test.expr().can_fail()).then(|| test.expr().moved(|column| selections.iter().rev().fold(column, source)))
+    /// The filters that it begins with, over the operator's output, up to the first that can fail.
+    fn first_filters(&self) -> Vec<Expr> {
+        let (mut filters, mut sources) = (Vec::new(), None::<Vec<usize>>);
+        for transform in &self.transforms {
+            let source = |column: usize| sources.as_ref().map_or(column, |sources| sources[column]);
+            match transform {
+                Transform::Filter(test) if !test.expr().can_fail() => filters.push(test.expr().moved(source)),
+                Transform::Project(values) if values.iter().all(|it| matches!(it.expr(), Expr::Column(_))) => {
+                    sources = Some(values.iter().map(|it| source(it.expr().columns()[0])).collect());
+                }
+                _ => break,
+            }
+        }
+        filters
     }
 
     pub fn probes(&self) -> impl Iterator<Item = &Probe> {

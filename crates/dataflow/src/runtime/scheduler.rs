@@ -120,7 +120,7 @@ impl Scheduler {
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         let unfinished: Vec<_> = unfinished(views).collect();
-        let is_full = output_bytes(views) >= Some(MAX_WAITING_FLUSHES * self.host.tuning.sizes.flush_bytes);
+        let is_full = output_bytes(views) >= Some(MAX_WAITING_FLUSHES * self.shipment_bytes());
         if self.allowance.share == 0.0 || is_full {
             return;
         }
@@ -194,7 +194,11 @@ impl Scheduler {
             view.backfills().any(|(_, it)| it.output_bytes().is_some())
                 && view.backfills().all(|(_, it)| it.has_stepped_through(Epoch::default()))
         };
-        let is_enough = |bytes| bytes >= self.host.tuning.sizes.flush_bytes || is_commit || self.running.is_empty();
+        let is_enough = |bytes| {
+            bytes >= self.shipment_bytes()
+                || is_commit && (std::env::var("SHIP_NC").is_err() || bytes < 1 << 20)
+                || self.running.is_empty()
+        };
         output_bytes(views).is_some_and(is_enough) || views.values().any(ends_scan)
     }
 
@@ -204,7 +208,11 @@ impl Scheduler {
             let due = if view.is_at_last_stage() { self.lags.sealed() } else { self.lags.stale() };
             view.build.as_ref().is_some_and(|build| !build.was_done) && view.has_stepped_through(state, due)
         };
-        views.values().any(ends_stage) || output_bytes(views) >= Some(self.host.tuning.sizes.flush_bytes)
+        views.values().any(ends_stage) || output_bytes(views) >= Some(self.shipment_bytes())
+    }
+
+    fn shipment_bytes(&self) -> u64 {
+        self.host.tuning.sizes.flush_bytes * std::env::var("SHIP_X").map_or(1, |it| it.parse().unwrap())
     }
 
     fn busy(&self, at: Option<&String>) -> usize {
@@ -271,7 +279,8 @@ impl Scheduler {
             let unfinished = backfill.ahead().values().filter(|it| !it.uncovered.is_empty()).count();
             let rows_left = all_rows as usize * unfinished / backfill.progress().len().max(1);
             let Tuning { step_rows, batch_rows, .. } = self.host.tuning;
-            let max_rows = (rows_left / (2 * self.host.threads)).max(2 * batch_rows).min(step_rows).min(allowance);
+            let max_rows =
+                (rows_left / (2 * self.host.threads)).max(batch_rows.div_ceil(4)).min(step_rows).min(allowance);
             let count = partitions_with(max_rows, all_rows, backfill);
             // Partitions differ in size, and a step that stopped just short of its last would leave that to another.
             let max_rows = (2 * max_rows).min(allowance);
