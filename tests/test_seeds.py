@@ -75,6 +75,13 @@ def test_a_view_that_loses_its_donor_starts_again_from_its_table(cluster, loss):
     assert cluster.value("SELECT * FROM v") == 64
 
 
+def test_a_session_can_have_its_views_scan_their_tables(cluster):
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT g FROM generate_series(1, 400) g")
+    create = "CREATE MATERIALIZED VIEW {} AS SELECT id FROM t WHERE id > 390".format
+    cluster.sql(create("donor"), create("seeded"), "SET seed_views = off", create("scanning"))
+    assert [cluster.view(name).rows_scanned for name in ["donor", "seeded", "scanning"]] == [400, 10, 400]
+
+
 def test_a_view_has_its_own_errors_and_none_of_its_donors(cluster):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "INSERT INTO t VALUES (1, 1, 0), (2, 0, 1), (3, 0, 1), (4, 2, 2)")
     cluster.sql("CREATE MATERIALIZED VIEW donor AS SELECT a, sum(b) AS total, sum(10 / b) AS risky FROM t GROUP BY a")

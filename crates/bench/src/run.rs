@@ -159,6 +159,8 @@ impl Run {
     pub async fn create(&self, view: &View, settings: &str) -> Result<Built> {
         let creation = async {
             let (creator, reader) = (self.cluster.session(0).await?, self.cluster.session(1).await?);
+            // A copy of a view would otherwise start from that view's state, and put no load on the cluster.
+            creator.batch_execute("SET seed_views = off").await?;
             creator.batch_execute(settings).await?;
             if let Some(upstream) = view.upstream {
                 // It may have been sent a moment ago, by another session. Waiting for it to be *ready* is timed.

@@ -71,6 +71,9 @@ pub struct View {
     pub shares_indexes: bool,
     /// The state of other views that it is being built from. That worker lists these too.
     pub seeds: Vec<Seed>,
+    /// Tells that worker to list none. It is neither stored nor sent.
+    #[serde(skip)]
+    pub refuses_seeds: bool,
 }
 
 impl View {
@@ -91,6 +94,7 @@ impl View {
             wants: Vec::new(),
             shares_indexes: true,
             seeds: Vec::new(),
+            refuses_seeds: false,
         }
     }
 

@@ -208,7 +208,8 @@ impl<'a> Described<'a> {
 pub fn list_seeds(catalog: &Catalog, view: &mut View, compiler: &dyn Compiler) {
     view.seeds.clear();
     let upstream = view.plan.upstream();
-    if !view.shares_indexes
+    if view.refuses_seeds
+        || !view.shares_indexes
         || view.rate_limit.is_some()
         || view.index.is_some()
         || upstream.iter().any(|&it| catalog.get(it).is_none())

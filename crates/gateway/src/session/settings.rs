@@ -40,6 +40,7 @@ const KNOWN: &[(&str, &str, Domain)] = &[
     ("default_transaction_isolation", "read committed", Domain::OneOf(ISOLATION_LEVELS)),
     ("default_transaction_read_only", "off", Domain::Boolean),
     ("search_path", "public", Domain::Any),
+    ("seed_views", "on", Domain::Boolean),
     ("share_indexes", "on", Domain::Boolean),
     ("statement_timeout", "0", Domain::Duration),
     ("subscribe_retention", "10min", Domain::Duration),
@@ -163,6 +164,10 @@ impl Settings {
 
     pub fn allow_stale_reads(&self) -> bool {
         self.value("allow_stale_reads") == "on"
+    }
+
+    pub fn seed_views(&self) -> bool {
+        self.value("seed_views") == "on"
     }
 
     pub fn share_indexes(&self) -> bool {
