@@ -30,9 +30,12 @@ use crate::{Caller, Host, Tuning};
 
 type Views = BTreeMap<RelationId, View>;
 
-/// A shipment is wanted once a flush's worth of output waits, so that its runs are large. Steps go on until this many
-/// wait, which gives the shipment before it time to arrive.
-const MAX_WAITING_FLUSHES: u64 = 2;
+/// A shipment is wanted once this many flushes' worth of output waits, or a 32nd of the memory, so that its runs are large.
+const FLUSHES_PER_SHIPMENT: u64 = 4;
+/// Steps go on until this many shipments' worth waits, which gives the shipment before it time to arrive.
+const MAX_WAITING_SHIPMENTS: u64 = 2;
+/// Output of less than a shipment's worth over this is shipped at every commit. More may wait for up to two seconds.
+const SMALL_PART: u64 = 128;
 /// The most steps that run at once, with scanners. A step buffers up to 1/64 of `--memory`, so together they use a quarter.
 const MAX_CONCURRENT_STEPS: usize = 16;
 /// While a view can scan, it does so for this many times as long as it has spent catching up.
@@ -54,6 +57,8 @@ pub(crate) struct Scheduler {
     processor: RateLimiter,
     running: Vec<Running>,
     next_ticket: Ticket,
+    /// The last epoch at whose end no output waited for a shipment.
+    shipped_through: Epoch,
     /// The view that last had a turn.
     turn: RelationId,
     /// The same for the step that is kept for views with nothing to scan.
@@ -101,6 +106,7 @@ impl Scheduler {
             processor: RateLimiter::default(),
             running: Vec::new(),
             next_ticket: 0,
+            shipped_through: start,
             turn: RelationId::UNIT,
             scanned_turn: RelationId::UNIT,
         }
@@ -110,6 +116,9 @@ impl Scheduler {
     pub fn obey(&mut self, barrier: &Barrier, views: &mut Views, state: &mut State) {
         views.values_mut().flat_map(|view| &mut view.build).for_each(|build| build.limiter.fill(barrier.at));
         self.allowance = barrier.allowance.clone();
+        if output_bytes(views).is_none() {
+            self.shipped_through = barrier.epoch;
+        }
         let share = self.allowance.share;
         self.processor.set_rate((share < 1.0).then_some(share * self.host.threads as f64 * 1e6));
         self.processor.fill(barrier.at);
@@ -120,7 +129,7 @@ impl Scheduler {
     pub fn launch(&mut self, views: &mut Views, state: &State) {
         self.running.retain(|running| running.backfill(views).is_some_and(|backfill| backfill.awaits(running.ticket)));
         let unfinished: Vec<_> = unfinished(views).collect();
-        let is_full = output_bytes(views) >= Some(MAX_WAITING_FLUSHES * self.shipment_bytes());
+        let is_full = output_bytes(views) >= Some(MAX_WAITING_SHIPMENTS * self.shipment_bytes());
         if self.allowance.share == 0.0 || is_full {
             return;
         }
@@ -187,8 +196,8 @@ impl Scheduler {
         outcome
     }
 
-    /// Whether the finished steps are to be shipped now: they are enough, or no more will follow soon, or the epoch commits.
-    /// The last bounds what a crash undoes.
+    /// Whether the finished steps are to be shipped now: they are enough, or no more will follow soon, or the epoch commits
+    /// and they are few or have waited long. The last bounds what a crash undoes.
     pub fn wants_shipment(&self, views: &Views, is_commit: bool) -> bool {
         let ends_scan = |view: &View| {
             view.backfills().any(|(_, it)| it.output_bytes().is_some())
@@ -196,7 +205,7 @@ impl Scheduler {
         };
         let is_enough = |bytes| {
             bytes >= self.shipment_bytes()
-                || is_commit && (std::env::var("SHIP_NC").is_err() || bytes < 1 << 20)
+                || is_commit && (bytes < self.shipment_bytes() / SMALL_PART || self.shipped_through <= self.lags.ripe())
                 || self.running.is_empty()
         };
         output_bytes(views).is_some_and(is_enough) || views.values().any(ends_scan)
@@ -211,8 +220,9 @@ impl Scheduler {
         views.values().any(ends_stage) || output_bytes(views) >= Some(self.shipment_bytes())
     }
 
+    /// The output that is worth a shipment, in bytes. Each shipment is a run, which later stages must merge with all others.
     fn shipment_bytes(&self) -> u64 {
-        self.host.tuning.sizes.flush_bytes * std::env::var("SHIP_X").map_or(1, |it| it.parse().unwrap())
+        (FLUSHES_PER_SHIPMENT * self.host.tuning.sizes.flush_bytes).min(self.host.tuning.output_bytes / 32)
     }
 
     fn busy(&self, at: Option<&String>) -> usize {
