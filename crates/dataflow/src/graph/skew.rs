@@ -36,7 +36,9 @@ pub async fn find_hot_keys<F>(
         let is_wanted = catalog.views().any(|(_, other)| {
             other.index.iter().chain(other.wants.iter().map(|it| &it.index)).any(|it| it.merged(&want.index).is_some())
         });
-        if !is_wanted && let Some(sample) = sample(want.index.on, want.index.key.clone()).await {
+        // A sample may add up the rows that agree in its columns, so the key's columns alone would hide how often each occurs.
+        if !is_wanted && let Some(mut sample) = sample(want.index.on, want.index.columns()).await {
+            sample.rows.columns.truncate(want.index.key.len());
             // Fewer rows are stored by one worker in a moment.
             want.hot_keys =
                 if sample.relation_rows > tuning.step_rows as u64 / 8 { hot_keys(&sample) } else { Vec::new() };
