@@ -22,7 +22,15 @@ The rows of a hot key get one of 128 salts, and only each salt's best meet (`dat
 - A salted arrangement is no index, and can't be shared. With a bound of one worker's share, nearly every view by carrier would be private on 120 workers, and the store would grow
   with each. So a key must have a fifth of the rows, and only the first view that wants an order is salted.
 
-HOTTABLE
+**Salting is not timed.** Tests show that it is chosen and exact. But under the benchmark's load it was not chosen for either view below. Where a table has
+deleted rows, a sample adds up those that agree in its columns, and we had asked only for the key's. It now has the ordered columns too; that was not run under the load.
+
+| seconds | before | with parts |
+| --- | --- | --- |
+| a join on the hot carrier, from an index | 1.54, 1.89 | 0.95, 1.04 |
+| `lag` over the hot lane | 1.21, 1.47 | 1.49, 1.10 |
+| the top 3 by carrier, not salted | 2.10, 2.06 | 2.85, 2.14 |
+| `max` by four states, not salted | 2.91, 4.77 | 2.45 to 3.98 |
 
 ## What is left
 

@@ -40,6 +40,35 @@ Changes in one commit were not timed apart.
 Wrong guesses: *merging only the keys will make `best_bid` cheaper.* Its groups have four rows, in nearly as many runs, so there was as much to merge.
 *Numbering a dictionary's entries only as rows use them saves work.* With skewed keys nearly every vector had a new one, and took the slow path.
 
+## Larger shipments
+
+Each shipment is a run, and a commit began one every second. So the index of `best_bid` was born as several runs, and both its own last stage and `lane_market` merged them again.
+A shipment now waits for 128 MiB instead of 32, and a commit cuts a large one short only once it has waited two seconds. The price is that less of the upload overlaps the scan,
+which we didn't measure against a slow bucket.
+
+## The standard run
+
+`seamline bench --seed 5`, on 8 cores of a quiet machine of 32, in the order old, DuckDB, new ([each view's seconds](../peers/results/vectors.json)). Every view was exact.
+
+| | seconds for all eight | times DuckDB | most staleness, s |
+| --- | --- | --: | --: |
+| DuckDB on its own tables | 5.61, 4.96, 4.97 | | |
+| `961e5b8` | 9.59, 8.21, 8.84 | 1.78 | 2.37 |
+| vectors | 7.14, 7.79, 6.49 | 1.44 | 1.81 |
+| and larger shipments (`--check-one-copy`) | 6.41, 5.49 | 1.20 | 1.32 |
+| vectors, `--together`, until the last is ready | 8.55, 6.78 | 1.54 | 2.34 |
+
+The fourth row has only two runs, and is of a prototype in which a commit never cut a large shipment short. The rule with two seconds was not timed.
+`best_bid` and `lane_market` are three fifths of the total. Their profile is flat: every bid is sorted, packed, merged and stored, and then merged again.
+
+One run each of other variants at 100M rows, old and then new without larger shipments, on a VM of 8 cores: `text-keys` 14.83 and 8.64 s, `hot-key` 3.49 and 3.14,
+and `nulls` 4.91 and **6.51**. In the last, `best_bid` went from 1.52 to 2.98 and `region_daily` from 1.02 to 1.60. We have not found whether that is noise.
+
+## The 19% between `fcbd6f1` and `ddf6b6f`
+
+Those two had been timed on different VMs. On one VM, alternately (`seamline bench --seed 5 --check-one-copy`), `fcbd6f1` took 6.75, 7.40, 6.49 and 7.11 s, and `ddf6b6f` 6.99, 7.54,
+7.32 and 6.99. The medians differ by 3%, which is well within either's range. So it was the machine, and not `18a134a`.
+
 ## Sharing one scan among views that are created together
 
 The engine already scans a relation once for all parts of one view. So a view that is the `UNION ALL` of several queries is a shared scan of them, at
