@@ -190,6 +190,8 @@ impl<'a> Session<'a> {
 
     async fn set_pace(&mut self, rate_limit: Option<i64>, background: bool) -> Result<(), Outcome> {
         self.query(&format!("SET background_ddl = {background}")).await?;
+        // A twin of a ready view starts from that view's state, or else from its tables and the indexes that it shares.
+        self.query(&format!("SET seed_views = {}", rand::random::<bool>())).await?;
         if let Some(limit) = rate_limit {
             self.query(&format!("SET backfill_rate_limit = {limit}")).await?;
         }

@@ -146,7 +146,7 @@ impl Audit {
         if let Some(last) = self.latest() {
             compare_views(&last, &committed, &self.steps);
             indexes::compare(&last.catalog, &committed.catalog, last.commit.generation != committed.commit.generation);
-            compare_scans(&last, &committed, &self.ledger.unpaused);
+            compare_scans(&last, &committed, &self.ledger.unpaused, &self.steps);
         }
         self.history.insert(epoch, Arc::new(committed));
         Mark::CommitChecked.hit();
@@ -227,8 +227,8 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
     for (id, relation) in next.catalog.iter() {
         let (Some(view), before) = (relation.view(), last.catalog.get(id)) else { continue };
         // One that trails from its first epoch, and still has its seeds, starts again if it loses a donor.
-        let may_restart =
-            before.and_then(|it| it.view()).is_some_and(|it| !it.seeds.is_empty()) && !last.is_readable(id);
+        let may_restart = before.and_then(|it| it.view()).is_some_and(|it| has_lost_a_donor(it, last, next, steps))
+            && last.commit.trailing.was_never_whole(id);
         let was_ready = before.is_some_and(|before| before.is_ready());
         assert!(
             relation.is_ready() || !was_ready || may_restart || has_failed(view),
@@ -265,6 +265,16 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
     }
 }
 
+/// Whether a donor that `view` had at the `last` commit has gone, been replaced, failed or trailed by the `next`.
+fn has_lost_a_donor(view: &View, last: &Committed, next: &Committed, steps: &Steps) -> bool {
+    let has_trailed = |donor| {
+        (last.commit.epoch.0..=next.commit.epoch.0)
+            .any(|epoch| steps.trails(next.commit.generation, Epoch(epoch), donor))
+    };
+    let is_lost = |donor| !last.is_readable(donor) || !next.is_readable(donor) || has_trailed(donor);
+    !next.catalog.has_donors_of(view) || view.donors().any(is_lost)
+}
+
 /// Whether its rows can all be found from constants, by looking up what they join.
 fn needs_no_scan(plan: &Plan) -> bool {
     match plan {
@@ -275,7 +285,7 @@ fn needs_no_scan(plan: &Plan) -> bool {
 }
 
 /// Whoever owns a partition now, its scan must have gone on from where it was, or if it is paused, stayed there.
-fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>) {
+fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>, steps: &Steps) {
     let place = |scan: &PartitionScan| (scan.view.clone(), scan.upstream.clone(), scan.partition);
     let after: BTreeMap<_, _> = next.scans.iter().map(|scan| (place(scan), scan)).collect();
     assert_eq!(after.len(), next.scans.len(), "a partition has two scans");
@@ -284,9 +294,7 @@ fn compare_scans(last: &Committed, next: &Committed, unpaused: &BTreeSet<String>
             continue;
         }
         // A view that has lost a donor starts again, and scans other rows.
-        let is_seeded =
-            |commit: &Committed| commit.unfinished().any(|(it, view)| it.name == before.view && !view.seeds.is_empty());
-        if is_seeded(last) && !is_seeded(next) {
+        if last.unfinished().any(|(it, view)| it.name == before.view && has_lost_a_donor(view, last, next, steps)) {
             continue;
         }
         let after = after.get(&place(before)).unwrap_or_else(|| panic!("{before:?} has been lost"));

@@ -25,6 +25,8 @@ pub(super) struct Steps {
     trailing: BTreeMap<(Generation, Epoch), BTreeSet<RelationId>>,
     /// The views that have been moved from their seeds to their own upstream.
     pub unseeded: BTreeSet<RelationId>,
+    /// The first epoch in which each view was being built.
+    started: BTreeMap<RelationId, (Generation, Epoch)>,
     /// The phases that each epoch has shown on any worker.
     phases: BTreeMap<(Generation, Epoch), BTreeSet<Phase>>,
     /// How many times a worker has ended an epoch in each phase, for the nemesis to aim at.
@@ -62,8 +64,11 @@ impl Audit {
         let trailing = BTreeSet::from_iter(report.builds.iter().filter(|it| it.overrun.is_some()).map(|it| it.view));
         let was_trailing = self.steps.trailing.get(&(generation, previous)).cloned();
         self.steps.trailing.insert((generation, epoch), trailing.clone());
+        report.builds.iter().for_each(|it| _ = self.steps.started.entry(it.view).or_insert((generation, epoch)));
         for definition in &barrier.definitions {
-            if let Definition::Unseed(view) = definition {
+            if let Definition::Unseed(view) = definition
+                && self.steps.started.get(view).is_some_and(|it| *it < (generation, epoch))
+            {
                 Mark::SeedReleased.hit();
                 self.steps.unseeded.insert(*view);
             }
