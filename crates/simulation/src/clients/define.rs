@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use seamline_core::catalog::{Column, Kind, Noun, Placement, Relation, View};
 use seamline_core::cluster::{Cluster, Command};
 use seamline_core::index::Index;
-use seamline_core::plan::{JoinKind, Plan};
+use seamline_core::plan::{JoinKind, JoinStrategy, Plan};
 use seamline_core::{RelationId, Result, SqlState};
 use seamline_model::{Planner, SHAPES, Shape, recompute};
 use tokio::time::sleep;
@@ -211,11 +211,10 @@ impl Session {
             return None;
         }
         let depth = dice::pick(&[0, 1, 1, 1, 1, 2]);
-        let (shapes, depth) = match FAVOURS_JOINS.load(Ordering::Relaxed) && dice::chance(0.7) {
-            true => (&[Shape::Join(JoinKind::Inner), Shape::Join(JoinKind::Left)][..], 2),
-            false => (&SHAPES[..], depth),
+        let plan = match FAVOURS_JOINS.load(Ordering::Relaxed) && dice::chance(0.7) {
+            true => triple_join(dice::pick(&relations)),
+            false => dice::with(|rng| Planner { rng, shapes: &SHAPES, relations }.plan(depth)),
         };
-        let plan = dice::with(|rng| Planner { rng, shapes, relations }.plan(depth));
         if recompute(&plan, &|id| latest.rows[&id].clone()).is_ok_and(|rows| rows.len() > MAX_ROWS) {
             return None;
         }
@@ -251,6 +250,24 @@ impl Session {
         audit.ledger.doom(&victim.name);
         Some((id, victim.name.clone(), victim.noun()))
     }
+}
+
+/// Two broadcast joins of a relation, given with its width, with itself. Each of its changes reaches all three inputs at once.
+fn triple_join(relation: (RelationId, usize)) -> Plan {
+    fn broadcast(plan: &mut Plan) {
+        match plan {
+            Plan::Project(input, _) | Plan::Filter(input, _) => broadcast(input),
+            Plan::Join { left, strategy, .. } => {
+                *strategy = JoinStrategy::Broadcast;
+                broadcast(left);
+            }
+            _ => {}
+        }
+    }
+    let (shapes, relations) = (&[Shape::Join(JoinKind::Inner), Shape::Join(JoinKind::Left)], vec![relation]);
+    let mut plan = dice::with(|rng| Planner { rng, shapes, relations }.plan(2));
+    broadcast(&mut plan);
+    plan
 }
 
 /// Whether it is in the ledger.
