@@ -75,6 +75,10 @@ overrun, sweeping or rejoining. For each it counts the generations that ended th
 of those twelve counts is zero. Half of the seeds from 3,000,000 also pick a phase, and crash a node, reset its connections, or have a worker
 join or drain just as it is reached. Lower seeds keep their stories.
 
+Another quarter of those seeds mostly join a relation with itself by two broadcasts. The suite's 900 seeds had not caught `broadcast_changes_meet_twice`, in which
+changes to two broadcast inputs are each joined with the other; now one such seed in five does. `plant` first requires the seeds to pass with no mistake: a real
+bug had once "caught" two.
+
 ## Ways that backfills have broken elsewhere
 
 The test of 500 seeds fails if any counter named here stays at zero.
@@ -184,6 +188,9 @@ needless recoveries, when a worker's own lack of the bucket overlapped an outage
 | seed 1000259 | [an index failed for a stall](bugs.md#an-index-was-failed-for-a-query-that-it-doesnt-have) |
 | `3000000..3006000`, but for the last hundred of one machine | **7**: three of [a sweep that never ended](bugs.md#a-sweep-that-moved-to-another-worker-never-ended), and four of two wrong checks |
 | `3010000..3012880`, with second homes in a ring and resumed links | none |
+| `3023200..3024800` | **1**, [a cancel that came too late](bugs.md#a-cancel-came-too-late-for-a-view-that-nobody-could-read) |
+| the suite's own seeds, once views could start from other views | **1**, [a seed that fed an index](bugs.md#a-seed-fed-an-index-that-had-taken-its-arrangements-number) |
+| `3040000..3040250` | **1**, in the first fix of that cancel |
 
 - One check compared a status with the latest commit at the time of the answer, though a view can fail while that travels (seed 3003933). Now some
   commit during the call must have the view ready.
