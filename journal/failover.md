@@ -51,9 +51,10 @@ The machines' traffic goes through tunnels that use their own cores, and their s
 | 3. A scan's first page doesn't queue; cheaper epochs | 3.9 | 3.7, 5.0, 4.4 | | 4.4 |
 | 4. The first intake waits for resends, and the first merges for it | 4.9, 3.8, 4.6 | 4.2, 4.1, 4.5, 4.2, 4.2, 5.0, 4.3 | **5.2**, 2.5 | 4.0, 4.6, 4.3 |
 | 5. Resends travel together; followers run in the background, with fewer requests | 4.0, 3.4, 3.9 | 4.2, 3.7, 4.7, 4.6, 3.3, 4.9, 4.2, **5.4** | 2.7, 2.6 | 3.2, 3.8, 4.1 |
-| The same with `--commit-every 3`, which has commits come 0.75 s apart at most | 3.9, 3.9, 3.8 | 4.0, 3.1, 3.9, 4.6, 3.9, 3.9, 3.7, 4.3 | 2.2, 1.9 | 3.4, 3.3, 4.3 |
+| The same with `--second-homes off`, as a control | 8.2 | 10.1, 9.5 | | 6.0 |
+| Design 5 with `--commit-every 3`, which has commits come 0.75 s apart at most | 3.9, 3.9, 3.8 | 4.0, 3.1, 3.9, 4.6, 3.9, 3.9, 3.7, 4.3 | 2.2, 1.9 | 3.4, 3.3, 4.3 |
 
-**So the 5 s are met with `--commit-every 3`, and missed once in sixteen faults by default.** The last four runs were checked, and exact. Without faults, staleness peaks at 1.6 s
+**So the 5 s are met with `--commit-every 3`, and missed once in sixteen faults by default.** The last five runs were checked, and exact. Without faults, staleness peaks at 1.6 s
 with that flag and at 2.9 s without; but intakes then take more of the time, and the drill got through 174 joins instead of 281. We left the default alone.
 Design 5 also had one needless recovery, of 0.2 s: the link between the leader and a worker closed while that worker logged nothing for two seconds, and we don't
 know why. The other long runs had none. We have not run an hour without faults.

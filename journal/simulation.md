@@ -191,6 +191,7 @@ needless recoveries, when a worker's own lack of the bucket overlapped an outage
 | `3023200..3024800` | **1**, [a cancel that came too late](bugs.md#a-cancel-came-too-late-for-a-view-that-nobody-could-read) |
 | the suite's own seeds, once views could start from other views | **1**, [a seed that fed an index](bugs.md#a-seed-fed-an-index-that-had-taken-its-arrangements-number) |
 | `3040000..3040250` | **1**, in the first fix of that cancel |
+| `3050000..3051200`, at `32a1d16` | none |
 
 - One check compared a status with the latest commit at the time of the answer, though a view can fail while that travels (seed 3003933). Now some
   commit during the call must have the view ready.

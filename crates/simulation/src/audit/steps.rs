@@ -73,8 +73,12 @@ impl Audit {
                 self.steps.unseeded.insert(*view);
             }
             let is_late = |view| was_trailing.as_ref().is_some_and(|it| it.contains(view));
-            let is_swap = matches!(definition, Definition::Rename(view, name) if name == REPLACED && is_late(view));
-            assert!(!is_swap, "a replacement that trails is swapped in at epoch {epoch}");
+            let is_late_swap = match definition {
+                Definition::Rename(view, name) => name == REPLACED && is_late(view),
+                Definition::Swap(_, view) => is_late(view),
+                _ => false,
+            };
+            assert!(!is_late_swap, "a replacement that trails is swapped in at epoch {epoch}");
         }
         Mark::ViewTrailed.hit_if(report.builds.iter().any(|build| build.overrun.is_some()));
         let entry = self.entry.as_ref().expect("a generation starts in the log");
