@@ -58,6 +58,7 @@ The machines' traffic goes through tunnels that use their own cores, and their s
 with that flag and at 2.9 s without; but intakes then take more of the time, and the drill got through 174 joins instead of 281. We left the default alone.
 Design 5 also had one needless recovery, of 0.2 s: the link between the leader and a worker closed while that worker logged nothing for two seconds, and we don't
 know why. The other long runs had none. We have not run an hour without faults.
+Once, with design 5, a worker's virtual machine was destroyed instead of its process being stopped: that cost 4.8 s.
 
 **The first design was the problem.** It gave each partition to the worker that `balance` would, so that a failure left even shares. But most runs
 of 900 views are a block or two that span all their owner's partitions, so each of seven followers fetched most of what every owner wrote: 100 to 790 MiB a round,
