@@ -1,4 +1,8 @@
-"""Contests of the standard variant as a chart: a panel for each, a bar for each view and system, on linear scales."""
+"""The chart: a panel of bars for each contest of the standard variant, and one with a dot for each query of TPC-DS."""
+
+import json
+from pathlib import Path
+from statistics import median
 
 from matplotlib import rc_context
 from matplotlib.figure import Figure
@@ -30,14 +34,32 @@ def panel(axes, contest):
     axes.legend(loc="lower right", frameon=False, labelcolor=INK, handlelength=1)
 
 
+def tpcds_panel(axes, runs):
+    """Each query's median over the runs in which views were dropped, against DuckDB's."""
+    runs = [run["queries"] for run in runs if not run["kept"]]
+    ours, theirs = ([median(run[query][key] for run in runs) for query in runs[0]] for key in ("seconds", "duckdb_s"))
+    ends = [0.01, 10]
+    for factor, label in [(1, "as fast"), (3, "3 times"), (10, "10 times")]:
+        axes.plot(ends, [end * factor for end in ends], color=COLOURS["DuckDB"], linewidth=1, zorder=1)
+        axes.text(1.4, factor * 1.4, label, size=8, color=FAINT, ha="right", va="bottom")
+    axes.scatter(theirs, ours, s=14, color=COLOURS["Seamline"], zorder=2)
+    axes.set(xscale="log", yscale="log", xlim=(0.01, 3), ylim=(0.03, 20), xlabel="DuckDB", ylabel="Seamline")
+    for axis in (axes.xaxis, axes.yaxis):
+        axis.set_major_formatter("{x:g}")
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.set_title(f"TPC-DS, scale 10: {sum(ours):.0f} s against {sum(theirs):.0f}", loc="left", size=11, weight="bold", color=INK)
+
+
 def draw(contests, path):
     shown = [contest for contest in contests if contest["variant"] == "standard"] or contests
-    figure = Figure(figsize=(max(5.2 * len(shown), 8), 5.4), layout="constrained", facecolor="white")
-    for axes, contest in zip(figure.subplots(1, len(shown), sharey=True, squeeze=False)[0], shown):
+    figure = Figure(figsize=(5.2 * (len(shown) + 1), 5.4), layout="constrained", facecolor="white")
+    *panels, last = figure.subplots(1, len(shown) + 1)
+    for axes, contest in zip(panels, shown):
         panel(axes, contest)
+    tpcds_panel(last, json.loads((Path(__file__).parent / "results/tpcds.json").read_text()))
     figure.suptitle("Seconds until a new view is ready, on 8 cores", x=0.01, ha="left", size=14, weight="bold", color=INK)
     note = (
-        "Medians; shorter is better. Seamline also takes 100,000 changes a second and keeps 30 other views fresh.\n"
+        "Medians; shorter is better. Seamline also takes 100,000 changes a second and keeps 30 other views fresh; in TPC-DS, 20,000 and none.\n"
         "DuckDB computes each answer once, from its own tables, and can't maintain it."
     )
     figure.supxlabel(note, x=0.01, ha="left", size=9, color=FAINT)
