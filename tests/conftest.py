@@ -16,10 +16,12 @@ def postgres():
 
 
 @pytest.fixture
-def launch():
-    """Starts a cluster with the given flags of `seamline up`. The test fails if a node dies that it didn't kill."""
+def launch(request):
+    """Starts a cluster with the given flags of `seamline up`. The test fails if a node dies that it didn't kill.
+    Views start from other views' state only in a module that sets `SEED_VIEWS`."""
+    seed_views = getattr(request.module, "SEED_VIEWS", False)
     with contextlib.ExitStack() as stack:
-        yield lambda **flags: stack.enter_context(Cluster(**flags))
+        yield lambda **flags: stack.enter_context(Cluster(seed_views=seed_views, **flags))
 
 
 @pytest.fixture

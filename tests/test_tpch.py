@@ -3,6 +3,7 @@
 import tpch
 from harness import Table, churn
 
+SEED_VIEWS = True
 SCALE = 0.02
 
 

@@ -50,7 +50,9 @@ class Cluster:
 
     running = []
 
-    def __init__(self, environment=None, restart=False, **flags):
+    def __init__(self, environment=None, restart=False, seed_views=False, **flags):
+        #: Off unless asked for, as a view that starts from its twin skips the scan that its test is about.
+        self.options = f"-c seed_views={'on' if seed_views else 'off'}"
         self.switches = [] if restart else ["--no-restart"]
         self.flags = DEFAULT_FLAGS | flags
         self.environment = os.environ | {"RUST_BACKTRACE": "1"} | (environment or {})
@@ -196,7 +198,7 @@ class Cluster:
 
     def connect(self, worker=0):
         url = self.workers[worker % len(self.workers)].sql
-        return psycopg.connect(url, autocommit=True)
+        return psycopg.connect(url, autocommit=True, options=self.options)
 
     def sql(self, *statements, worker=0):
         """Runs statements on a connection of their own, and returns the last one's rows."""

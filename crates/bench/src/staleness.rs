@@ -21,6 +21,8 @@ use crate::cluster::{Cluster, is_passing, rows, state, until};
 use crate::load::{Load, READ_OFFSETS};
 
 const PAUSE: Duration = Duration::from_millis(50);
+/// What `throttled_by` says of a view that has overrun an epoch.
+const OVERRUNS: [&str; 3] = ["its processor time", "the size of its changes", "a failed update"];
 const RESOLUTION: Duration = Duration::from_millis(1);
 
 /// Staleness over a stretch of time.
@@ -77,7 +79,11 @@ impl Staleness {
         let listed = BTreeSet::from_iter(trailing.filter_map(|view| view.get("name")).map(String::from));
         let Trailing { now, ever, excused } = &mut *self.trailing.lock();
         *now = &listed - excused;
-        ever.extend(now.iter().cloned());
+        // A view that overran its very first epoch is listed as still backfilling, with the overrun as its throttle.
+        let is_overrun =
+            |view: &&SimpleQueryRow| matches!(view.try_get("throttled_by"), Ok(Some(why)) if OVERRUNS.contains(&why));
+        let overran = views.iter().filter(is_overrun).filter_map(|view| view.get("name")).map(String::from);
+        ever.extend(now.iter().cloned().chain(overran.filter(|name| !excused.contains(name))));
     }
 
     /// Reads the `standing` relations in turn, for ever.
