@@ -5,7 +5,7 @@
 900 views on four cores at 50,000 changes a second took barriers of up to 3.3 s, and reached 6.6 s of staleness:
 
 ```sh
-seamline bench --variant retention --workers 2 --threads 2 --rows 50000000 --rate 50000 --standing 900 \
+seamline bench --variant sliding --workers 2 --threads 2 --rows 50000000 --rate 50000 --standing 900 \
     --scenario steady --seconds 3600 --check-one-copy --views speeding --seed 1 --max-staleness 5
 ```
 

@@ -217,7 +217,7 @@ async fn measure_source(source: &str, options: &Options, cores: Option<Cores>) -
 /// The timed views with these names, and those that they read.
 fn chosen(names: &[String], variant: Variant) -> Result<Vec<View>> {
     let mut all = View::timed();
-    all.extend((variant == Variant::Retention).then(View::oldest_bids));
+    all.extend(variant.expires_rows().then(View::oldest_bids));
     let mut wanted = Vec::new();
     for name in names {
         let known = || all.iter().map(|view| view.name.as_str()).collect::<Vec<_>>().join(", ");

@@ -132,7 +132,7 @@ impl Workload {
         let keys = self.keys(table, before);
         let dice = |throw| hash(hash(hash(!self.seed, table as u64), before), throw);
         let inserts = self.keys(table, before + 1) > keys;
-        let expires = !inserts && table != Table::Carriers && self.variant == Variant::Retention;
+        let expires = !inserts && table != Table::Carriers && self.variant.expires_rows();
         let key = if inserts {
             keys
         } else if expires {
@@ -179,7 +179,7 @@ impl Workload {
             // Any that existed when the bid was placed: a shipment is inserted for every three bids.
             Draw::ShipmentOfBid => {
                 let inserted = key.saturating_sub(history) / 3;
-                let expired = if self.variant == Variant::Retention { inserted } else { 0 };
+                let expired = if self.variant == Variant::Sliding { inserted } else { 0 };
                 expired + uniform(fixed(), self.shipments + inserted - expired)
             }
             Draw::Clock => key * 365 * DAY_SECONDS as u64 / history,

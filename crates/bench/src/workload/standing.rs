@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use super::draw::{hash, uniform};
 use super::table::Draw;
-use super::{Aggregate, Field, Kind, Query, Shape, Table, Term, Variant, View, Workload};
+use super::{Aggregate, Field, Kind, Query, Shape, Table, Term, View, Workload};
 use Table::{Bids, Carriers, Shipments, Tracking};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -23,7 +23,7 @@ pub(super) enum Family {
     Extremes,
 }
 
-/// Under [`Variant::Retention`], this many of the views are [`Family::Extremes`], and half of them at most.
+/// Under retention, this many of the views are [`Family::Extremes`], and half of them at most.
 const EXTREMES: usize = 12;
 
 /// Each family's name, its percentage of the views, and the tables that it takes in turn.
@@ -87,7 +87,7 @@ impl Workload {
     pub fn standing_views(&self, count: usize) -> Vec<Vec<View>> {
         // Each view goes to a family that has none yet, or else to the one furthest below its share.
         let mut families = vec![Vec::new(); MIX.len()];
-        let extremes = if self.variant == Variant::Retention { EXTREMES.min(count / 2) } else { 0 };
+        let extremes = if self.variant.expires_rows() { EXTREMES.min(count / 2) } else { 0 };
         let (mixed, last) = (count - extremes, MIX.len() - 1);
         for number in 0..count {
             let need = |&at: &usize| {

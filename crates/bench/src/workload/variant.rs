@@ -35,6 +35,8 @@ pub enum Variant {
     Scattered,
     /// Every insert is followed by the deletion of the oldest row, and some views keep the least id of large groups
     Retention,
+    /// The same, but new bids are only on shipments that are still there, so that joins keep their size for hours
+    Sliding,
 }
 
 /// A column that only a variant has.
@@ -54,6 +56,11 @@ impl Extra {
 }
 
 impl Variant {
+    /// Whether every insert is followed by the deletion of the oldest row.
+    pub(crate) fn expires_rows(self) -> bool {
+        matches!(self, Self::Retention | Self::Sliding)
+    }
+
     /// What a column's values stand for.
     pub(crate) fn kind(self, field: Field) -> Kind {
         let has_text_keys = matches!(self, Self::TextKeys | Self::Scattered);
@@ -62,7 +69,7 @@ impl Variant {
 
     /// Whether a table gets nothing but inserts.
     pub(crate) fn only_grows(self, table: Table) -> bool {
-        table == Table::Tracking && !matches!(self, Self::Churn | Self::Scattered | Self::Retention)
+        table == Table::Tracking && !matches!(self, Self::Churn | Self::Scattered) && !self.expires_rows()
     }
 
     /// The id of the shipment or bid that has this key. No two keys share one, since each step can be undone.

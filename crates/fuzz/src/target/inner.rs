@@ -31,7 +31,8 @@ type Decoder = fn(&[u8]) -> Result<(), String>;
 const DECODERS: [Decoder; 8] = [
     decode::<ToLeader>,
     decode::<FromLeader>,
-    decode::<Frame>,
+    // A link that can be resumed puts a header before each message.
+    decode::<(Option<u64>, Frame)>,
     decode::<(u8, Request)>,
     decode::<Write>,
     decode::<Result<Response>>,
