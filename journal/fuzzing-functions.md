@@ -37,8 +37,9 @@ A later run of a million calls found four more, all fixed since: `log` and `powe
 | 2233ae8 | 3701507000, 1826432501, 317169705, 1881454630 | 6, of three causes: `width_bucket` and `nullif` of `"char"`, fixed; `'20222022-003 BC'::date`, where PostgreSQL's arithmetic overflows and our error is right |
 | fbf16ec | 4215597982, 3848318267, 1867293376, 480818428 | 3: `width_bucket`, fixed; two invalid inputs that both reject, with different codes |
 | 5e0a37c | 2761363610, 1739354752, 3991120892, 3454190286 | 2, of that kind too: `'032768:'::int2`, and a JSON text cast to `timestamptz` |
+| a1dc184 | 2369651177, 2242666764, 2554248126, 1624544669 | 1: `width_bucket` with 2147483647 buckets, where PostgreSQL wraps to a negative bucket and we report the overflow |
 
-Those four remain. `'1e-1611638383:'::numeric` is both out of range and malformed, and a cast of `jsonb[]` to `smallint[]` had two bad elements.
+The four differences in codes remain. `'1e-1611638383:'::numeric` is both out of range and malformed, and a cast of `jsonb[]` to `smallint[]` had two bad elements.
 PostgreSQL reports the first fault in the input, and we report the first kind of fault that we check.
 
 **A wrong guess.** We expected the rare differences to be in arithmetic. Most were in *choosing* a function, for literals without a type.
