@@ -686,3 +686,16 @@
   join's column as a key. With no match there was then no group, where SQL has one.
 - **Why the checks missed it.** It needs an equality join to a single row without a filter, and no match.
 - **Fix.** An aggregate without keys stays above its joins. Test: the end of `cases/guards.txt`.
+
+## A worker's first query of a table could get 53200
+
+- **Found by** `test_what_sessions_keep_is_limited_and_given_back`, in one run of eight.
+- **Why the checks missed it.** A plan's size is measured as what planning allocates and keeps, and the first plan also parsed `pg_catalog`: 0.8 MB. That matters only while cursors fill the pool.
+- **Fix.** A worker parses it as it starts.
+
+## Open
+
+- A division in a subquery of a subquery can raise 22012 although an `OR` between them, on a column of the outermost query, guards it (view fuzzer, seed 223861502 at `a1dc184`).
+- Simulation seed 2000045 saw a needless recovery at `00dbe26`. It passes at later commits, where it draws another history, and was never traced.
+- No seed in the suite catches the planted mistake `trailing_replacement_swapped_in`.
+- Renaming a table under a `TUMBLE` without an alias breaks the view's stored query, if that qualifies its columns.

@@ -45,6 +45,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     let cache = identity.dir.join("cache");
     seamline_sql::limit_reads(resources.memory as usize / 3, &identity.dir.join("spill"), resources.cache)
         .context("can't make a folder for reads to spill to")?;
+    seamline_sql::load_pg_catalog();
     seamline_core::memory::limit_statements(resources.memory as usize / 4);
     let tuning = Tuning::within(resources.memory, threads);
     seamline_sql::limit_writes(tuning.edit_bytes);

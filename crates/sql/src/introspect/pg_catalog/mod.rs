@@ -27,6 +27,12 @@ static TABLES: LazyLock<Vec<CatalogTable>> = LazyLock::new(|| {
     tables.collect()
 });
 
+/// Parses the definitions of `pg_catalog` now. Otherwise the first statement that names a relation would, and their
+/// megabyte would count toward its memory.
+pub fn load_pg_catalog() {
+    LazyLock::force(&TABLES);
+}
+
 /// A table of `pg_catalog`.
 #[derive(Debug)]
 pub struct CatalogTable {
