@@ -693,9 +693,14 @@
 - **Why the checks missed it.** A plan's size is measured as what planning allocates and keeps, and the first plan also parsed `pg_catalog`: 0.8 MB. That matters only while cursors fill the pool.
 - **Fix.** A worker parses it as it starts.
 
+## A guarded division two subqueries deep raised 22012
+
+- **Found by** the view fuzzer, in one seed of 200 (223861502).
+- **Why the checks missed it.** It takes a join key in the inner subquery that reads only the outermost query, and can fail.
+- **Fix.** A guard left all keys alone, so that they stay keys. It now covers the side of a key that reads only a query further out.
+
 ## Open
 
-- A division in a subquery of a subquery can raise 22012 although an `OR` between them, on a column of the outermost query, guards it (view fuzzer, seed 223861502 at `a1dc184`).
 - Simulation seed 2000045 saw a needless recovery at `00dbe26`. It passes at later commits, where it draws another history, and was never traced.
 - No seed in the suite catches the planted mistake `trailing_replacement_swapped_in`.
 - Renaming a table under a `TUMBLE` without an alias breaks the view's stored query, if that qualifies its columns.

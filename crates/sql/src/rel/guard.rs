@@ -130,7 +130,10 @@ impl Rel {
     fn depend_on(&mut self, column: Var) {
         self.row_inputs().into_iter().for_each(|input| input.depend_on(column));
         match self {
-            Self::Filter(..) | Self::Join { .. } => self.hold_tests(column),
+            Self::Filter(..) | Self::Join { .. } => {
+                self.hold_tests(column);
+                self.hold_outer_keys(column);
+            }
             Self::Project(_, columns) | Self::Unnest(_, _, columns) => {
                 hold(columns.iter_mut().map(|it| &mut it.1), column)
             }
@@ -154,6 +157,16 @@ impl Rel {
         };
         let is_key = |test: &Scalar| test.may_be_key() && (is_of_join || !test.columns().is_subset(&own));
         hold(tests.iter_mut().filter(|test| !is_key(test)), column);
+    }
+
+    /// The same for the side of a key that reads only a query further out. The test stays a key.
+    fn hold_outer_keys(&mut self, column: Var) {
+        let own = BTreeSet::from_iter(self.inputs().into_iter().flat_map(Self::ids));
+        let (Self::Filter(_, tests) | Self::Join { tests, .. }) = self else { return };
+        for test in tests.iter_mut().filter(|test| test.may_be_key()) {
+            let Node::Call(_, sides) = &mut test.node else { unreachable!("a key is a comparison") };
+            hold(sides.iter_mut().filter(|side| side.columns().is_disjoint(&own)), column);
+        }
     }
 }
 
