@@ -38,6 +38,7 @@ A later run of a million calls found four more, all fixed since: `log` and `powe
 | fbf16ec | 4215597982, 3848318267, 1867293376, 480818428 | 3: `width_bucket`, fixed; two invalid inputs that both reject, with different codes |
 | 5e0a37c | 2761363610, 1739354752, 3991120892, 3454190286 | 2, of that kind too: `'032768:'::int2`, and a JSON text cast to `timestamptz` |
 | a1dc184 | 2369651177, 2242666764, 2554248126, 1624544669 | 1: `width_bucket` with 2147483647 buckets, where PostgreSQL wraps to a negative bucket and we report the overflow |
+| 1ab3f0c | 253852930, 3067220308, 3972961476, 2606523620 | 2: invalid inputs that both reject, with different codes |
 
 The four differences in codes remain. `'1e-1611638383:'::numeric` is both out of range and malformed, and a cast of `jsonb[]` to `smallint[]` had two bad elements.
 PostgreSQL reports the first fault in the input, and we report the first kind of fault that we check.

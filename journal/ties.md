@@ -45,3 +45,4 @@ About 10,000 views on fresh seeds found four bugs, which are in [bugs.md](bugs.m
 | fbf16ec | 677949519–538, 786711051–110, 960049670–729, 10975899–958 | 2, both **wrong rows**, fixed in 5e0a37c: `WHERE x = x` was dropped when joins were reordered, and unordered `array_agg`s of one group disagreed on their order |
 | 5e0a37c | 777067312–331, 258791739–798, 884649244–303, 103419231–290 | 3, all **missing rows**: an aggregate without keys was moved below its join with a single row; fixed |
 | a1dc184 | 223861498–529, 829031705–760, 665578302–357, 672643281–336 | 1, and no wrong row: in 223861502 a division two subqueries deep fails although `OR` guards it; fixed since |
+| 1ab3f0c | 326512606–655, 590219909–958, 222449084–133, 580019900–949 | 1, and no wrong row: 222449096 timed out in `VERIFY`. Replayed, it waits for a view of a window over a cross join, which trails for its processor time |
