@@ -160,3 +160,12 @@ and `--only Isolate` (25).
 - Nodes that "crashed" were the harness's doing. Other clusters on the machine took a node's ports while it was down,
   so each run now has a loopback address of its own. A paused node got SIGHUP when the calling shell exited, so each has
   its own process group.
+
+## A sixth outside check
+
+A checker who had the documents and not the code recorded clients through 127 faults of its own on `1c8e3bb`, with second homes on, at about 5,000 changes a second.
+It compared 10,022 reads of views, 6,118 of altered or truncated tables, 5,532 epochs of subscribers and 487 reads of restored backups with its model, and found no violation.
+Between faults, staleness reached 3.1 s. `seamline chaos --faults 150` also passed twice, once with 8 workers.
+
+On an earlier commit it had found **a silent wrong answer:** a shared index was seeded from a filtered view's state, so its later readers missed rows. `1f713c5` fixed that.
+It did not try loads near capacity, sources, sinks, S3, etcd or power loss.
