@@ -79,7 +79,7 @@ Another quarter of those seeds mostly join a relation with itself by two broadca
 changes to two broadcast inputs are each joined with the other; now one such seed in five does. `plant` first requires the seeds to pass with no mistake: a real
 bug had once "caught" two.
 
-In the last whole run, at `183fb1a`, 39 of 41 mistakes were caught. One of the other two was `hot_key_shortlist_out_of_order`. **`trailing_replacement_swapped_in` is still caught only by luck:**
+In the last whole run, at `e6607a3`, 39 of 41 mistakes were caught. One of the other two was `hot_key_shortlist_out_of_order`. **`trailing_replacement_swapped_in` is still caught only by luck:**
 seed 69 caught it at `302c1cd`, and none of the suite's seeds does now, as the successor must begin to trail within one commit's upload. A scenario of the leader's covers it.
 
 ## Ways that backfills have broken elsewhere
