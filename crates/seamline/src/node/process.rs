@@ -120,6 +120,12 @@ pub fn share_memory(memory_bytes: u64, store: Store) -> Result<Store> {
             cache_bytes = watched.stats().memory_bytes.max(cache_bytes);
             let spare_bytes = (cache_bytes + low_water).saturating_sub(bytes);
             watched.resize_cache(spare_bytes.clamp(min_cache_bytes, max_cache_bytes));
+            // Collecting doesn't reach what other threads' heaps have freed, so they must give that back themselves.
+            let purge_delay = if bytes > high_water { Duration::ZERO } else { PURGE_DELAY };
+            // SAFETY: it only sets a number, which the allocator reads whenever it frees a page.
+            unsafe {
+                libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, purge_delay.as_millis() as _)
+            };
             if bytes > high_water {
                 // SAFETY: any thread may ask this at any time, and it frees nothing that is in use.
                 unsafe { libmimalloc_sys::mi_collect(true) };
