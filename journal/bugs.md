@@ -699,6 +699,13 @@
 - **Why the checks missed it.** It takes a join key in the inner subquery that reads only the outermost query, and can fail.
 - **Fix.** A guard left all keys alone, so that they stay keys. It now covers the side of a key that reads only a query further out.
 
+## Freed memory took a small worker a third past `--memory`
+
+- **Found by** two tests of `test_memory.py`, in about one run of five on a crowded machine: up to 349 MiB of 256.
+- **Why the checks missed it.** On a quiet machine the peaks are just under the tests' bound.
+- **Fix.** The allocator keeps freed memory for a second, and collecting from another thread didn't get it back. Keeping it for 25 ms changed nothing; never keeping it
+  gave 195 MiB, and made those tests a third slower. It is now not kept while the process is above its high-water mark. Sixteen runs side by side then peaked at 269 MiB.
+
 ## Open
 
 - Simulation seed 2000045 saw a needless recovery at `00dbe26`. It passes at later commits, where it draws another history, and was never traced.
