@@ -101,7 +101,7 @@ def test_an_asof_join_is_the_lateral_join_that_it_stands_for(cluster):
             LATERAL (SELECT price FROM quotes q WHERE q.k = t.k AND {test} ORDER BY q.at {order} LIMIT 1) q ON true"""
         for kind, condition, test, order in [
             ("", "ON q.k = t.k AND t.at >= q.at", "q.at <= t.at", "DESC"),
-            ("LEFT", "ON q.at > t.at AND q.k = t.k AND price > 100", "q.at > t.at AND price > 100", "ASC"),
+            ("LEFT", "ON q.at > t.at AND q.k = t.k AND price % 2 = 0", "q.at > t.at AND price % 2 = 0", "ASC"),
             ("LEFT", "USING (k, at)", "q.at <= t.at", "DESC"),
         ]
     }
