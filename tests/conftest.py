@@ -16,6 +16,13 @@ def postgres():
 
 
 @pytest.fixture
+def stack():
+    """For servers and relays. Named before `launch` among a test's fixtures, they outlive its clusters."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
 def launch(request):
     """Starts a cluster with the given flags of `seamline up`. The test fails if a node dies that it didn't kill.
     Views start from other views' state only in a module that sets `SEED_VIEWS`."""

@@ -1,6 +1,7 @@
 """What the tests stand on. It reaches Seamline only as a user can: by its command line and stock clients."""
 
-from .cluster import LAGGING_COMMITS, Clock, Cluster, patiently, refused
+from .cluster import LAGGING_COMMITS, RESUME_S, Clock, Cluster, patiently, refused, seamline, seconds_until
+from .marks import known_issue
 from .oracle import Oracle, outcome
 from .postgres import Postgres, Upstream
 from .producer import Delete, Stream, churn, recover
@@ -10,6 +11,7 @@ from .waiting import PATIENCE_S, in_background, until
 __all__ = [
     "LAGGING_COMMITS",
     "PATIENCE_S",
+    "RESUME_S",
     "Clock",
     "Cluster",
     "Delete",
@@ -20,9 +22,12 @@ __all__ = [
     "Upstream",
     "churn",
     "in_background",
+    "known_issue",
     "outcome",
     "patiently",
     "recover",
     "refused",
+    "seamline",
+    "seconds_until",
     "until",
 ]

@@ -11,7 +11,8 @@ import urllib.request
 from pathlib import Path
 
 from .processes import spawn
-from .waiting import in_background, until
+from .relay import Relay
+from .waiting import until
 
 
 def free_ports(count):
@@ -24,64 +25,51 @@ def free_ports(count):
     return free[:count]
 
 
-class Relay:
-    """Passes requests on to the server at `port`."""
+@contextlib.contextmanager
+def etcd():
+    """Runs an etcd, and gives its process, which has its `port`."""
+    with tempfile.TemporaryDirectory(prefix="seamline-etcd-") as folder:
+        port, peer_port = free_ports(2)
+        argv = ["etcd", f"--listen-peer-urls=http://127.0.0.1:{peer_port}"]
+        argv += [f"--{use}-client-urls=http://127.0.0.1:{port}" for use in ("listen", "advertise")]
+        server = spawn(argv, Path(folder, "log"), signal.SIGKILL, cwd=folder)
+        try:
+            until(lambda: is_listening(port), "etcd listens")
+            server.port = port
+            yield server
+        finally:
+            server.kill()
+            server.wait()
 
-    def __init__(self, port=None):
-        self.port = port
-        #: Called with the method and path of each request, which waits until it returns.
-        self.delay = lambda method, path: None
 
-    def __enter__(self):
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.endpoint = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
-        in_background(self._accept)
-        return self
-
-    def __exit__(self, *_):
-        self.listener.shutdown(socket.SHUT_RDWR)
-        self.listener.close()
-
-    def _accept(self):
-        while True:
-            client, _ = self.listener.accept()
-            server = socket.create_connection(("127.0.0.1", self.port))
-            in_background(self._relay, client, server)
-            in_background(self._relay, server, client)
-
-    def _relay(self, source, sink):
-        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 20):
-                # A client waits for each response, so a request always begins a read.
-                if data.startswith((b"GET /", b"HEAD /", b"PUT /")):
-                    self.delay(*data[:1000].decode("latin-1").split(" ")[:2])
-                sink.sendall(data)
-        sink.shutdown(socket.SHUT_WR)
+def is_listening(port):
+    with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)):
+        return True
 
 
 class Bucket(Relay):
     def __enter__(self):
         self.folder = Path(tempfile.mkdtemp(prefix="seamline-bucket-"))
         names = [f"{part}.{port}" for part in ("s3", "master", "volume", "filer") for port in ("port", "port.grpc")]
-        self.etcd_port, etcd_peer_port, *ports = free_ports(2 + len(names))
-        ports = dict(zip(names, ports))
+        self.etcd = etcd()
+        self.servers = [self.etcd.__enter__()]
+        self.etcd_port = self.servers[0].port
+        ports = dict(zip(names, free_ports(len(names))))
         self.port = ports["s3.port"]
         weed = ["weed", "server", f"-dir={self.folder}", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3"]
         weed += ["-master.telemetry=false", "-master.volumeSizeLimitMB=256", "-volume.max=0"]
         weed += ["-s3.port.iceberg=0", "-s3.port.lance=0", *(f"-{name}={port}" for name, port in ports.items())]
-        etcd = ["etcd", f"--listen-peer-urls=http://127.0.0.1:{etcd_peer_port}"]
-        etcd += [f"--{use}-client-urls=http://127.0.0.1:{self.etcd_port}" for use in ("listen", "advertise")]
-        self.servers = [spawn(server, self.folder / "log", signal.SIGKILL, cwd=self.folder) for server in (weed, etcd)]
+        self.weed = spawn(weed, self.folder / "log", signal.SIGKILL, cwd=self.folder)
+        self.servers.append(self.weed)
         until(lambda: self._put("bucket"), "the bucket is made")
         until(lambda: self._put("bucket/probe", b"-" * 10_000), "the bucket takes objects")
         return super().__enter__()
 
     def __exit__(self, *_):
         super().__exit__()
-        for server in self.servers:
-            server.kill()
-            server.wait()
+        self.weed.kill()
+        self.weed.wait()
+        self.etcd.__exit__(None, None, None)
         shutil.rmtree(self.folder)
 
     def flags(self):

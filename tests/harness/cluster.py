@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import tempfile
 import threading
 import time
@@ -14,8 +15,10 @@ from types import SimpleNamespace
 import psycopg
 import pytest
 from psycopg.rows import namedtuple_row
+from pyarrow import flight
 
 from .processes import is_running, spawn
+from .relay import Relay
 from .waiting import PATIENCE_S, in_background, until
 
 BINARY = Path(os.environ.get("SEAMLINE", Path(__file__).parents[2] / "target/debug/seamline")).resolve()
@@ -24,6 +27,26 @@ DEFAULT_FLAGS = {"workers": 3, "threads": 2, "memory": "512MiB", "partitions": 1
 
 #: Nothing brings a commit forward, so nine epochs in ten end uncommitted.
 LAGGING_COMMITS = {"early_commit": "off", "commit_every": 10}
+
+#: How long commits and streams may take to resume after a fault.
+RESUME_S = 10
+
+
+def seamline(*arguments, timeout=PATIENCE_S, **options):
+    """Runs a command of the binary to its end."""
+    return subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options)
+
+
+def with_flags(argv, flags):
+    """A command line with some flags changed or added. One that takes no value is given as `True`."""
+    argv = list(argv)
+    for name, value in flags.items():
+        flag = f"--{name.replace('_', '-')}"
+        if flag in argv:
+            argv[argv.index(flag) + 1] = str(value)
+        else:
+            argv += [flag] if value is True else [flag, str(value)]
+    return argv
 
 
 @contextlib.contextmanager
@@ -43,6 +66,21 @@ def patiently(function, *arguments):
             return [function(*arguments)]
 
     return until(attempt, "the cluster has recovered")[0]
+
+
+def seconds_until(attempt, limit_s):
+    """How long it takes until `attempt` returns, if it is repeated on the errors of a recovery. None if over `limit_s`."""
+    began = time.monotonic()
+
+    def keep_trying():
+        while time.monotonic() < began + limit_s:
+            with contextlib.suppress(psycopg.OperationalError, flight.FlightUnavailableError):
+                attempt()
+                return time.monotonic() - began
+            time.sleep(0.1)
+
+    with contextlib.suppress(TimeoutError):
+        return in_background(keep_trying).result(limit_s)
 
 
 class Cluster:
@@ -109,8 +147,7 @@ class Cluster:
         """Starts the cluster, or resumes it."""
         listing = self.folder / "cluster.json"
         listing.unlink(missing_ok=True)
-        flags = [text for name, value in self.flags.items() for text in (f"--{name.replace('_', '-')}", str(value))]
-        argv = [BINARY, "up", "--dir", self.folder, "--port", "0", *self.switches, *flags]
+        argv = with_flags([BINARY, "up", "--dir", self.folder, "--port", "0", *self.switches], self.flags)
         self.up = spawn(argv, self.folder / "up.log", env=self.environment, start_new_session=True)
         until(lambda: listing.exists() or self.up.poll() is not None, "the cluster serves SQL")
         assert listing.exists(), "`seamline up` has exited"
@@ -159,10 +196,16 @@ class Cluster:
         until(lambda: not is_running(node.pid, self.folder), f"{node.name} has exited")
         self.nodes.remove(node)
 
-    def revive(self, node):
-        """Runs the command line of a node that is down, and waits until the cluster has a use for it."""
-        process = spawn(node.argv, self.folder / f"{node.name}.log", signal.SIGKILL, env=self.environment)
+    def spawn_node(self, argv, log, environment=None):
+        """Starts a process that ends with the cluster, and logs to the file `log`.log in its folder."""
+        process = spawn(argv, self.folder / f"{log}.log", signal.SIGKILL, env=self.environment | (environment or {}))
         self.clients.callback(process.wait)
+        self.clients.callback(process.kill)
+        return process
+
+    def revive(self, node, environment=None):
+        """Runs the command line of a node that is down, and waits until the cluster has a use for it."""
+        process = self.spawn_node(node.argv, node.name, environment)
         node.pid = process.pid
         try:
             # A killed process keeps its sockets for a moment, and so may still be listed as active.
@@ -177,10 +220,36 @@ class Cluster:
 
     def join(self, name):
         """Starts a worker under a new name."""
-        argv, folder = list(self.workers[0].argv), str(self.folder / name)
-        for flag, value in {"--name": name, "--dir": folder, "--port": "0"}.items():
-            argv[argv.index(flag) + 1] = value
+        folder = str(self.folder / name)
+        argv = with_flags(self.workers[0].argv, {"name": name, "dir": folder, "port": 0})
         self.revive(SimpleNamespace(name=name, role="worker", dir=folder, argv=argv))
+
+    def restart(self, name, environment=None, **flags):
+        """Stops a node with SIGTERM, and starts it again with other flags, or with variables of its own."""
+        self.stop(node := self.node(name), signal.SIGTERM)
+        node.argv = with_flags(node.argv, flags)
+        self.revive(node, environment)
+
+    def start_newcomer(self, name, environment=None, folder=None, **flags):
+        """Starts one more worker, and waits only for its ports. It isn't among the `nodes`, and so it may exit."""
+        folder = folder or name
+        argv = with_flags(self.workers[0].argv, {"name": name, "dir": self.folder / folder, "port": 0} | flags)
+        process, log = self.spawn_node(argv, folder, environment), self.folder / f"{folder}.log"
+        until(lambda: " port=" in log.read_text() or process.poll() is not None, f"{name} has its ports")
+        port = int(log.read_text().partition(" port=")[2].partition(" ")[0] or 0)
+        addresses = {"sql": f"postgresql://seamline@127.0.0.1:{port}/seamline", "flight": f"grpc://127.0.0.1:{port + 1}"}
+        return SimpleNamespace(name=name, process=process, **addresses)
+
+    def put_behind_relay(self, name):
+        """Restarts a worker so that its peers dial it through a relay, which is returned."""
+        relay = self.clients.enter_context(Relay(int(self.node(name).peer.rpartition(":")[2])))
+        self.restart(name, peer_advertise=relay.address)
+        return relay
+
+    def states(self):
+        """What the cluster says of its nodes, for the message of a failed assertion."""
+        with contextlib.suppress(psycopg.Error):
+            return [tuple(row) for row in self.sql("SELECT name, state, partitions, error FROM seamline.nodes")]
 
     def shares(self):
         """How many partitions each worker owns, of those that own any."""

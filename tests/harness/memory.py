@@ -8,6 +8,11 @@ from pathlib import Path
 from .waiting import in_background
 
 
+def resident_mib(node):
+    """What a node holds, mapped files aside."""
+    return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) >> 10
+
+
 @contextlib.contextmanager
 def peak_of(measure):
     peak, stop = [0], threading.Event()
@@ -27,8 +32,7 @@ def peak_of(measure):
 @contextlib.contextmanager
 def within_memory(worker, memory_mib):
     """The worker must live, and stay within a quarter more than its memory, mapped files aside."""
-    status = Path(f"/proc/{worker.pid}/status")
-    with peak_of(lambda: int(re.search(r"RssAnon:\s*(\d+)", status.read_text())[1]) >> 10) as peak:
+    with peak_of(lambda: resident_mib(worker)) as peak:
         yield
     print(f"at most {peak[0]} MiB")
     assert peak[0] <= memory_mib * 1.25
