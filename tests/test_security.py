@@ -296,7 +296,7 @@ def test_the_tools_present_credentials(locked, keys):
     assert "worker-1" in run("status", "--connect", url.replace("seamline@", "will:writes@"), password="").stdout
     failed = run("status", "--connect", url.replace("seamline@", "will:guess@"))
     assert "authentication failed" in failed.stderr and "guess" not in failed.stderr
-    bench = run("bench", "--connect", url, "--rows", "20000", "--rate", "500", "--standing", "2", "--together")
+    bench = run("bench", "--connect", url, "--rows", "20000", "--rate", "500", "--standing", "2", "--together", "--max-staleness", "unlimited")
     assert "exact=true" in bench.stdout, bench.stderr
 
 

@@ -1,6 +1,6 @@
 //! `seamline bench`: set up a run, play a scenario, check the views, report.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::cluster::{Cluster, Cores, Local, Size, text};
 use crate::export::export;
 use crate::kept;
 use crate::oracle::{Slice, Verdict};
-use crate::report::{Line, Report, thousands};
+use crate::report::{Interim, Line, Report, thousands};
 use crate::run::{Built, Run, interrupted};
 use crate::scenario::{Details, Scenario};
 use crate::shard::Shard;
@@ -98,8 +98,9 @@ pub struct Options {
     /// Start the cluster with --protection off, as a control
     #[arg(long, conflicts_with = "connect")]
     unprotected: bool,
-    /// Exit with a failure if staleness was ever above this
-    #[arg(long, value_name = "SECONDS", value_parser = limit)]
+    /// Exit with a failure if staleness was ever above this [default: 5, but unlimited in the scenarios that hold commits,
+    /// flood the cluster, or kill or silence nodes]
+    #[arg(long, value_name = "SECONDS|unlimited", value_parser = limit)]
     max_staleness: Option<Duration>,
     /// Exit with a failure if a view waited for over a minute after its scan, or an ETA was off by over a factor of two
     #[arg(long)]
@@ -112,10 +113,15 @@ pub struct Options {
     up: Vec<String>,
 }
 
-/// A number of seconds, with or without its unit.
+/// A number of seconds, with or without its unit, or `unlimited`.
 fn limit(text: &str) -> Result<Duration, &'static str> {
+    if text == "unlimited" {
+        return Ok(Duration::MAX);
+    }
     let seconds = text.strip_suffix('s').unwrap_or(text).parse().ok();
-    seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()).ok_or("give seconds, such as 5 or 1.5s")
+    seconds
+        .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
+        .ok_or("give seconds, such as 5 or 1.5s, or unlimited")
 }
 
 /// Runs the benchmark and prints its report. Call it on the main thread, before any other is started.
@@ -186,7 +192,7 @@ pub fn bench(options: Options) -> Result<ExitCode> {
     let is_too_large = options.scenario == Scenario::SmallMemory && report.peak_rss_mib > Some(1280);
     ensure!(!is_too_large, "a worker took more than 1.25 GiB");
     ensure!(report.trailed.is_empty(), "these ordinary views trailed: {}", report.trailed.join(", "));
-    let (most, limit) = (report.staleness.max, options.max_staleness.unwrap_or(Duration::MAX));
+    let (most, limit) = (report.staleness.max, options.max_staleness.unwrap_or(options.scenario.max_staleness()));
     ensure!(most <= limit, "staleness reached {most:.2?}, which is over the --max-staleness of {limit:?}");
     if options.check_progress {
         report.progress.check()?;
@@ -258,19 +264,14 @@ async fn measure(
         Scenario::Standard if !options.check_one_copy => standing.iter().collect(),
         _ => families.iter().map(|family| &family[seed as usize % family.len()]).collect(),
     };
-    let kinds = views.len() / options.copies;
-    let checked = match options.check_one_copy {
-        _ if !options.scenario.creates_views() => &[],
-        true => &views[seed as usize % options.copies * kinds..][..kinds],
-        false => views,
-    };
-    let checked: Vec<_> = checked.iter().chain(sample.iter().copied()).collect();
+    let checked = |run: &Run| [new_views_to_check(views, &run.refused.lock(), options, seed), sample.clone()].concat();
     let work = async |run: &Run| {
         if !shard.is_first() {
-            return check(run, options, &checked).await.map(|_| None);
+            return check(run, options, &checked(run)).await.map(|_| None);
         }
+        let mut interim = Interim { run, since: Some(Instant::now()) };
         let capacity = options.scenario.prepare(run, &options.details).await?;
-        let began = Instant::now();
+        let began = *interim.since.insert(Instant::now());
         let play = async {
             tokio::time::sleep(WARM_UP).await;
             let built = options.scenario.play(run, views, &options.details, options.rate, capacity).await?;
@@ -286,7 +287,7 @@ async fn measure(
         }
         let storage = Storage::of(&run.cluster).await?;
 
-        let mut verdicts = check(run, options, &checked).await?;
+        let mut verdicts = check(run, options, &checked(run)).await?;
         let new =
             built.iter().map(|built| (&built.view, Some((built.took(), run.staleness_during(built.span.clone())))));
         let line =
@@ -294,7 +295,18 @@ async fn measure(
         let views = new.chain(sample.iter().map(|&view| (view, None))).map(line).collect();
         let [staleness, staleness_in_checks] = [began, ended].map(|since| run.staleness_during(since..Instant::now()));
         let (trailed, progress) = (run.staleness.trailed(), run.progress.findings());
-        Ok(Some(Report { views, staleness, staleness_in_checks, trailed, progress, storage, peak_rss_mib: None }))
+        let refused = run.refused.lock().len();
+        interim.since = None;
+        Ok(Some(Report {
+            views,
+            staleness,
+            staleness_in_checks,
+            trailed,
+            refused,
+            progress,
+            storage,
+            peak_rss_mib: None,
+        }))
     };
     let report = Run::under_load(cluster.clone(), workload, standing.clone(), options.rate, shard, async |run| {
         tokio::select! {
@@ -305,6 +317,22 @@ async fn measure(
     })
     .await?;
     shard.leave(&cluster).await.map(|()| report)
+}
+
+/// Those of the new `views` that were built, or one copy of each. They are listed copy by copy.
+fn new_views_to_check<'a>(
+    views: &'a [View],
+    refused: &BTreeSet<String>,
+    options: &Options,
+    seed: u64,
+) -> Vec<&'a View> {
+    let is_built = |view: &&View| options.scenario.creates_views() && !refused.contains(&view.name);
+    if !options.check_one_copy {
+        return views.iter().filter(is_built).collect();
+    }
+    let (copies, kinds) = (options.copies, views.len() / options.copies);
+    let copies_of = |kind| (0..copies).map(move |turn| &views[(seed as usize % copies + turn) % copies * kinds + kind]);
+    (0..kinds).filter_map(|kind| copies_of(kind).find(is_built)).collect()
 }
 
 /// Loads the history, and creates the standing views.

@@ -1,10 +1,12 @@
 //! What a run found, as a table for people and a last line for scripts.
 
 use std::fmt::{self, Display};
-use std::time::Duration;
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
 
 use crate::oracle::Verdict;
 use crate::progress::Findings;
+use crate::run::Run;
 use crate::staleness::Ages;
 use crate::storage::Storage;
 
@@ -16,6 +18,8 @@ pub(crate) struct Report {
     pub(crate) staleness_in_checks: Ages,
     /// The ordinary views that trailed at any time.
     pub(crate) trailed: Vec<String>,
+    /// How many new views were refused, or read one that was.
+    pub(crate) refused: usize,
     /// How well the backfills' progress was told.
     pub(crate) progress: Findings,
     /// Once all views were ready.
@@ -62,14 +66,33 @@ impl Display for Report {
         let times = || self.views.iter().filter_map(|line| Some(line.build?.0));
         write!(
             out,
-            "exact={} staleness_p99_s={} staleness_max_s={} peak_rss_mib={} ready_max_s={} ready_total_s={}",
+            "exact={} staleness_p99_s={} staleness_max_s={} peak_rss_mib={} ready_max_s={} ready_total_s={} refused={}",
             self.is_exact(),
             seconds(self.staleness.p99),
             seconds(self.staleness.max),
             self.peak_rss_mib.map_or("nan".into(), |mib| mib.to_string()),
             seconds(times().max().unwrap_or_default()),
             seconds(times().sum()),
+            self.refused,
         )
+    }
+}
+
+/// The last line of a run that ends without a [`Report`]. It is printed as this is dropped, which covers every such end:
+/// an error, an interrupt, or the death of a node.
+pub(crate) struct Interim<'a> {
+    pub(crate) run: &'a Run,
+    /// From when staleness counts. None once there is a report.
+    pub(crate) since: Option<Instant>,
+}
+
+impl Drop for Interim<'_> {
+    fn drop(&mut self) {
+        let Some(since) = self.since else { return };
+        let Ages { p99, max } = self.run.staleness_during(since..Instant::now());
+        let (p99, max, refused) = (seconds(p99), seconds(max), self.run.refused.lock().len());
+        // After a hang-up there may be nowhere to print, and the cluster must still be stopped.
+        let _ = writeln!(io::stdout(), "\nexact=unknown staleness_p99_s={p99} staleness_max_s={max} refused={refused}");
     }
 }
 

@@ -1,5 +1,6 @@
 //! A run: a cluster under Quarrymint's load, in which views can be created, timed and checked.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_postgres::SimpleQueryMessage;
@@ -35,6 +37,8 @@ pub struct Run {
     pub(crate) staleness: Arc<Staleness>,
     pub(crate) progress: Progress,
     pub(crate) standing: Vec<View>,
+    /// The names of the new views that were refused with `53000`, or that read one that was.
+    pub(crate) refused: Mutex<BTreeSet<String>>,
 }
 
 /// A view that has become ready.
@@ -120,7 +124,8 @@ impl Run {
         tokio::time::sleep_until(start.into()).await;
         let (staleness, load) = (Arc::new(Staleness::new(start)), Arc::new(Load::new(workload.clone(), rate, start)));
         load.resume(&load.offsets(&offsets)?);
-        let run = Arc::new(Self { cluster, workload, load, staleness, progress: Progress::default(), standing });
+        let (progress, refused) = Default::default();
+        let run = Arc::new(Self { cluster, workload, load, staleness, progress, standing, refused });
 
         // Tasks of their own, so that nothing in `work` can make them late.
         let mut tasks = JoinSet::new();
@@ -165,17 +170,23 @@ impl Run {
             if let Some(upstream) = view.upstream {
                 // It may have been sent a moment ago, by another session. Waiting for it to be *ready* is timed.
                 let defined = async || match rows(&creator, &format!("SELECT * FROM {upstream} LIMIT 0")).await {
-                    Err(error) if state(&error) == Some(&SqlState::UNDEFINED_TABLE) => Ok(false),
+                    Err(error) if state(&error) == Some(&SqlState::UNDEFINED_TABLE) => {
+                        Ok(self.refused.lock().contains(upstream))
+                    }
                     _ => Ok(true),
                 };
-                until("its upstream is defined", defined).await?;
+                until("its upstream is defined or refused", defined).await?;
             }
             let sent = Instant::now();
             creator.batch_execute(&self.workload.variant.rewrite(&view.sql)).await?;
             rows(&reader, &format!("SELECT * FROM {} LIMIT 1", view.name)).await?;
             anyhow::Ok(Built { view: view.clone(), span: sent..Instant::now() })
         };
-        creation.await.with_context(|| format!("creating {}", view.name))
+        let outcome = creation.await;
+        if outcome.as_ref().is_err_and(|error| state(error) == Some(&SqlState::INSUFFICIENT_RESOURCES)) {
+            self.refused.lock().insert(view.name.clone());
+        }
+        outcome.with_context(|| format!("creating {}", view.name))
     }
 
     /// How many upstream rows a view has scanned, and the cluster's estimate of all. None if it isn't listed yet.

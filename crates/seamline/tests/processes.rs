@@ -187,10 +187,15 @@ fn an_interrupted_benchmark_leaves_nothing_behind() {
     assert!(folders().next().is_none() && !nodes.iter().any(is_alive));
 }
 
+/// A run that judges answers and not time, which on a busy machine would fail by chance.
+fn small_bench(flags: &str) -> Command {
+    seamline(&format!("bench --rows 20000 --max-staleness unlimited {flags}"))
+}
+
 #[test]
 fn the_benchmark_leaves_a_running_cluster_as_it_found_it() {
     let up = Up::start("--no-restart");
-    let mut bench = seamline("bench --rows 20000 --rate 1000 --standing 1 --views bid_depth --together --connect");
+    let mut bench = small_bench("--rate 1000 --standing 1 --views bid_depth --together --connect");
     let (succeeded, said) = outcome(bench.arg(up.nodes[0]["sql"].as_str().unwrap()));
     assert!(succeeded && said.contains("\nexact=true staleness_p99_s=") && said.contains("\nbest_bid "), "{said}");
     let (succeeded, status) = outcome(seamline("status --dir").arg(up.dir.path()));
@@ -201,7 +206,7 @@ fn the_benchmark_leaves_a_running_cluster_as_it_found_it() {
 fn the_benchmark_goes_on_from_the_data_that_it_has_kept() {
     let up = Up::start("--no-restart");
     for (rate, loads) in [(3000, true), (5000, false)] {
-        let mut bench = seamline(&format!("bench --rows 20000 --rate {rate} --standing 1 --views best_bid --seed 1"));
+        let mut bench = small_bench(&format!("--rate {rate} --standing 1 --views best_bid --seed 1"));
         bench.arg("--keep").arg(up.dir.path().join("note")).arg("--connect").arg(up.nodes[0]["sql"].as_str().unwrap());
         let (succeeded, said) = outcome(&mut bench);
         assert!(
@@ -214,9 +219,9 @@ fn the_benchmark_goes_on_from_the_data_that_it_has_kept() {
 #[test]
 fn shards_of_the_benchmark_share_its_load_and_its_checks() {
     let up = Up::start("--no-restart");
-    let flags = "--rows 20000 --rate 2000 --standing 10 --together --seed 3 --producers 3 --seconds 2";
+    let flags = "--rate 2000 --standing 10 --together --seed 3 --producers 3 --seconds 2";
     let shard = |number| {
-        let mut bench = seamline(&format!("bench {flags} --scenario point-reads --shard {number}/2 --connect"));
+        let mut bench = small_bench(&format!("{flags} --scenario point-reads --shard {number}/2 --connect"));
         outcome(bench.arg(up.nodes[0]["sql"].as_str().unwrap()))
     };
     let (first, second) = std::thread::scope(|scope| {

@@ -42,14 +42,15 @@ pub enum Scenario {
     UncommittedBefore,
     /// The same, but the changes pile up in the middle of the scans
     UncommittedMidScan,
-    /// The load is 70% of the most that the cluster sustains
+    /// The load is 70% of the most that the cluster sustains. A view may be refused, and is then counted
     HeavyLoad,
     /// The same load for --seconds, and no new view. Give it the --capacity that `heavy-load` printed
     HeavyLoadControl,
     /// First the load is 150% of that for a minute, and then 70%: staleness must be under 5 s again within three minutes.
     /// It is measured from then on, for --seconds, with no new view
     Overload,
-    /// The load jumps from 20% of that to 90% after ten seconds, and falls back after twenty more
+    /// The load jumps from 20% of that to 90% after ten seconds, and falls back after twenty more. A view may be
+    /// refused here too
     LoadSteps,
     /// First, self-joins on hot keys are created, which must be refused or trail
     Hostile,
@@ -148,6 +149,22 @@ impl Scenario {
         )
     }
 
+    /// The most staleness that a run may have: the promise, unless the scenario itself keeps changes from being committed.
+    /// [`Self::Overload`] does so only before the measurement begins.
+    pub(crate) fn max_staleness(self) -> Duration {
+        match self {
+            Self::UncommittedBefore
+            | Self::UncommittedMidScan
+            | Self::Jam
+            | Self::ColdCache
+            | Self::KillWorker
+            | Self::KillLeader
+            | Self::SilentWorker
+            | Self::SilentLeader => Duration::MAX,
+            _ => pressure::PROMISE,
+        }
+    }
+
     pub(crate) fn creates_views(self) -> bool {
         !matches!(self, Self::HeavyLoadControl | Self::Overload)
     }
@@ -187,8 +204,10 @@ impl Scenario {
                 in_turn(run, views, &settings).await
             }
         };
+        let offer = pressure::offer(run, views, &settings, details.together);
         match self {
-            Self::Standard | Self::HeavyLoad | Self::SmallMemory | Self::SlowStore => {}
+            Self::Standard | Self::SmallMemory | Self::SlowStore => {}
+            Self::HeavyLoad => return offer.await,
             Self::Steady => steady::watch(run, Duration::from_secs(details.seconds)).await?,
             Self::HeavyLoadControl | Self::Overload => {
                 return steady::watch(run, Duration::from_secs(details.seconds)).await.map(|()| Vec::new());
@@ -197,7 +216,7 @@ impl Scenario {
             Self::PointReads => return point_reads::during(run, Duration::from_secs(details.seconds), create()).await,
             Self::UncommittedBefore => return uncommitted::before(run, views, details.uncommitted).await,
             Self::UncommittedMidScan => return uncommitted::mid_scan(run, views, details.uncommitted).await,
-            Self::LoadSteps => return pressure::in_steps(run, capacity, create()).await,
+            Self::LoadSteps => return pressure::in_steps(run, capacity, offer).await,
             Self::Jam => jam::brake(run, &views[0], rate).await?,
             Self::Scanners => return scanners::compare(run, views, details.scanners, create).await,
             Self::ColdCache => return cold::compare(run, views).await,

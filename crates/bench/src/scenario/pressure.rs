@@ -3,10 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::report::{seconds, thousands};
-use crate::run::Run;
+use crate::run::{Built, Run};
+use crate::workload::View;
 
 /// Long enough for flushes and compaction to take their share.
 const SETTLING: Duration = Duration::from_secs(4);
@@ -60,6 +62,30 @@ pub(super) async fn overload(run: &Run, capacity: f64, rate: u64) -> Result<()> 
     let most = run.staleness_during(eased..last_late).max;
     println!("overload_staleness_max_s={} recovered_after_s={}", seconds(most), seconds(last_late - eased));
     Ok(())
+}
+
+/// Creates the views, `together` or in turn, and returns those that were built. Under such a load the cluster may refuse
+/// any of them. One that reads a refused view can't be built either, and counts as refused too.
+pub(super) async fn offer(run: &Run, views: &[View], settings: &str, together: bool) -> Result<Vec<Built>> {
+    let is_refused = |name: &str| run.refused.lock().contains(name);
+    let create = |view| run.create(view, settings);
+    let mut built = Vec::new();
+    for group in views.chunks(if together { views.len() } else { 1 }) {
+        for (view, outcome) in group.iter().zip(join_all(group.iter().map(create)).await) {
+            match outcome {
+                Ok(it) => {
+                    eprintln!("{} is ready after {} s", view.name, seconds(it.took()));
+                    built.push(it);
+                }
+                Err(error) if is_refused(&view.name) || view.upstream.is_some_and(is_refused) => {
+                    println!("{} is not built: {}", view.name, error.root_cause());
+                    run.refused.lock().insert(view.name.clone());
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+    Ok(built)
 }
 
 /// Does `work` while the load goes from 20% of `capacity` to 90%, and back.
