@@ -1,0 +1,65 @@
+"""Staleness as a client sees it. Each watch ends as soon as its limit is passed."""
+
+import contextlib
+import time
+
+import pyarrow as pa
+
+from .loads import stream_steadily
+from .waiting import in_background
+
+#: The most staleness that a ready view may have.
+PROMISE_S = 5
+
+
+def answers_within(limit_s, cluster, statement):
+    """Whether a statement succeeds in that time. If not, it is left running."""
+    with contextlib.suppress(TimeoutError):
+        in_background(cluster.sql, statement).result(limit_s)
+        return True
+    return False
+
+
+class Pulse:
+    """A table that is sent the time ten times a second, and a view on it whose staleness is watched."""
+
+    def __init__(self, cluster, query="SELECT max(at) AS at FROM beats"):
+        cluster.sql("CREATE TABLE beats (id int PRIMARY KEY, at float8)", f"CREATE MATERIALIZED VIEW pulse AS {query}")
+        self.shown, self.peak = time.monotonic(), 0
+        stream_steadily(cluster, "beats", self._beat, 10)
+        in_background(self._read, cluster)
+
+    @staticmethod
+    def _beat(_offset):
+        return pa.record_batch({"id": pa.array([1], pa.int32()), "at": [time.monotonic()]})
+
+    def _read(self, cluster):
+        with cluster.connect() as connection:
+            while True:  # It ends with the cluster.
+                [at] = connection.execute("SELECT at FROM pulse").fetchone()
+                self.peak, self.shown = self._worst(), at or self.shown
+                time.sleep(0.1)
+
+    def _worst(self):
+        return max(self.peak, time.monotonic() - self.shown)
+
+    def _watch(self, seconds, until):
+        """The most staleness in the next `seconds`, or until two seconds after all those futures are done."""
+        self.peak, end = 0, time.monotonic() + seconds
+        while time.monotonic() < end and self._worst() <= PROMISE_S:
+            if until and all(future.done() for future in until):
+                end = min(end, time.monotonic() + 2)
+            time.sleep(0.05)
+        return self._worst()
+
+    def control(self, seconds=4, until=()):
+        """Watches before the hardship begins, so that a slow machine isn't taken for its effect."""
+        self.in_control = self._watch(seconds, until)
+        assert self.in_control <= PROMISE_S, "even the control is stale"
+
+    def assert_fresh(self, seconds, until=()):
+        worst = self._watch(seconds, until)
+        assert worst <= PROMISE_S, f"the view was at least {worst:.1f} s stale, and {self.in_control:.1f} s in the control"
+        for future in until:
+            if future.done():
+                future.result()

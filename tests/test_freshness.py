@@ -1,0 +1,282 @@
+"""Ready views stay within five seconds, whatever else the cluster is asked to do. journal/five-seconds.md has the design
+that these are waiting for. Each first measures a control on the same cluster, and needs about four cores."""
+
+import contextlib
+import os
+import random
+import signal
+import time
+
+import pyarrow as pa
+import pytest
+
+from harness import Stream, Upstream, in_background, known_issue
+from harness.bucket import Bucket
+from harness.following import catch_up
+from harness.loads import QUADRATIC, USUAL, fill, hashed, run_or_be_refused, stream_steadily
+from harness.relay import Bandwidth, Relay
+from harness.staleness import PROMISE_S, Pulse, answers_within
+
+pytestmark = pytest.mark.timed
+
+
+def restart_on_a_slow_store(cluster):
+    """From now on each request takes 100 ms, as one to a distant bucket may."""
+    time.sleep(4)  # Merges end.
+    cluster.kill()
+    cluster.switches.append("--slow-store")
+    cluster.start()
+
+
+# While views are created
+
+
+@known_issue("views that fit one by one are all admitted, and together leave every view behind")
+def test_new_views_that_are_each_affordable_are_not_all_let_in(launch):
+    """Under a steady load, 40 views of about 4 µs a change are created together. Only those that fit may become ready."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2})
+    cluster.sql("CREATE TABLE events (n bigint)")
+    pulse = Pulse(cluster)
+    lag_s = stream_steadily(cluster, "events", lambda at: pa.record_batch({"n": range(at * 6000, (at + 1) * 6000)}), 10)
+    pulse.control()
+    recent = f"n > {cluster.value('SELECT max(n) FROM events')}"
+    for view in range(40):
+        test = hashed(12, f"(n + {view})::text")
+        in_background(cluster.sql, f"CREATE MATERIALIZED VIEW v{view} AS SELECT count(*) FROM events WHERE {recent} AND {test} < '1'")
+    pulse.assert_fresh(60)
+    assert lag_s() <= PROMISE_S
+
+
+@known_issue("a backfill evicts what the existing views need from the disk cache", strict=False)
+def test_a_backfill_leaves_the_disk_cache_to_the_existing_views(launch):
+    """The live table fits in --cache. A view over a larger table of history must not evict what the epochs look up."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "256MiB", "cache": "192MiB"})
+    for table, rows in {"history": 8_000_000, "live": 1_400_000}.items():
+        cluster.sql(f"CREATE TABLE {table} (id int PRIMARY KEY, text text)")
+        fill(cluster, table, "id, md5(id::text) || md5((-id)::text)", range(rows))
+    restart_on_a_slow_store(cluster)
+    cluster.sql("SELECT max(text) FROM live")
+    pulse, keys = Pulse(cluster), random.Random(1)
+    updates = lambda _: pa.record_batch({"id": pa.array(keys.sample(range(1_400_000), 300), pa.int32()), "text": ["x"] * 300})  # noqa: E731
+    lag_s = stream_steadily(cluster, "live", updates, 10)
+    pulse.control(12)
+    pulse.assert_fresh(45, [in_background(run_or_be_refused, cluster, "CREATE MATERIALIZED VIEW v AS SELECT text, id FROM history")])
+    assert lag_s() <= PROMISE_S
+
+
+@known_issue("a view with a rate limit is never refused, however far it falls behind")
+def test_a_limited_view_that_cannot_keep_up_is_refused_before_it_fills_the_store(launch):
+    """Its backlog keeps every change that it has yet to see, which here is 10 MB a second."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
+    fill(cluster, "t", "id, md5(id::text)", range(100_000))
+
+    def updates(offset):
+        first = lowest_key + offset % 10 * 10_000
+        texts = [os.urandom(16).hex() for _ in range(10_000)]
+        return pa.record_batch({"id": pa.array(range(first, first + 10_000), pa.int32()), "text": texts})
+
+    def stored_mib():
+        sizes = []
+        for file in (cluster.folder / "store" / "objects").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                sizes.append(file.stat().st_size)
+        return sum(sizes) >> 20
+
+    lowest_key = 0
+    stream_steadily(cluster, "t", updates, 10)
+    time.sleep(8)
+    control = stored_mib()
+    cluster.create_view("v", f"SELECT count(*) FROM t WHERE {hashed(100, 'text')} < '1'", rate=10)
+    time.sleep(2)
+    lowest_key = 200_000  # These keys lie beyond the scan's end, so the view has to take their changes.
+    end = time.monotonic() + 70
+    while time.monotonic() < end and cluster.view("v").state != "failed":
+        time.sleep(0.5)
+    view, stored = cluster.view("v"), stored_mib()
+    assert view.state == "failed" or stored < 200, f"the store went from {control} to {stored} MiB, and the view is {view.state}"
+
+
+# Beside other work
+
+
+@pytest.fixture
+def counted(launch):
+    """A cluster with twenty views on `events`, each of which takes about 1 µs for a change."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE events (n bigint)")
+    for view in range(20):
+        cluster.sql(f"CREATE MATERIALIZED VIEW v{view} AS SELECT count(*) FROM events WHERE {hashed(2, f'(n + {view})::text')} < '1'")
+    return cluster
+
+
+@known_issue("one large INSERT stops all commits until its table's views have taken it")
+def test_one_large_insert_leaves_unrelated_views_fresh(counted):
+    """Its 32 MB are an eighth of what a statement may write, and about a minute's work for the table's own views."""
+    pulse = Pulse(counted)
+    pulse.control()
+    pulse.assert_fresh(60, [in_background(run_or_be_refused, counted, "INSERT INTO events SELECT generate_series(1, 4000000)")])
+
+
+@known_issue("an epoch takes a full inbox however long that lasts, and statements wait for it")
+def test_a_drop_gets_through_an_overload(counted):
+    """A stream sends more than the views can take. Dropping one of them is the remedy, and must not wait for long."""
+    assert answers_within(PROMISE_S, counted, "DROP MATERIALIZED VIEW v0"), "even the control is slow"
+    batch = pa.record_batch({"n": range(200_000)})
+    stream_steadily(counted, "events", lambda _: batch, 10)
+    time.sleep(10)
+    for view in 1, 2:
+        assert answers_within(PROMISE_S, counted, f"DROP MATERIALIZED VIEW v{view}")
+
+
+@known_issue("a view may wait for the store inside an epoch for any length of time")
+def test_a_rescan_from_the_store_holds_up_no_other_view(launch):
+    """A broadcast join's table has grown tenfold, past --cache, so one change to its small side fetches all of it."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "256MiB", "cache": "16MiB"})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, k int, text text)", "CREATE TABLE small (k int PRIMARY KEY, n int)")
+    row = "id, id % 100000, md5(id::text) || md5((-id)::text)"
+    fill(cluster, "small", "id, 0", range(1000))
+    fill(cluster, "t", row, range(600_000))
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t JOIN small USING (k)")
+    fill(cluster, "t", row, range(600_000, 6_000_000))
+    restart_on_a_slow_store(cluster)
+    pulse = Pulse(cluster)
+    pulse.control(6)
+    pulse.assert_fresh(45, [in_background(cluster.sql, "UPDATE small SET n = 1 WHERE k = 1")])
+
+
+@known_issue("each costly view gets a 64th of a second, however many there are")
+def test_any_number_of_runaway_views_hold_an_epoch_for_about_two_seconds(launch):
+    """One row is costly for each of 900 views."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 1})
+    cluster.sql("CREATE TABLE t (n int)")
+    creates = [f"CREATE MATERIALIZED VIEW v{view} AS SELECT {QUADRATIC} + {view} FROM t" for view in range(900)]
+    for creating in [in_background(cluster.sql, *creates[first::8]) for first in range(8)]:
+        creating.result()
+    pulse = Pulse(cluster)
+    pulse.control(10, [in_background(cluster.sql, "INSERT INTO t VALUES (10)")])
+    pulse.assert_fresh(30, [in_background(cluster.sql, "INSERT INTO t VALUES (100000)")])
+
+
+@known_issue("an epoch runs all waiting edits, each with a time limit of its own")
+def test_costly_updates_at_once_share_one_limit(launch):
+    """Twenty UPDATEs of one row each run until they are refused as too costly."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 1000000)")
+    pulse, update = Pulse(cluster), f"UPDATE t SET n = {QUADRATIC} WHERE id = 1"
+    pulse.control(10, [in_background(run_or_be_refused, cluster, update)])
+    pulse.assert_fresh(60, [in_background(run_or_be_refused, cluster, update) for _ in range(20)])
+
+
+@known_issue("reads of smaller tables run on the epochs' threads, and epochs queue behind them")
+def test_many_readers_cost_no_freshness(launch):
+    """250 clients each run one SELECT of half a second."""
+    cluster = launch(**USUAL | {"workers": 2, "threads": 1})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
+    fill(cluster, "t", "id, md5(id::text)", range(900_000))
+    pulse, query = Pulse(cluster), f"SELECT count(*) FROM t WHERE {hashed(2, 'text')} < '01'"
+    pulse.control(10, [in_background(cluster.sql, query, query)])
+    pulse.assert_fresh(45, [in_background(run_or_be_refused, cluster, query, client) for client in range(250)])
+
+
+@known_issue("nothing commits while a large transaction from upstream is applied")
+def test_a_large_transaction_upstream_leaves_unrelated_views_fresh(launch):
+    """One transaction in PostgreSQL inserts 2M rows. The control has such rows in small transactions."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2, "memory": "512MiB"})
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE t (id int PRIMARY KEY, text text)")
+        cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+        for view in range(10):
+            cluster.sql(f"CREATE MATERIALIZED VIEW v{view} AS SELECT count(*) FROM t WHERE {hashed(8, f'(id + {view})::text')} < '1'")
+
+        def insert(ids, at_once):
+            rows = "INSERT INTO t SELECT id, repeat('x', 200) FROM generate_series({}, {}) AS ids (id)"
+            upstream.sql(*(rows.format(first, first + at_once - 1) for first in ids[::at_once]))
+            catch_up(cluster, upstream)
+
+        pulse = Pulse(cluster)
+        pulse.control(30, [in_background(insert, range(500_000), 10_000)])
+        pulse.assert_fresh(60, [in_background(insert, range(500_000, 2_500_000), 2_000_000)])
+
+
+# Through a join or a drain
+
+SCHEMA = pa.schema([("id", pa.int64()), ("v", pa.string())])
+
+
+def fill_with_wide_rows(cluster, keys):
+    """Of half a kilobyte each."""
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    stream = Stream(cluster, "t", SCHEMA, producer="fill")
+    for offset, first in enumerate(range(1, keys, 4000), 1):
+        stream.send(offset, [(key, os.urandom(256).hex()) for key in range(first, first + 4000)])
+    stream.await_offset(offset)
+    stream.close()
+
+
+class Upserts:
+    """Upserts random keys of `t` ten times a second, through the first worker and across generations, and notes how
+    late each batch is committed."""
+
+    def __init__(self, cluster, keys, rows_a_batch):
+        self.cluster, self.keys, self.rows = cluster, keys, rows_a_batch
+        self.began, self.acknowledged, self.lateness, self.is_over = time.monotonic(), 0, [], False
+        cluster.clients.callback(setattr, self, "is_over", True)
+        in_background(self._run)
+
+    def worst_s(self, since):
+        waiting = time.monotonic() - self._due(self.acknowledged + 1)
+        return max([waiting, *(late for at, late in self.lateness if at >= since)])
+
+    def assert_on_time(self, since, seconds):
+        while time.monotonic() < since + seconds and self.worst_s(since) < PROMISE_S:
+            time.sleep(0.1)
+        before_s = max((late for at, late in self.lateness if at < since), default=float("inf"))
+        assert self.worst_s(since) < PROMISE_S, f"before, it was {before_s:.1f} s"
+
+    def _due(self, offset):
+        return self.began + offset / 10
+
+    def _run(self):
+        while not self.is_over:
+            with contextlib.suppress(pa.ArrowException, AssertionError):
+                stream = Stream(self.cluster, "t", SCHEMA)
+                in_background(self._send, stream, self.acknowledged + 1)
+                while True:
+                    self.acknowledged = stream.acknowledgement()["offset"]
+                    self.lateness.append((time.monotonic(), time.monotonic() - self._due(self.acknowledged)))
+
+    def _send(self, stream, offset):
+        while not self.is_over:
+            time.sleep(max(0, self._due(offset) - time.monotonic()))
+            stream.send(offset, [(random.randint(1, self.keys), os.urandom(256).hex()) for _ in range(self.rows)])
+            offset += 1
+
+
+@known_issue("a drain that runs out of time gives partitions to workers whose caches are cold", strict=False)
+def test_a_drain_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch):
+    """There is no time to warm all who would gain partitions, but the second homes are warm already."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags(), workers=4, partitions=24, barrier_interval="250ms")
+    fill_with_wide_rows(cluster, 400_000)
+    time.sleep(15)
+    bucket.drops = Bandwidth(1_000_000, of_requests=False)
+    load = Upserts(cluster, 400_000, 20)
+    time.sleep(5)
+    since = time.monotonic()
+    cluster.stop(cluster.node("worker-3"), signal.SIGTERM)
+    load.assert_on_time(since, 30)
+
+
+@known_issue("a worker that can't keep its cache up with the commits is taken for warm, and given partitions", strict=False)
+def test_a_join_keeps_the_five_seconds_although_the_bucket_is_slow(stack, launch):
+    """Only the newcomer's path to the bucket is slow. It may stay `joining`."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags(), workers=2, partitions=24, barrier_interval="250ms", second_homes="off")
+    fill_with_wide_rows(cluster, 60_000)
+    load = Upserts(cluster, 60_000, 200)
+    time.sleep(5)
+    since, path = time.monotonic(), stack.enter_context(Relay(bucket.port))
+    path.drops = Bandwidth(1_500_000, of_requests=False)
+    cluster.start_newcomer("worker-2", environment={"AWS_ENDPOINT": path.endpoint})
+    load.assert_on_time(since, 65)
