@@ -168,6 +168,18 @@ def test_costly_updates_at_once_share_one_limit(launch):
     pulse.assert_fresh(60, [in_background(run_or_be_refused, cluster, update) for _ in range(20)])
 
 
+@known_issue("the search of a DELETE that has ended runs its condition on later rows, inside the epoch and with no time limit")
+def test_the_condition_of_a_delete_that_has_ended_holds_up_no_later_epoch(launch):
+    """The DELETE searches its table in the background. For the row that is inserted next, its condition takes a quarter of an hour."""
+    cluster = launch(**USUAL | {"workers": 2, "threads": 1})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)")
+    fill(cluster, "t", "id, 1", range(400_000))
+    pulse = Pulse(cluster)
+    pulse.control()
+    run_or_be_refused(cluster, f"DELETE FROM t WHERE {QUADRATIC} = 0")
+    pulse.assert_fresh(30, [in_background(cluster.sql, "INSERT INTO t VALUES (-1, 1000000)")])
+
+
 @known_issue("reads of smaller tables run on the epochs' threads, and epochs queue behind them")
 def test_many_readers_cost_no_freshness(launch):
     """250 clients each run one SELECT of half a second."""
@@ -177,6 +189,25 @@ def test_many_readers_cost_no_freshness(launch):
     pulse, query = Pulse(cluster), f"SELECT count(*) FROM t WHERE {hashed(2, 'text')} < '01'"
     pulse.control(10, [in_background(cluster.sql, query, query)])
     pulse.assert_fresh(45, [in_background(run_or_be_refused, cluster, query, client) for client in range(250)])
+
+
+@known_issue("a read with a costly filter holds one of the backfills' threads for as long as it lasts")
+def test_slow_reads_keep_no_view_from_catching_up_or_being_built(launch):
+    """As many slow SELECTs run as the worker has threads."""
+    cluster = launch(**USUAL | {"workers": 1, "threads": 2})
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t VALUES (1, 1000000)")
+    cluster.sql("CREATE TABLE u (n int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM u")
+
+    def are_prompt(name):
+        cluster.sql("INSERT INTO u VALUES (1)", "TRUNCATE u")
+        statements = ["SELECT * FROM v", f"CREATE MATERIALIZED VIEW {name} AS SELECT max(n) FROM u"]
+        return [timing.result() for timing in [in_background(answers_within, PROMISE_S, cluster, it) for it in statements]]
+
+    assert all(are_prompt("control")), "even the control is slow"
+    for _ in range(2):
+        in_background(cluster.sql, f"SELECT id FROM t WHERE {QUADRATIC} = 0")
+    time.sleep(2)
+    assert are_prompt("beside") == [True, True]
 
 
 @known_issue("nothing commits while a large transaction from upstream is applied")
