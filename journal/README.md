@@ -76,6 +76,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [testing-the-seam](testing-the-seam.md) | tests of the place where a scan meets the live changes |
 | [simulation](simulation.md) | whole clusters under faults, from a seed |
 | [chaos](chaos.md) | the promises, checked from outside while real nodes fail |
+| [outside-check](outside-check.md) | a second such check, by another hand, and its verdict on each promise |
 | [real-machines](real-machines.md) | the same across machines |
 | [fuzzing-decoders](fuzzing-decoders.md) | what hostile input does |
 | [bugs](bugs.md) | every bug that those found |

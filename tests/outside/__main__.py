@@ -1,0 +1,32 @@
+"""From the folder `tests`: `SEAMLINE=path/to/seamline python -m outside --seed 1 --faults 30 --workers 3`."""
+
+import argparse
+import random
+import sys
+import tempfile
+from pathlib import Path
+
+from . import checks, doctor, load, run
+from .history import History
+
+parser = argparse.ArgumentParser(prog="outside", description="Checks the promises while nodes fail.")
+parser.add_argument("--seed", type=int, default=random.randrange(1 << 32))
+parser.add_argument("--faults", type=int, default=30)
+parser.add_argument("--workers", type=int, default=3)
+parser.add_argument("--bucket", action="store_true", help="use SeaweedFS and etcd in place of a folder")
+parser.add_argument("--without", nargs="+", default=[], choices=load.CLIENTS, metavar="CLIENT", help="leave out clients")
+parser.add_argument("--judge", type=Path, metavar="HISTORY", help="only judge the history of an earlier run")
+parser.add_argument("--doctor", action="store_true", help="then falsify the history in many ways, and see each caught")
+options = parser.parse_args()
+
+if not (path := options.judge):
+    folder = Path(tempfile.mkdtemp(prefix=f"seamline-outside-{options.seed}-"))
+    print(f"seed {options.seed}; the history and the logs are in {folder}", flush=True)
+    run.record(options, folder)
+    path = folder / "history.jsonl"
+history = History.load(path)
+verdict = checks.judge(history)
+print(verdict.report(history))
+if options.doctor:
+    sys.exit(not doctor.catches_all(history, verdict))
+sys.exit(bool(verdict.broken))

@@ -1,0 +1,59 @@
+"""How often each promise was put to the test, and what broke it."""
+
+import bisect
+import itertools
+import re
+from collections import Counter, defaultdict
+
+PROMISES = range(1, 82)
+SHOWN_PER_PROMISE = 8
+#: Violations whose descriptions begin alike for so long, numbers aside, are shown as one.
+LIKENESS_CHARS = 110
+
+
+class Verdict:
+    def __init__(self):
+        self.exercised, self.broken, self.times = Counter(), defaultdict(list), defaultdict(list)
+
+    def check(self, promise, holds, call, why):
+        self.exercised[promise] += 1
+        if not holds:
+            self.broken[promise].append((call, why))
+
+    def time(self, promise, seconds, limit_s):
+        """Times depend on the machine, so they are reported apart, and fail no run."""
+        self.times[promise, limit_s].append(seconds)
+
+    def report(self, history):
+        faults = history.all("fault")
+        lines = [f"{len(history.calls)} calls, {len(faults)} faults: {dict(Counter(fault.kind for fault in faults))}"]
+        lines.append(f"errors: {dict(Counter(call.error for call in history.calls if call.error))}")
+        lines.append(f"peak MiB: {[(node.node, node.peak_mib) for node in history.all('node')]}")
+        lines.append(f"largest manifest: {max((call.rows[0][0] or 0 for call in history.ok('sizes')), default=0)} bytes")
+        for promise, count in sorted(self.exercised.items()):
+            broken = self.broken.get(promise, [])
+            lines.append(f"row {promise:2}: {count:6} checks, {f'{len(broken)} BROKEN' if broken else 'held'}")
+            kinds = defaultdict(list)
+            for call, why in broken:
+                kinds[re.sub(r"[-\d]+", "", f"{call.client} {call.op} {why}")[:LIKENESS_CHARS]].append((call, why))
+            for (call, why), *alike in list(kinds.values())[:SHOWN_PER_PROMISE]:
+                last = next((fault.kind for fault in reversed(faults) if fault.start < call.end), "no fault")
+                when = f"{call.start - history.calls[0].start:.1f} s, after {last}"
+                lines.append(f"    {1 + len(alike)} like {call.client} {call.op} {call.id} at {when}: {why[:400]}")
+        for (promise, limit_s), times in sorted(self.times.items()):
+            late = sum(seconds > limit_s for seconds in times)
+            lines.append(f"row {promise:2}: {len(times):6} times, {late} over {limit_s} s, the worst {max(times):.1f} s")
+        tried = {*self.exercised, *(promise for promise, _ in self.times)} - {0}
+        return "\n".join([*lines, f"not exercised: {[promise for promise in PROMISES if promise not in tried]}"])
+
+
+class Highest:
+    """The highest of some values up to each moment, which is a time or an epoch."""
+
+    def __init__(self, values_at):
+        values_at = sorted(values_at)
+        self.moments = [moment for moment, _ in values_at]
+        self.highest = list(itertools.accumulate((value for _, value in values_at), max, initial=0))
+
+    def by(self, moment):
+        return self.highest[bisect.bisect_right(self.moments, moment)]

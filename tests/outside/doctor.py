@@ -1,0 +1,65 @@
+"""Shows that the checks can fail: falsifies one call of a real history at a time, and expects its promise to break."""
+
+import json
+
+from . import checks
+from .history import History
+
+
+def one_more(rows):
+    """The rows, with the last number of the first one raised."""
+    return [[*rows[0][:-1], rows[0][-1] + 1], *rows[1:]]
+
+
+def first_answer(change):
+    return lambda call: {"answers": [call.answers[0] | {"rows": change(call.answers[0]["rows"])}]}
+
+
+#: The promise, the kind of call, which of those will do, and the fields to put in.
+LIES = [
+    (1, "read", lambda it: it.progress, first_answer(lambda rows: rows[1:])),
+    (2, "read", lambda it: it.progress, lambda it: {"last_epoch": it.epoch + 1}),
+    (3, "audit", None, lambda it: {"offsets": it.offsets | {"s": 10**6}}),
+    (4, "audit", None, lambda it: {"epoch": 1}),
+    (5, "audit", None, lambda it: {"ledger": []}),
+    (10, "increment", None, lambda it: {"error": "XX000"}),
+    (12, "acknowledgement", None, lambda it: {"epoch": 1}),
+    (13, "read", lambda it: it.view, lambda it: {"error": "42P01"}),
+    (17, "read", lambda it: it.client == "analyst_0" and it.answers, first_answer(lambda rows: rows * 2)),
+    (30, "audit", None, lambda it: {"ledger": [[it.ledger[0][0], 6, 0], *it.ledger[1:]]}),
+    (31, "insert", lambda it: it.how == "insert", lambda it: {"error": "57P03"}),
+    (33, "audit", None, lambda it: {"counters": [[0]] * 8}),
+    (34, "insert", lambda it: it.how == "commit", lambda it: {"how": "rollback"}),
+    (36, "insert", lambda it: it.rows, lambda it: {"rows": it.rows[:1] * 3}),
+    (37, "dequeue", lambda it: it.rows, lambda it: {"rows": it.rows * 2}),
+    (38, "look", lambda it: it.promise == 38, lambda it: {"rows": [[1]]}),
+    (40, "truncate", None, lambda it: {"error": "57P03"}),
+    (41, "copied", None, lambda it: {"rows": one_more(it.rows)}),
+    (42, "retained", None, lambda it: {"table": [it.table[0] - 1, *it.table[1:]], "in_view": it.in_view - 1}),
+    (43, "replace", None, lambda it: {"version": 10**6}),
+    (44, "read", lambda it: it.progress, lambda it: {"rollup": one_more(it.rollup)}),
+    (45, "batch", lambda it: it.producer == "a", lambda it: {"rows": it.rows[-1:]}),
+    (48, "followed", None, lambda it: {"balances": one_more(it.balances)}),
+    (50, "followed", None, lambda it: {"confirmed": 1 << 60}),
+    (52, "subscribed", lambda it: it.since, lambda it: {"progress": it.progress + it.progress[:1]}),
+    (54, "received", None, lambda it: {"epoch": it.epoch + 500}),
+    (56, "restore", None, lambda it: {"calls": [call | {"counters": [[10**6]] * 8} for call in it.calls]}),
+    (61, "recovery", None, lambda it: {"stuck": ["worker-0"]}),
+    (68, "node", None, lambda it: {"peak_mib": it.limit_mib + 1}),
+]
+
+
+def catches_all(history, honest):
+    """Each lie costs a whole judgement, so give it a short history."""
+    missed = 0
+    for promise, op, suits, lie in LIES:
+        victims = [call for call in history.ok(op) if not suits or suits(call)]
+        outcome = "has no call to falsify"
+        if victims:
+            victim = victims[len(victims) // 2]
+            false = json.loads(json.dumps(victim | lie(victim)))
+            verdict = checks.judge(History(false if call is victim else call for call in history.calls))
+            outcome = "caught" if len(verdict.broken[promise]) > len(honest.broken.get(promise, [])) else "MISSED"
+        print(f"row {promise:2}: a false {op}: {outcome}", flush=True)
+        missed += outcome != "caught"
+    return not missed

@@ -1,0 +1,81 @@
+"""The schema and its clients. A client is a process that repeats one function, with the round's number from 1."""
+
+import itertools
+import traceback
+
+from .. import queries
+from ..client import Client
+from . import changes, crossings, neighbours, streams, views, writes
+
+#: Each function, and the names of the clients that run it.
+CLIENTS = {
+    "producer": (lambda client, _: streams.producer(client), list(queries.PRODUCERS)),
+    "subscriber": (lambda client, _: views.subscriber(client), ["subscriber_0", "subscriber_1"]),
+} | {
+    function.__name__: (function, [f"{function.__name__}_{number}" for number in range(count)])
+    for count, functions in [
+        (4, [writes.inserter]),
+        (2, [views.reader, views.analyst, writes.incrementer, writes.consumer]),
+        (1, [streams.bad_producer, views.seeder, views.swapper, views.replacer, writes.auditor]),
+        (1, [changes.alterer, changes.keeper, changes.copier, changes.shuffler, changes.divider, changes.doorkeeper]),
+        (1, [crossings.deepener, crossings.spoiler, crossings.roller, crossings.widener, crossings.archiver]),
+        (1, [crossings.usurper, crossings.resumer, crossings.lurker, crossings.resinker]),
+        (1, [neighbours.upstream_writer, neighbours.follower, neighbours.receiver, neighbours.archivist]),
+    ]
+    for function in functions
+}
+
+
+def repeat(run, name, function):
+    client = Client(run, name)
+    try:
+        for number in itertools.count(1):
+            function(client, number)
+            client.recorder.note("round")
+    except Exception:
+        client.recorder.note("client_failure", message=traceback.format_exc())
+
+
+def prepare(client):
+    upstream = client.run.upstream
+    upstream.sql(
+        "CREATE TABLE moves (number int PRIMARY KEY)",
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance bigint)",
+        "INSERT INTO accounts SELECT id, 0 FROM generate_series(0, 7) id",
+    )
+    tables = queries.TABLES | {
+        "shifting": "seq bigint, part bigint, PRIMARY KEY (seq, part)",
+        "aging": "seq bigint, at timestamp",
+        "refusals": "id bigint PRIMARY KEY, is_bad boolean",
+        "ledger": "id bigserial PRIMARY KEY, tag text, part int",
+        "counters": "id int PRIMARY KEY, n bigint",
+        "jobs": "job text PRIMARY KEY",
+        "divisors": "id int PRIMARY KEY, d int",
+        "facts": "id int PRIMARY KEY, a int, b int, d int",
+        "kinds": "id int PRIMARY KEY, x int",
+        "lurked": "id int PRIMARY KEY, n int",
+    }
+    standing = {name: queries.VIEWS[name] for name in queries.STANDING} | {
+        "progress": queries.progress(0),
+        "rolled_up": queries.rollup("progress"),
+        "extent": changes.EXTENT,
+        "aged": "SELECT count(*) AS n FROM aging",
+        "tags": "SELECT tag, count(*) AS n, sum(id) AS ids FROM ledger GROUP BY tag",
+        "quotients": "SELECT a.id, 1000 / a.d AS q FROM divisors a JOIN counters c ON c.id = a.id",
+        "all_kinds": crossings.SHALLOW,
+        "balance": "SELECT sum(balance) AS total FROM accounts",
+    }
+    for statement in [
+        *(f"CREATE TABLE IF NOT EXISTS {name} ({columns})" for name, columns in tables.items()),
+        *(f"CREATE TABLE IF NOT EXISTS {name} {upstream.source(name)}" for name in ("moves", "accounts")),
+        "INSERT INTO counters SELECT id, 0 FROM generate_series(1, 8) id",
+        f"INSERT INTO facts SELECT id, id % 10, id % 7, 1 FROM generate_series(1, {crossings.FACTS}) id",
+        "INSERT INTO kinds SELECT id, id FROM generate_series(0, 9) id",
+        "INSERT INTO lurked SELECT id, 0 FROM generate_series(1, 1000) id",
+        "CREATE INDEX IF NOT EXISTS by_v ON events (v)",
+        *(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {query}" for name, query in standing.items()),
+        f"CREATE SINK out FROM progress {upstream.source('received')}",
+        f"CREATE SINK all_out FROM events {upstream.source('received_events')[:-1]}, primary_key = 'id')",
+    ]:
+        call = client.insist("prepare", statement)
+        assert call.ok, call
