@@ -63,6 +63,20 @@ def test_filters_and_roll_ups_start_from_what_is_held_and_outlive_it(cluster, or
         oracle.check_as_writes_flow()
 
 
+@pytest.mark.parametrize("column, unit", [("float8", "0.5"), ("numeric", "0.5"), ("interval", "interval '1 hour'")])
+def test_a_view_can_roll_up_sums_of_floats_that_another_view_holds(cluster, oracle, column, unit):
+    """Such sums are stored as bytes. These repeat, so that a scan leaves them dictionary-encoded."""
+    oracle.run(
+        f"CREATE TABLE sales (id int PRIMARY KEY, day int, till int, amount {column})",
+        f"INSERT INTO sales SELECT n, n / 10, n % 5, n % 4 * {unit} FROM generate_series(1, 20000) n",
+    )
+    create_ready(oracle, {"daily": "SELECT day, till, sum(amount) FROM sales GROUP BY 1, 2"})
+    query = "SELECT till, sum(amount) FROM sales GROUP BY 1"
+    assert donor_of(cluster, query) == "daily"
+    create_ready(oracle, {"by_till": query})
+    oracle.check()
+
+
 @pytest.mark.parametrize("loss", ["DROP MATERIALIZED VIEW donor", "CREATE OR REPLACE MATERIALIZED VIEW donor AS SELECT 1 AS one"])
 def test_a_view_that_loses_its_donor_starts_again_from_its_table(cluster, loss):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT g, g FROM generate_series(1, 400) g")

@@ -217,7 +217,7 @@ impl Run {
 
     pub fn highest(&self, layout: &Layout) -> Option<Key> {
         match &self.entries[..] {
-            [Entry { place: Place::Memory(block), .. }] => block.highest_key(layout),
+            [Entry { place: Place::Memory(block), .. }] => block.clone().padded(layout).highest_key(layout),
             _ => self.highest.clone(),
         }
     }

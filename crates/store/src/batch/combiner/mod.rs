@@ -12,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use foldhash::HashMap;
-use seamline_core::{Changes, terms};
+use seamline_core::{Changes, dictionary, terms};
 
 use self::groups::{Groups, Part};
 use self::strings::StringIds;
@@ -90,11 +90,12 @@ impl Combiner {
             + self.sums.iter().map(terms).sum::<usize>()
     }
 
-    /// Adds some changes, whose strings may be [dictionary-encoded](seamline_core::dictionary).
+    /// Adds some changes, whose strings and sums of terms may be [dictionary-encoded](seamline_core::dictionary).
     pub fn add(&mut self, changes: &Changes) {
         let (parts, mut firsts) = (self.parts(changes), Vec::new());
         let groups = self.groups.number(&parts, changes.len(), &mut firsts);
         let (ordered, sums) = changes.columns.split_at(self.layout.first_sum());
+        let sums = Vec::from_iter(sums.iter().map(dictionary::decode));
         if !firsts.is_empty() {
             let keys = Changes { columns: ordered.to_vec(), weights: changes.weights.clone() };
             let keys = keys.take(&firsts.into()).decoded();
@@ -108,7 +109,7 @@ impl Combiner {
             for (place, &weight) in places().zip(weights) {
                 totals[place] = totals[place].wrapping_add_signed(weight);
             }
-            for (sum, column) in self.sums.iter_mut().zip(sums) {
+            for (sum, column) in self.sums.iter_mut().zip(&sums) {
                 match sum {
                     Sum::Count(word) => {
                         let counts = column.as_primitive::<Int64Type>().values();
