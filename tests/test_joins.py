@@ -41,6 +41,41 @@ def test_broadcast_joins_are_right_while_both_sides_change(cluster, oracle, plac
     oracle.check_at_rest()
 
 
+@pytest.mark.parametrize(
+    "joins",
+    [
+        "JOIN dim d ON d.id = f.d WHERE 100 / f.x > 1",
+        "JOIN dim d ON d.id = f.d / f.x",
+        "JOIN dim d ON d.id = f.d AND d.id < 100 / f.x",
+        "LEFT JOIN dim d ON d.id = f.d / f.x",
+        "JOIN dim e ON e.id = f.d JOIN dim d ON d.id = e.id / f.x",
+    ],
+    ids=["in_a_filter", "in_the_key", "in_the_condition", "of_an_outer_join", "between_two_joins"],
+)
+def test_a_view_with_a_broadcast_join_stops_failing_once_the_bad_row_is_gone(cluster, oracle, joins):
+    """It fails for just as long as the row is there, whatever the small side does meanwhile."""
+    oracle.run("CREATE TABLE facts (id int PRIMARY KEY, d int, x int)", "CREATE TABLE dim (id int PRIMARY KEY, name text)")
+    oracle.run("INSERT INTO facts SELECT i, i % 10, 1 FROM generate_series(1, 5000) i", "INSERT INTO dim SELECT i, 'old' FROM generate_series(0, 9) i")
+    oracle.create_views({"v": f"SELECT f.id, d.name FROM facts f {joins}"}, broadcast_joins="always")
+    cluster.await_ready("v")
+    for meanwhile in ["UPDATE dim SET name = 'new' WHERE id = 1", "INSERT INTO dim VALUES (5000, 'new')", "DELETE FROM dim WHERE id = 2"]:
+        oracle.run("UPDATE facts SET x = 0 WHERE id = 1", meanwhile)
+        assert oracle.same("SELECT * FROM v").sqlstate == "22012"
+        oracle.run("UPDATE facts SET x = 1 WHERE id = 1", "SELECT * FROM v")
+
+
+def test_an_error_in_the_work_of_one_view_does_not_restart_the_cluster_for_ever(launch):
+    """The join's keys for one page of its large side are more than an array of values may hold. The view follows all the same."""
+    cluster = launch(workers=1, memory="2GiB")
+    cluster.sql("CREATE TABLE facts (id int PRIMARY KEY, s text)", "CREATE TABLE dim (s text PRIMARY KEY, n int)", "INSERT INTO dim VALUES ('a', 1)")
+    cluster.sql("INSERT INTO facts SELECT i, CASE i WHEN 7 THEN 'a' END FROM generate_series(1, 150000) i")
+    cluster.sql("INSERT INTO facts SELECT i, NULL FROM generate_series(150001, 300000) i")
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT f.id, d.n FROM facts f JOIN dim d ON d.s = coalesce(f.s, '{'x' * 3000}')")
+    assert cluster.sql("UPDATE dim SET n = 2", "SELECT * FROM v") == [(7, 2)]
+    assert cluster.sql("TRUNCATE dim", "SELECT * FROM v") == []
+    assert not cluster.logged("can't go on")
+
+
 @pytest.fixture
 def shop(cluster):
     cluster.sql(

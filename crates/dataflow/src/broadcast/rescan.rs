@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::NullArray;
+use arrow::array::{BooleanBufferBuilder, NullArray};
 use arrow::buffer::BooleanBuffer;
 use seamline_core::expr::{Compiler, Expr};
 use seamline_core::{Changes, Result};
@@ -16,12 +16,15 @@ use seamline_store::{Cut, Key, Page, Store, Trace};
 use super::{HashTable, SPARSE};
 use crate::scalar::Scalar;
 
+/// A computed key may be far wider than its row, so it is evaluated for this many rows at a time.
+const WIDENING_ROWS: usize = 256;
+
 /// A search of `trace` for the rows whose `key` is among some values.
 pub(crate) struct Rescan<'a> {
     pub store: &'a Store,
     pub compiler: &'a dyn Compiler,
     pub trace: &'a Trace,
-    /// Functions of its columns, none of which can fail.
+    /// Functions of its columns, none of which can fail but for the size of its values.
     pub key: &'a [Scalar],
     pub page_rows: usize,
 }
@@ -32,11 +35,11 @@ impl Rescan<'_> {
         let page = self.trace.page(self.store, range, self.page_rows, Cut::Anywhere).await?;
         range.start = page.end.clone();
         tokio::task::yield_now().await;
-        self.search(&page, keys, columns)
+        Ok(self.search(&page, keys, columns))
     }
 
     /// The `columns` of the rows of `page` that have one of `keys`, if any do.
-    pub(super) fn search(&self, page: &Page, keys: &HashTable, columns: &[usize]) -> Result<Option<Changes>> {
+    pub(super) fn search(&self, page: &Page, keys: &HashTable, columns: &[usize]) -> Option<Changes> {
         let mut narrowed = None::<Page>;
         for (place, value) in self.key.iter().enumerate() {
             if let (Expr::Column(column), Some(filter)) = (value.expr(), keys.filter(place)) {
@@ -45,30 +48,40 @@ impl Rescan<'_> {
         }
         let page = narrowed.as_ref().unwrap_or(page);
         if page.rows() == 0 {
-            return Ok(None);
+            return None;
         }
         let read = Vec::from_iter(self.key.iter().flat_map(|value| value.expr().columns()).copied());
-        let matches = self.test(&page.changes(Some(&read)), keys)?;
-        Ok(match matches.count_set_bits() {
+        let matches = self.test(&page.changes(Some(&read)), keys);
+        match matches.count_set_bits() {
             0 => None,
             count if count * SPARSE < matches.len() => Some(page.filter(&matches).changes(Some(columns))),
             count if count == matches.len() => Some(page.changes(Some(columns))),
             _ => Some(page.changes(Some(columns)).filter(&matches.into())),
-        })
+        }
     }
 
     /// The `columns` of those `rows` that have one of `keys`. The other columns have the type `Null`.
-    pub fn matching(&self, rows: &Changes, columns: &[usize], keys: &HashTable) -> Result<Changes> {
-        let (matches, mut rows) = (self.test(rows, keys)?, rows.clone());
+    pub fn matching(&self, rows: &Changes, columns: &[usize], keys: &HashTable) -> Changes {
+        let (matches, mut rows) = (self.test(rows, keys), rows.clone());
         for (_, values) in rows.columns.iter_mut().enumerate().filter(|(column, _)| !columns.contains(column)) {
             *values = Arc::new(NullArray::new(matches.len()));
         }
-        Ok(rows.filter(&matches.into()))
+        rows.filter(&matches.into())
     }
 
-    /// Which of `rows` have one of `keys`.
-    fn test(&self, rows: &Changes, keys: &HashTable) -> Result<BooleanBuffer> {
-        let values = self.key.iter().map(|value| value.evaluate(self.compiler, rows)).collect::<Result<_>>()?;
-        Ok(keys.contains(&Changes { columns: values, weights: rows.weights.clone() }))
+    /// Which of `rows` may have one of `keys`. Those whose key can't be evaluated here are left to the probe, which tests all again.
+    fn test(&self, rows: &Changes, keys: &HashTable) -> BooleanBuffer {
+        let test = |rows: &Changes| match self.key.iter().map(|it| it.evaluate(self.compiler, rows)).collect() {
+            Ok(columns) => keys.contains(&Changes { columns, weights: rows.weights.clone() }),
+            Err(_) => BooleanBuffer::new_set(rows.len()),
+        };
+        if !self.key.iter().any(Scalar::may_widen) {
+            return test(rows);
+        }
+        let mut matches = BooleanBufferBuilder::new(rows.len());
+        for start in (0..rows.len()).step_by(WIDENING_ROWS) {
+            matches.append_buffer(&test(&rows.slice(start..rows.len().min(start + WIDENING_ROWS))));
+        }
+        matches.finish()
     }
 }

@@ -119,7 +119,7 @@ impl Pass {
             for (index, (request, table)) in requests.iter().zip(&tables).enumerate() {
                 let Some(kept) = &mut found[index] else { continue };
                 let columns = Vec::from_iter(request.columns.iter().copied());
-                let rows = Rescan { key: &request.key, ..*rescan }.search(&page, table, &columns)?;
+                let rows = Rescan { key: &request.key, ..*rescan }.search(&page, table, &columns);
                 bytes[index] += rows.as_ref().map_or(0, Changes::bytes);
                 kept.extend(rows);
                 if bytes.iter().sum::<usize>() > max_bytes {

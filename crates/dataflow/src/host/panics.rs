@@ -1,4 +1,4 @@
-//! Turns a panic in one view's work into that view's error.
+//! Lays a panic or an error in one view's work to that view.
 //!
 //! Flows run users' expressions on users' rows, so some input may find a bug in them. Ending the process would not help:
 //! the same rows would meet the same bug after every restart. Unwinding is safe here because operators keep no state and
@@ -22,7 +22,8 @@ pub fn is_panic_contained() -> bool {
     IS_CONTAINED.get()
 }
 
-/// Runs a view's `work`. If it panics, the result is `REFUSED`, with the panic's message.
+/// Runs a view's `work`. An outage and damage are passed on as they are. Any other error, and a panic, would come again in the
+/// next generation, so the result is then `REFUSED`.
 pub(crate) async fn contain<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut work = pin!(work);
     poll_fn(|context| {
@@ -36,4 +37,25 @@ pub(crate) async fn contain<T>(work: impl Future<Output = Result<T>>) -> Result<
         })
     })
     .await
+    .map_err(|error| match error.state {
+        SqlState::UNAVAILABLE | SqlState::REFUSED => error,
+        _ if error.is_damage() => error,
+        _ => SqlState::REFUSED.error(format!("maintaining it met an error: {error}")),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn an_error_that_no_recovery_would_mend_is_the_views_own() {
+        let contained =
+            |state: SqlState| contain::<()>(async { Err(state.error("")) }).now_or_never().unwrap().unwrap_err().state;
+        assert_eq!([SqlState::LIMIT_EXCEEDED, SqlState::INTERNAL].map(contained), [SqlState::REFUSED; 2]);
+        let others = [SqlState::UNAVAILABLE, SqlState::CORRUPT, SqlState::MISSING];
+        assert_eq!(others.map(contained), others);
+    }
 }

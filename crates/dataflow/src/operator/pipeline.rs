@@ -11,7 +11,8 @@
 //!
 //! Each of those differences is zero but for the rows of `L` that reach a changed key of `Ri`. Nothing is stored by that
 //! key, so they are found by a [`Rescan`]. An inner join is linear in `Ri`, so its difference takes one pass and not two:
-//! `F(L, R1..ri, Ri+1'..Rn')`, with the changes `ri` in the place of `Ri`.
+//! `F(L, R1..ri, Ri+1'..Rn')`, with the changes `ri` in the place of `Ri`. The errors that a row meets before the probe of `Ri`
+//! don't depend on `Ri`, and so are no part of either form.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -145,7 +146,7 @@ impl Pipeline {
                 && let Some(found) = shared.rows(&rescan, max_bytes).await?
             {
                 let own = found.iter().map(|rows| rescan.matching(rows, &self.columns, &difference.keys));
-                difference.emit_all(own.collect::<Result<_>>()?, output).await?;
+                difference.emit_all(own.collect(), output).await?;
                 continue;
             }
             for range in ranges.clone() {

@@ -106,6 +106,8 @@ pub(crate) struct Output<'a> {
     /// See [`Self::common_filters`], once that has been asked for.
     common_filters: Option<Arc<[Scalar]>>,
     errors: Errors,
+    /// Whether the rows in hand have met the present transform before, so that its errors are counted already.
+    is_repeat: bool,
     pieces: Vec<Piece>,
     /// The hash tables that were last probed, which are thus kept for the next batch and for other tasks.
     loaded: [Vec<BuildSide>; 2],
@@ -144,6 +146,7 @@ impl<'a> Output<'a> {
             buffers,
             common_filters: None,
             errors: BTreeMap::new(),
+            is_repeat: false,
             pieces: Vec::new(),
             loaded: Default::default(),
         }
@@ -158,7 +161,9 @@ impl<'a> Output<'a> {
         let has = |sink: &Sink, id| sink.probes().any(|probe| probe.id == id);
         let is_reached = |&sink: &usize| probed.only.as_ref().is_none_or(|(id, _)| has(&self.sinks[sink], *id));
         let sinks = Vec::from_iter((0..self.sinks.len()).filter(is_reached));
-        self.run(&sinks, 0, changes.clone(), probed).await
+        let outcome = self.run(&sinks, 0, changes.clone(), probed).await;
+        self.is_repeat = false;
+        outcome
     }
 
     /// Keeps the hash tables of these inputs and of the ones before them, as an update alternates between two.
@@ -187,6 +192,7 @@ impl<'a> Output<'a> {
                 self.run_parts(&alike, place, [changes.clone()].into_iter(), probed).await?;
                 return self.run_parts(&others, place, [changes].into_iter(), probed).await;
             }
+            self.is_repeat = probed.is_repeat(&all[sinks[0]].transforms[place..]);
             let is_read = |column| sinks.iter().any(|&sink| is_read(&all[sink].transforms[place + 1..], column));
             let slices =
                 |rows: Changes, step| (0..len).step_by(step).map(move |start| rows.slice(start..len.min(start + step)));
@@ -299,10 +305,11 @@ impl<'a> Output<'a> {
 
     /// Which rows pass `predicate`. One on which it fails doesn't, which nobody sees while its error stands.
     pub fn test(&mut self, predicate: &Scalar, rows: &Changes) -> BooleanArray {
-        truth(
-            &predicate
-                .test_each(&*self.host.compiler, rows, &mut |error, weight| note(&mut self.errors, error, weight)),
-        )
+        let mut errors = Errors::new();
+        let values =
+            predicate.test_each(&*self.host.compiler, rows, &mut |error, weight| note(&mut errors, error, weight));
+        self.count(errors);
+        truth(&values)
     }
 
     /// The values of `scalars` for each row, with NULL where one fails; or none, if the rows are too many for the size of
@@ -318,8 +325,14 @@ impl<'a> Output<'a> {
         let mut failed = |error, weight| note(&mut errors, error, weight);
         let columns = scalars.iter().map(|scalar| scalar.evaluate_each(compiler, rows, groups, max_bytes, &mut failed));
         let columns = columns.collect::<Option<_>>()?;
-        errors.into_iter().for_each(|(error, weight)| add(&mut self.errors, error, weight));
+        self.count(errors);
         Some(columns)
+    }
+
+    fn count(&mut self, errors: Errors) {
+        if !self.is_repeat {
+            errors.into_iter().for_each(|(error, weight)| add(&mut self.errors, error, weight));
+        }
     }
 
     pub fn finish(mut self) -> Vec<Piece> {
@@ -401,6 +414,15 @@ impl Sink {
 
     pub fn probes(&self) -> impl Iterator<Item = &Probe> {
         self.transforms.iter().filter_map(|it| if let Transform::Probe(probe) = it { Some(probe) } else { None })
+    }
+}
+
+impl ProbeInputs {
+    /// Whether the first of a sink's remaining `transforms` comes before the probe whose input has changed. What it does to
+    /// a row is then as it was, and that includes failing on it.
+    fn is_repeat(&self, transforms: &[Transform]) -> bool {
+        let is_changed = |id, transform: &Transform| matches!(transform, Transform::Probe(probe) if probe.id == id);
+        self.only.as_ref().is_some_and(|&(id, _)| transforms.iter().skip(1).any(|it| is_changed(id, it)))
     }
 }
 

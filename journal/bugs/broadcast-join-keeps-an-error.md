@@ -1,0 +1,12 @@
+# A view with a broadcast join kept an error for ever
+
+- **Showed as.** A row failed in a filter or in the join's key, the small side changed, and the row was put right. The view still gave
+  `22012`.
+- **Cause.** A change to the small side of an inner join takes the large side's rows through the flow once, and not as old and new. So the
+  errors of all that comes before the probe were counted again.
+- **Fix.** A rescan counts no errors before the probe whose input has changed, as they don't depend on it.
+- **Also checked.** Errors in the join's condition, between two joins, and in outer joins and `EXISTS`, broadcast or not.
+  `tests/test_lifecycles.py` has these shapes.
+- **Cost.** None.
+- **Tests.** `test_a_view_with_a_broadcast_join_stops_failing_once_the_bad_row_is_gone`, which also covers
+  `test_a_view_is_readable_again_once_its_bad_row_is_gone`.
