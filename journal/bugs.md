@@ -710,4 +710,3 @@
 
 - Simulation seed 2000045 saw a needless recovery at `00dbe26`. It passes at later commits, where it draws another history, and was never traced.
 - No seed in the suite catches the planted mistakes `trailing_replacement_swapped_in` and `hot_key_shortlist_out_of_order`; the other 39 were caught at `e6607a3`.
-- Renaming a table under a `TUMBLE` without an alias breaks the view's stored query, if that qualifies its columns.

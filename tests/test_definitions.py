@@ -73,6 +73,28 @@ def test_views_follow_what_they_read_through_renames(oracle):
         oracle.same(statement)
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT events.id, window_start FROM TUMBLE(events, at, interval '1 day')",
+        "SELECT events.id, window_start FROM HOP(public.events, at, ('1 day'), /* ) é */ interval '2 days')JOIN other USING (id)",
+        'SELECT events.id, at FROM"events"JOIN other USING (id)',
+        "SELECT e.id, window_start FROM TUMBLE(events, at, interval '1 day') e",
+        "SELECT id, (SELECT count(*) FROM TUMBLE(events, at, interval '1 day') WHERE events.id = 1) FROM other events",
+    ],
+    ids=["qualified", "parentheses", "without_spaces", "aliased", "an_outer_namesake"],
+)
+def test_a_view_of_time_windows_follows_the_rename_of_its_table(cluster, query):
+    cluster.sql("CREATE TABLE events (id int PRIMARY KEY, at timestamp)", "INSERT INTO events VALUES (1, '2026-01-01'), (2, '2026-01-02')")
+    cluster.sql("CREATE TABLE other (id int PRIMARY KEY)", "INSERT INTO other VALUES (1), (2)")
+    cluster.sql(f"CREATE VIEW daily AS {query}", f"CREATE MATERIALIZED VIEW stored AS {query}")
+    before = cluster.sql("SELECT * FROM daily ORDER BY 1, 2")
+    assert cluster.sql("ALTER TABLE events RENAME TO renamed", "SELECT * FROM daily ORDER BY 1, 2") == before
+    assert cluster.sql("VERIFY MATERIALIZED VIEW stored") == []
+    shown = cluster.value("SHOW CREATE VIEW daily")
+    assert cluster.sql("DROP VIEW daily", shown, "SELECT * FROM daily ORDER BY 1, 2") == before
+
+
 def test_a_cluster_with_a_plain_view_recovers(cluster, oracle):
     oracle.run("CREATE TABLE t (k int PRIMARY KEY)", "CREATE VIEW odd AS SELECT k FROM t WHERE k % 2 = 1")
     oracle.create_views({"total": "SELECT sum(k) FROM odd"})

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from harness import in_background, patiently, refused
+from harness import in_background, patiently, refused, until
 from test_subscribe import Subscriber
 
 PAIRS = "SELECT a.id, b.id AS other FROM ev a JOIN ev b ON a.k = b.k AND a.x + b.x = -1"
@@ -76,6 +76,41 @@ def test_a_transaction_whose_epoch_lacks_a_view_computes_it(cluster):
         connection.execute("BEGIN READ ONLY")
         assert connection.execute("SELECT * FROM plain").fetchall() == [(150_002,)]
         assert connection.execute("SELECT other FROM pairs WHERE id = 1").fetchall() == [(2,)]
+
+
+ALLOWED = "(SELECT * FROM t WHERE id NOT IN (SELECT id FROM banned)) allowed"
+
+
+@pytest.mark.parametrize(
+    "views",
+    [
+        [f"SELECT id FROM {ALLOWED} ORDER BY score LIMIT 3"],
+        [f"SELECT other, id FROM {ALLOWED} ORDER BY score LIMIT 3"],
+        [f"SELECT DISTINCT ON (id % 3) other, id FROM {ALLOWED} ORDER BY id % 3, score"],
+        [f"SELECT lag(other) OVER (ORDER BY score) AS other, row_number() OVER (ORDER BY score) * 1000 + id AS id FROM {ALLOWED}"],
+        [f"SELECT other, id FROM {ALLOWED}", "SELECT id, other FROM v0 ORDER BY id / 5000 LIMIT 3"],
+    ],
+    ids=["limit", "by_a_column_that_is_not_read", "distinct_on", "windows", "on_another_view"],
+)
+def test_a_transaction_reads_a_trailing_view_as_the_view_has_it(cluster, views):
+    """All rows tie. A read that computes the view breaks those ties as the view does, whichever columns it asks for."""
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, score int, other int)", "CREATE TABLE banned (id int PRIMARY KEY)")
+    cluster.sql("INSERT INTO t SELECT i, 1, i * 37 % 101 FROM generate_series(1, 1000) i")
+    cluster.sql(*(f"CREATE MATERIALIZED VIEW v{number} AS {query}" for number, query in enumerate(views)))
+    last = f"v{len(views) - 1}"
+    reads = [f"SELECT id FROM {last} ORDER BY id", f"WITH w AS (SELECT id FROM {last}) SELECT * FROM w a JOIN w b USING (id) ORDER BY id"]
+    held, notices = [cluster.sql(read) for read in reads], []
+    with cluster.connect() as connection:
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+
+        def read_while_it_trails():
+            for statement in ["TRUNCATE banned", "BEGIN READ ONLY", "SELECT count(*) FROM t"]:
+                connection.execute(statement)
+            found = [connection.execute(read).fetchall() for read in reads]
+            connection.execute("COMMIT")
+            return notices and found
+
+        assert until(read_while_it_trails, "a transaction has met the view as it trails") == held
 
 
 def test_an_expression_that_runs_away_is_stopped_within_its_row_and_can_be_dropped(cluster):

@@ -21,6 +21,8 @@ pub struct Sql {
     pub references: Vec<Reference>,
     /// Its enum literals. It is valid only while upstream has these labels.
     pub enum_labels: BTreeSet<EnumLabel>,
+    /// Whether it is a materialized view's, and so has one answer at each epoch, whoever computes it.
+    pub is_materialized: bool,
 }
 
 /// A relation's name in a query.
@@ -32,8 +34,8 @@ pub struct Reference {
     pub name: String,
     /// The bytes of the text that name it.
     pub at: Range<usize>,
-    /// Whether the rest of the query calls it something else.
-    pub has_alias: bool,
+    /// The byte of the text at which an alias for it would go, unless it has one.
+    pub alias_at: Option<usize>,
     /// Its [version](super::Evolution::version) then.
     pub version: u32,
     /// The columns that it showed then, each with its index. The query keeps seeing just those, by those names.

@@ -1,5 +1,7 @@
 //! Definitions as SQL again, for `SHOW CREATE` and `pg_catalog`.
 
+use std::ops::Range;
+
 use seamline_core::Catalog;
 use seamline_core::catalog::name::{PUBLIC, split};
 use seamline_core::catalog::{Expiry, Kind, Relation, Sql};
@@ -20,12 +22,21 @@ pub fn query(sql: &Sql, catalog: &Catalog) -> String {
         if schema == PUBLIC && !is_renamed {
             continue;
         }
+        if let Some(at) = reference.alias_at.filter(|_| is_renamed) {
+            splice(&mut text, at..at, &format!(" AS {}", quote(&reference.name)));
+        }
         // With its schema, so that no `WITH` query can hide it.
-        let alias =
-            if reference.has_alias || !is_renamed { String::new() } else { format!(" AS {}", quote(&reference.name)) };
-        text.replace_range(reference.at.clone(), &format!("{}{alias}", quote_qualified(now)));
+        splice(&mut text, reference.at.clone(), &quote_qualified(now));
     }
     text
+}
+
+/// Puts `words` in the place of some bytes of a text, apart from any word that touches those.
+fn splice(text: &mut String, at: Range<usize>, words: &str) {
+    let is_of_word = |c: char| c.is_alphanumeric() || matches!(c, '_' | '"');
+    let before = if text[..at.start].ends_with(is_of_word) && !words.starts_with(' ') { " " } else { "" };
+    let after = if text[at.end..].starts_with(is_of_word) { " " } else { "" };
+    text.replace_range(at, &format!("{before}{words}{after}"));
 }
 
 /// The statement that would create it again, but for any secrets.

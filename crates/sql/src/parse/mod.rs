@@ -16,7 +16,7 @@ use std::ops::Range;
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Ident, ObjectName, TableConstraint};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Location, Token};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 use seamline_core::catalog::Noun;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
@@ -150,6 +150,17 @@ pub fn reparse<T>(text: &str, part: impl FnOnce(&mut Parser) -> Result<T, Parser
 pub fn offset(text: &str, at: Location) -> usize {
     let position = locate(SqlState::SYNTAX_ERROR.error(""), text, at).position;
     position.and_then(|position| text.char_indices().nth(position as usize - 1)).map_or(text.len(), |(at, _)| at)
+}
+
+/// The byte just after the parenthesis that closes a call, from a byte that lies between its arguments.
+pub fn end_of_call(text: &str, within: usize) -> usize {
+    let (rest, mut depth) = (&text[within..], 1);
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, rest).tokenize_with_location().unwrap_or_default();
+    let closing = tokens.iter().find(|it| {
+        depth += i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen);
+        depth == 0
+    });
+    closing.map_or(text.len(), |it| within + offset(rest, it.span.start) + 1)
 }
 
 /// The statements in a text, each with its command tag.

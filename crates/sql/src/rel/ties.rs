@@ -58,7 +58,7 @@ fn extend_order(order: &mut Vec<Sort>, candidates: impl IntoIterator<Item = Scal
 }
 
 impl Rel {
-    /// Adds tie-breaking keys to a query whose result is these `columns`.
+    /// Adds tie-breaking keys, after any that it has, to a query whose result is these `columns`.
     pub fn break_ties(mut self, ids: &mut Ids, columns: &[Var], ties: Ties) -> Self {
         let (mut written, mut needed) = (Copies::new(), Copies::new());
         self.list_copies(&mut written);
@@ -106,9 +106,9 @@ impl Rel {
             Self::Sort { order, .. } => extend_order(order, columns),
             Self::Window(_, windows) if windows.iter().any(|(var, call)| is_needed(var) && call.depends_on_ties()) => {
                 let arguments = windows.iter().filter(|(var, _)| is_needed(var)).flat_map(|(_, call)| &call.arguments);
-                let Window { partition, order, .. } = &windows[0].1;
+                let Window { partition, order, ties, .. } = &windows[0].1;
                 let known = partition.iter().chain(order.iter().map(|sort| &sort.key));
-                let keys = further_keys(known, arguments.cloned().chain(columns));
+                let keys = further_keys(known, ties.iter().chain(arguments).cloned().chain(columns));
                 windows.iter_mut().for_each(|(_, call)| call.ties = keys.clone());
             }
             Self::Aggregate { aggregates, .. } => {

@@ -164,7 +164,7 @@ impl Binder<'_> {
                 let (_, mut own_name, at) = self.qualified(name)?;
                 let table = match args {
                     Some(args) if is_time_window(&own_name) && !with_ordinality => {
-                        let windowed = self.time_windows(&own_name, &arguments(&args.args)?);
+                        let windowed = self.time_windows(&own_name, &arguments(&args.args)?, alias.is_some());
                         let table;
                         (table, own_name) = windowed.map_err(|error| self.at(at, error))?;
                         table
@@ -239,7 +239,7 @@ impl Binder<'_> {
             (_, Some((id, relation))) => {
                 self.note_followed(relation)?;
                 let table = if let Kind::PlainView(sql) = &relation.kind {
-                    self.expand(relation, sql)?
+                    self.expand(id, relation, sql)?
                 } else {
                     let columns = relation.columns.iter().map(|column| (column.name.as_str(), Type::of(column)));
                     let table = self.scan(Source::Relation(id, relation.clone()), columns);

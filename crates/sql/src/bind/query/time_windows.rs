@@ -11,7 +11,7 @@ use super::Table;
 use crate::bind::expr::array::array_of;
 use crate::bind::{Binder, Clause};
 use crate::error::{TYPE_MISMATCH, refuse, unsupported};
-use crate::parse::fold;
+use crate::parse::{end_of_call, fold};
 use crate::scalar::Scalar;
 use crate::value::rows::reader;
 use crate::value::time::DAY;
@@ -36,7 +36,7 @@ fn invalid(name: &str) -> seamline_core::Error {
 
 impl Binder<'_> {
     /// The rows with their windows, and the name of the relation, which they keep unless they get an alias.
-    pub(super) fn time_windows(&mut self, name: &str, arguments: &[&Expr]) -> Result<(Table, String)> {
+    pub(super) fn time_windows(&mut self, name: &str, arguments: &[&Expr], has_alias: bool) -> Result<(Table, String)> {
         let (relation, column, intervals) = match arguments {
             [Expr::Identifier(relation), Expr::Identifier(column), rest @ ..] => (vec![relation.clone()], column, rest),
             [Expr::CompoundIdentifier(relation), Expr::Identifier(column), rest @ ..] => {
@@ -59,9 +59,14 @@ impl Binder<'_> {
         }
 
         let own_name = fold(relation.last().expect("a name has parts"));
-        let Table { mut rel, columns } = self.relation(&ObjectName::from(relation), true)?;
+        let earlier = self.references.as_ref().map_or(0, Vec::len);
+        let Table { mut rel, columns } = self.relation(&ObjectName::from(relation), has_alias)?;
+        for (reference, _) in self.references.iter_mut().flatten().skip(earlier) {
+            reference.alias_at = reference.alias_at.map(|at| end_of_call(self.text, at));
+        }
         let missing = || SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" does not exist", fold(column)));
         let time = columns.iter().find(|own| own.name == fold(column)).ok_or_else(missing)?.var;
+        self.mention(&time.into());
         let time = match time.ty {
             Type::Timestamp | Type::TimestampTz => Scalar::from(time),
             Type::Date => Scalar::from(time).cast(Type::Timestamp),

@@ -19,7 +19,7 @@ use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupport
 use crate::introspect::definition;
 use crate::parse::{NewIndex, NewView, fold, offset, quote, reparse};
 use crate::read::Query;
-use crate::rel::Rel;
+use crate::rel::{Rel, Ties};
 use crate::scalar::{Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::serial::serial_default;
@@ -189,11 +189,14 @@ impl<'a> Binder<'a> {
             ..reference
         };
         let mut references = Vec::from_iter(references.into_iter().map(with_used));
-        references.iter_mut().for_each(|it| it.at = it.at.start - view.at.start..it.at.end - view.at.start);
+        for Reference { at, alias_at, .. } in &mut references {
+            [&mut at.start, &mut at.end].into_iter().chain(alias_at).for_each(|byte| *byte -= view.at.start);
+        }
         // Some expressions are bound twice.
         references.sort_by_key(|reference| reference.at.start);
         references.dedup_by_key(|reference| reference.at.start);
-        let sql = Sql { text: self.text[view.at.clone()].into(), references, enum_labels: self.enum_labels.clone() };
+        let (text, enum_labels) = (self.text[view.at.clone()].into(), self.enum_labels.clone());
+        let sql = Sql { text, references, enum_labels, is_materialized: self.in_view };
         let kind =
             if self.in_view { Kind::View(query.rel.to_view(sql, self.statistics)?) } else { Kind::PlainView(sql) };
         let relation = match in_place {
@@ -227,21 +230,30 @@ impl<'a> Binder<'a> {
         if let Some((references, (first, last))) = self.references.as_mut().zip(parts.first().zip(parts.last())) {
             let at = offset(self.text, first.span.start)..offset(self.text, last.span.end);
             let (version, columns, used) = (relation.evolution.version, shown_columns(relation), BTreeSet::new());
-            references
-                .push((Reference { relation: id, name: fold(last), at, has_alias, version, columns, used }, vars));
+            let alias_at = (!has_alias).then_some(at.end);
+            references.push((Reference { relation: id, name: fold(last), at, alias_at, version, columns, used }, vars));
         }
     }
 
     /// The query of a view, with one output for each of the view's stored columns.
-    pub(in crate::bind) fn expand(&mut self, view: &Relation, sql: &Sql) -> Result<Table> {
+    ///
+    /// A materialized one stands in for its stored rows. So it sees the types and the time that they were computed with, and
+    /// breaks ties as they did, whichever of its columns are read.
+    pub(in crate::bind) fn expand(&mut self, id: RelationId, view: &Relation, sql: &Sql) -> Result<Table> {
         let text = definition::query(sql, self.context.catalog);
         let query = reparse(&text, |parser| parser.parse_query())?;
         let table = self.apart(&text, |binder| {
             binder.stored_references.clone_from(&sql.references);
-            binder.query(&query)
+            if !sql.is_materialized {
+                return binder.query(&query);
+            }
+            (binder.rebound, binder.now) = (Some(id), binder.context.epoch_time);
+            let table = binder.query(&query)?;
+            let vars = table.vars();
+            Ok(Table { rel: table.rel.break_ties(&mut binder.ids, &vars, Ties::Everywhere), ..table })
         })?;
         let columns = Vec::from_iter(table.columns.iter().map(|it| Output { untyped: None, ..it.clone() }));
-        if view.evolution.version == 0 {
+        if view.evolution.version == 0 && !sql.is_materialized {
             return Ok(Table { columns, ..table });
         }
         let mut values =
@@ -262,12 +274,12 @@ impl<'a> Binder<'a> {
             relation: id,
             name: from.name.clone(),
             at: START.len()..text.len(),
-            has_alias: false,
+            alias_at: Some(text.len()),
             version: from.evolution.version,
             columns: shown_columns(from),
             used: visible.iter().copied().collect(),
         };
-        let sql = Sql { text, references: vec![reference], enum_labels: BTreeSet::new() };
+        let sql = Sql { text, references: vec![reference], ..Sql::default() };
         let columns = visible.iter().map(|&index| from.columns[index].clone()).collect();
         Ok(Relation::new(self.new_name(name)?, columns, Kind::PlainView(sql)))
     }
