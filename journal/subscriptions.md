@@ -21,6 +21,13 @@ at which it held any that might not cancel. Those are merged into the next, so r
 
 **Renaming ends a history.** After two views swap names, `SINCE` would otherwise apply the changes of one to a copy of the other.
 
+**Other columns.** A subscriber that stays across a replacement keeps its columns, and one that resumes gets the view's. `SINCE` names only an
+epoch, so the lease has the last epoch that anybody may have been told with other columns, and nobody resumes from that or an earlier one.
+
+- Ending the history at the swap would end those who stay too, as they read it. It would also miss one that stays, and resumes later.
+- Ending all subscriptions on any change of columns is simpler, but adding a column to a view would then break its consumers.
+- A list of columns in `SUBSCRIBE` would settle it, but only for clients that send one.
+
 **Chapters.** At first each manifest spelt out the whole history, so that had a bound of 4,096 commits, whatever the retention said. Single-row
 `INSERT`s, each with a commit of its own, reach that in a quarter of a minute. Now the oldest 256 commits move to a *chapter*, written once.
 

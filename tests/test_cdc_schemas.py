@@ -8,6 +8,7 @@ import pytest
 
 from harness import PATIENCE_S, Upstream, patiently, refused, until
 from harness.following import agree, await_error, catch_up
+from test_subscribe import Subscriber
 
 #: Too large and too random to be stored inline, so the log omits it from an update that keeps it.
 TOASTED = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 300) i)"
@@ -202,6 +203,20 @@ def test_a_stopped_table_is_copied_again_under_its_views_on_request(cluster, ups
         agree(cluster, upstream, "SELECT id, n FROM t")
     with refused("42809"):
         cluster.sql("REFRESH TABLE v")
+
+
+def test_a_subscriber_gets_just_the_difference_after_a_stopped_table_is_refreshed(cluster, upstream):
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)")
+    cluster.sql(f"CREATE TABLE t {upstream.source('t')}")
+    subscriber = Subscriber("t")
+    subscriber.catch_up(cluster)
+    upstream.sql("ALTER TABLE t RENAME n TO m")
+    await_error(cluster, "t", "stopped")
+    cluster.pass_commits(3)
+    upstream.sql("ALTER TABLE t RENAME m TO n; UPDATE t SET n = 5 WHERE id = 1")
+    cluster.sql("REFRESH TABLE t")
+    subscriber.catch_up(cluster)
+    assert subscriber.course() == [[(1, 1), (2, 2)], [(1, 5), (2, 2)]]
 
 
 def test_no_read_sees_part_of_a_second_copy_whenever_the_cluster_crashes(cluster, upstream):

@@ -209,6 +209,71 @@ def test_a_subscription_never_passes_to_another_relation_of_the_same_name(cluste
         subscriber.catch_up(cluster)
 
 
+@contextlib.contextmanager
+def staying(cluster, name):
+    """A subscriber that stays connected, and a function that brings it up to date and returns its rows."""
+    subscriber = Subscriber(name)
+    with cluster.connect(1) as connection, contextlib.closing(subscriber.follow(connection)) as epochs:
+
+        def rows():
+            latest = cluster.value("SELECT current_epoch()")
+            next(epoch for epoch in epochs if epoch >= latest)
+            return sorted(subscriber.copy.elements())
+
+        rows()
+        yield subscriber, rows
+
+
+def replace(cluster, query, *settings):
+    cluster.sql(*settings, f"CREATE OR REPLACE MATERIALIZED VIEW totals AS {query}")
+
+
+@pytest.mark.parametrize("columns", ["sum(n)::bigint AS total, g", "g, sum(n)::bigint AS total, count(*)"], ids=["moved", "added"])
+def test_a_subscriber_that_resumes_across_a_replacement_keeps_its_columns_or_is_told(cluster, columns):
+    """That goes for one that was away meanwhile, and for one that stayed and leaves only later."""
+    away = Subscriber("totals")
+    away.catch_up(cluster)
+    with staying(cluster, "totals") as (stayer, rows):
+        replace(cluster, f"SELECT {columns} FROM t GROUP BY g")
+        with refused("72000", "other columns"):
+            away.catch_up(cluster)
+        for n in range(50):
+            cluster.sql(f"UPDATE t SET n = {n} WHERE id = 3")
+            assert rows() == [(1, 30), (2, n)]
+    cluster.kill()
+    cluster.start()
+    with refused("72000", "other columns"):
+        patiently(stayer.catch_up, cluster)
+    # Once those are gone, others can resume again.
+    cluster.pass_commits(40)
+    later = Subscriber("totals")
+    later.catch_up(cluster)
+    cluster.sql("DELETE FROM t WHERE id = 3")
+    assert later.catch_up(cluster) == Counter(cluster.sql("SELECT * FROM totals"))
+
+
+def test_a_subscriber_stays_when_a_column_goes_that_it_never_had(cluster):
+    with staying(cluster, "totals") as (_, rows):
+        for extra in [", 0 AS extra", ""]:
+            replace(cluster, f"SELECT g, sum(n)::bigint AS total{extra} FROM t GROUP BY g")
+            assert rows() == [(1, 30), (2, 5)]
+
+
+@pytest.mark.parametrize("columns", ["g, n AS total", "id, n AS total, g"], ids=["the_same_columns", "more_columns"])
+def test_a_subscriber_that_comes_while_a_view_is_being_replaced_stays(cluster, columns):
+    replace(cluster, f"SELECT {columns} FROM t WHERE id > 1", "SET background_ddl = on", "SET backfill_rate_limit = 0")
+    with staying(cluster, "totals") as (subscriber, rows):
+        cluster.sql("UPDATE t SET n = 6 WHERE id = 3")
+        cluster.set_rate("DEFAULT", cluster.value("SELECT name FROM seamline.views WHERE name <> 'totals'"))
+        until(lambda: cluster.value("SELECT max(total) FROM totals") == 20, "the view is replaced")
+        assert rows() == [(1, 20), (2, 6)]
+        cluster.sql("DELETE FROM t WHERE id = 2")
+        assert rows() == [(2, 6)]
+    cluster.sql("INSERT INTO t VALUES (4, 4, 4)")
+    with refused("72000") if columns.startswith("id") else contextlib.nullcontext():
+        assert subscriber.catch_up(cluster) == {(2, 6): 1, (4, 4): 1}
+
+
 def test_a_views_error_ends_the_stream_and_its_epochs_are_never_shown(cluster):
     cluster.sql("CREATE MATERIALIZED VIEW ratios AS SELECT id, 100 / n AS r FROM t")
     cluster.sql("CREATE MATERIALIZED VIEW counted AS SELECT count(*), sum(r)::int FROM ratios")

@@ -21,21 +21,27 @@ pub struct Retention {
     pub renewed_at: SystemTime,
     /// From then on, none are kept.
     pub until: SystemTime,
+    /// The last epoch that a subscriber may have been told with other columns than a new one gets. One that resumes says
+    /// only its epoch, so none may resume from this one or an earlier.
+    pub outdated_through: Epoch,
 }
 
 impl Retention {
     /// The renewal that a subscriber needs at `now`, to be able to stay away for `span`; unless `held` will do.
     pub fn renewal(held: Option<&Self>, span: Duration, now: SystemTime) -> Option<Self> {
         let will_do = held.is_some_and(|held| held.span >= span && held.until > now + span);
-        (!will_do).then(|| Self { span, renewed_at: now, until: now + span + (span / 4).max(LEAST_RENEWAL) })
+        let until = now + span + (span / 4).max(LEAST_RENEWAL);
+        (!will_do).then(|| Self { span, renewed_at: now, until, outdated_through: Epoch::default() })
     }
 
     /// One that honours both, unless this one had lapsed by the time of the other.
     pub fn renewed(self, other: Self) -> Self {
+        let outdated_through = self.outdated_through.max(other.outdated_through);
         if self.until <= other.renewed_at {
-            return other;
+            return Self { outdated_through, ..other };
         }
-        Self { span: self.span.max(other.span), until: self.until.max(other.until), ..other }
+        let (span, until) = (self.span.max(other.span), self.until.max(other.until));
+        Self { span, until, renewed_at: self.renewed_at.max(other.renewed_at), outdated_through }
     }
 }
 

@@ -7,8 +7,9 @@ use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, Vie
 use seamline_core::cluster::{Command, Outcome};
 use seamline_core::index::Index;
 use seamline_core::source::{Slot, SourceState, rejects_of};
+use seamline_core::subscription::Retention;
 use seamline_core::user::{Role, User, UserChange};
-use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
 use super::alter;
 
@@ -153,6 +154,17 @@ pub(crate) fn swaps(catalog: &Catalog, is_whole: impl Fn(RelationId) -> bool) ->
     pairs.flat_map(swap).collect()
 }
 
+/// Keeps subscribers from resuming across those `swaps` that change a view's columns. The barrier after `last` carries them.
+pub(crate) fn outdate_subscribers(catalog: &Catalog, swaps: &[Definition], last: Epoch) -> Vec<Definition> {
+    let outdate = |swap: &Definition| {
+        let &Definition::Swap(old, new) = swap else { return None };
+        let held = catalog.retentions().get(&old)?;
+        let retention = held.renewed(Retention { outdated_through: last, ..*held });
+        (catalog.get(old)?.visible() != catalog.get(new)?.visible()).then_some(Definition::Retain(old, retention))
+    };
+    swaps.iter().filter_map(outdate).collect()
+}
+
 /// Queues a failed view again, with the failed views that it is built on. Those that failed with them follow by themselves.
 fn refresh(catalog: &Catalog, id: RelationId) -> Vec<Definition> {
     let (mut needed, mut definitions) = (BTreeSet::from([id]), Vec::new());
@@ -269,6 +281,8 @@ fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
     check_settled(catalog.get(old).expect("just found"))?;
     if is_in_place {
         alter::check_replacement(catalog, old, &view)?;
+    } else if view.view().is_some() && catalog.retentions().contains_key(&old) {
+        return Err(SqlState::CONFLICT.error(format!("\"{}\" has just got a subscriber", view.name)));
     } else {
         let is_reader = |other: &Relation| other.needs().any(|needed| needed == old);
         let readers = catalog.iter().filter(|(_, other)| other.is_named() && is_reader(other)).map(|(id, _)| id);

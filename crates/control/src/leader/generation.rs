@@ -283,7 +283,8 @@ impl LiveGeneration {
         let is_whole = |id| self.whole_replacements.contains(&id) && !self.trailing.contains(&id);
         let swaps = commands::swaps(&self.catalog, is_whole);
         if !swaps.is_empty() {
-            self.define(swaps);
+            let last = Epoch(self.cadence.next_epoch().0 - 1);
+            self.define([commands::outdate_subscribers(&self.catalog, &swaps, last), swaps].concat());
             self.ask(Need::Commit, self.cadence.next_epoch());
         }
     }

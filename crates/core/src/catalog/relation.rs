@@ -233,6 +233,11 @@ impl Relation {
         self.source.as_ref().is_some_and(|source| source.state.recopy_reason().is_some())
     }
 
+    /// Whether its source has stopped. Its rows stay, for a new copy to be compared with.
+    pub fn is_stopped(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| matches!(source.state, SourceState::Stopped(_)))
+    }
+
     /// Whether it is a table that mirrors one in another database.
     pub fn follows_database(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.slot.is_some())

@@ -2,6 +2,11 @@
 //!
 //! A subscriber is no more than the epoch of its last progress row. Nothing is queued for it and nobody waits for it,
 //! and going on after a commit is the same act as resuming on another worker after a crash.
+//!
+//! > **Invariant.** One that resumes gets exactly what it would have got by staying, or an error.
+//!
+//! One that stays keeps its columns when its view is replaced, and one that resumes gets the view's present ones. So an epoch is
+//! marked as [outdated](Retention::outdated_through) before anybody is told it with any others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +18,7 @@ use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::subscription::{News, Retention};
 use seamline_core::user::Role;
-use seamline_core::{Changes, Epoch, RelationId, Result, SqlState, ipc};
+use seamline_core::{Catalog, Changes, Epoch, RelationId, Result, SqlState, ipc};
 use seamline_sql::{Field, Subscription};
 use tokio::time::timeout;
 
@@ -24,72 +29,148 @@ use crate::login::Login;
 const QUIET: Duration = Duration::from_secs(5);
 /// Any reader may subscribe, and so have this much kept.
 const MOST_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// How many epochs a subscriber with outdated columns marks at once, as each mark takes a commit.
+const OUTDATED_EPOCHS: u64 = 32;
+
+type NewsStream = BoxStream<'static, Result<News>>;
 
 struct Subscriber {
     cluster: Arc<dyn Cluster>,
     login: Login,
     relation: RelationId,
-    /// The relation as it was when the client was told its columns.
+    /// The relation as it was when the subscriber came to it, and the indices of the columns that the client was told of.
     bound: Arc<Relation>,
+    columns: Vec<usize>,
     retention: Duration,
+    /// The view that is being built to replace the relation, if any.
+    successor: Option<RelationId>,
+    /// The rows that the client has, for as long as there is a successor.
+    delivered: Option<Delivered>,
+}
+
+/// Some columns of a relation, at one commit.
+struct Delivered {
+    snapshot: Arc<dyn Snapshot>,
+    relation: RelationId,
+    columns: Vec<usize>,
 }
 
 impl Session {
     /// It starts from the latest commit, whichever its transaction reads: it is to pass that one anyway.
     pub(super) async fn subscribe(&self, subscription: Subscription, bound_at: Arc<dyn Snapshot>) -> Result<Rows> {
-        let Subscription { relation, columns: indices, since, fields } = subscription;
+        let Subscription { relation, columns, since, fields } = subscription;
         let bound = bound_at.catalog().get(relation).expect("it was bound there").clone();
         let retention = self.settings.subscribe_retention();
         if retention.is_zero() || retention > MOST_RETENTION {
             return Err(SqlState::INVALID_ARGUMENT.error("subscribe_retention must be above 0, and a day at most"));
         }
-        let subscriber =
-            Subscriber { cluster: self.cluster.clone(), login: self.login.clone(), relation, bound, retention };
+        let (cluster, login) = (self.cluster.clone(), self.login.clone());
+        let successor = bound_at.catalog().successor(relation).map(|(id, _)| id);
+        let mut subscriber =
+            Subscriber { cluster, login, relation, bound, columns, retention, successor, delivered: None };
+        if let Some(since) = since {
+            subscriber.check_resumable(since).await?;
+        }
         let (first, epoch) = subscriber.catch_up(since).await?;
-        let later = stream::try_unfold((subscriber, epoch), async |(subscriber, since)| {
+        let later = stream::try_unfold((subscriber, epoch), async |(mut subscriber, since)| {
             let _ = timeout(QUIET, subscriber.cluster.commit_after(since)).await;
             let (news, epoch) = subscriber.catch_up(Some(since)).await?;
             Result::<_>::Ok(Some((news, (subscriber, epoch))))
         });
         let columns = fields[2..].to_vec();
-        let batches = first.chain(later.try_flatten()).map_ok(move |news| batch_of(news, &indices, &columns));
+        let batches = first.chain(later.try_flatten()).map_ok(move |news| batch_of(news, &columns));
         Ok(Rows::new(fields, batches.boxed(), None).live(true))
     }
 }
 
 impl Subscriber {
-    /// The news from `since` to the latest commit, and that one's epoch. By then, it can be resumed from.
-    ///
-    /// If the relation trails, that is the next commit to have it whole, and all its changes meanwhile come with that.
-    async fn catch_up(&self, since: Option<Epoch>) -> Result<(BoxStream<'static, Result<News>>, Epoch)> {
-        loop {
-            let snapshot = self.leased_snapshot().await?;
-            let epoch = snapshot.epoch();
-            if snapshot.trailing().is_none_or(|trailing| trailing.cause(self.relation).is_none()) {
-                return Ok((snapshot.news(self.relation, since).await?, epoch));
-            }
-            drop(snapshot);
-            let _ = timeout(QUIET, self.cluster.commit_after(epoch)).await;
+    /// Fails if the client may have been told `since` with other columns than it is to get now.
+    async fn check_resumable(&self, since: Epoch) -> Result<()> {
+        let snapshot = self.cluster.snapshot().await?;
+        let catalog = snapshot.catalog();
+        let outdated_through = catalog.retentions().get(&self.relation).map(|held| held.outdated_through);
+        let is_outdated = catalog.get(self.relation).is_some_and(|relation| relation.visible() != self.columns);
+        let message = format!(
+            "a subscriber of \"{}\" may have had other columns at epoch {since}; \
+             subscribe without SINCE, to start again from a snapshot",
+            self.bound.name
+        );
+        match since <= snapshot.epoch() && (is_outdated || Some(since) <= outdated_through) {
+            true => Err(SqlState::SNAPSHOT_TOO_OLD.error(message)),
+            false => Ok(()),
         }
     }
 
+    /// The news from `since` to the latest commit, and that one's epoch. By then, it can be resumed from.
+    ///
+    /// If the relation trails, that is the next commit to have it whole, and all its changes meanwhile come with that.
+    async fn catch_up(&mut self, since: Option<Epoch>) -> Result<(NewsStream, Epoch)> {
+        let snapshot = loop {
+            let snapshot = self.leased_snapshot().await?;
+            if snapshot.trailing().is_none_or(|trailing| trailing.cause(self.relation).is_none()) {
+                break snapshot;
+            }
+            let epoch = snapshot.epoch();
+            drop(snapshot);
+            let _ = timeout(QUIET, self.cluster.commit_after(epoch)).await;
+        };
+        let (epoch, relation, columns) = (snapshot.epoch(), self.relation, self.columns.clone());
+        let news = match self.delivered.take().filter(|it| it.relation != relation) {
+            Some(replaced) => {
+                replaced.retraction(epoch).await?.chain(project(snapshot.news(relation, None).await?, &columns)).boxed()
+            }
+            None => project(snapshot.news(relation, since).await?, &columns),
+        };
+        self.mark_if_outdated(&*snapshot).await?;
+        self.delivered = self.successor.map(|_| Delivered { snapshot, relation, columns });
+        Ok((news, epoch))
+    }
+
+    /// Marks the epoch of `snapshot` as outdated, unless a new subscriber would get the same columns as this one.
+    async fn mark_if_outdated(&self, snapshot: &dyn Snapshot) -> Result<()> {
+        let (catalog, epoch) = (snapshot.catalog(), snapshot.epoch());
+        if let Some((relation, held)) = catalog.get(self.relation).zip(catalog.retentions().get(&self.relation))
+            && relation.visible() != self.columns
+            && held.outdated_through < epoch
+        {
+            let marked = Retention { outdated_through: Epoch(epoch.0 + OUTDATED_EPOCHS), ..*held };
+            self.cluster.command(Command::Retain(self.relation, marked)).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves on to the successor, if that has taken the relation's name and has the client's columns. A replacement keeps a view's
+    /// id and its history only if the view had readers or subscribers when it began.
+    fn follow_replacement(&mut self, catalog: &Catalog) {
+        let place = |new: &Relation, index: usize| new.columns.iter().position(|it| *it == self.bound.columns[index]);
+        if let Some((id, new)) = self.successor.and_then(|id| Some((id, catalog.get(id)?)))
+            && new.name == self.bound.name
+            && let Some(columns) = self.columns.iter().map(|&index| place(new, index)).collect()
+        {
+            (self.relation, self.bound, self.columns) = (id, new.clone(), columns);
+        }
+        self.successor = catalog.successor(self.relation).map(|(id, _)| id);
+    }
+
     /// The latest commit, once that keeps the relation's changes.
-    async fn leased_snapshot(&self) -> Result<Arc<dyn Snapshot>> {
+    async fn leased_snapshot(&mut self) -> Result<Arc<dyn Snapshot>> {
         let mut snapshot = self.cluster.snapshot().await?;
         let mut due = self.check(&*snapshot)?;
         while let Some(renewal) = due {
             self.cluster.command(Command::Retain(self.relation, renewal)).await?;
             snapshot = self.cluster.snapshot().await?;
-            // One that went by the last commit before an outage may have lapsed already.
-            due = self.check(&*snapshot)?.filter(|_| renewal.until <= snapshot.time());
+            // One that went by the last commit before an outage may have lapsed already, and a successor needs its own.
+            let is_lacking = renewal.until <= snapshot.time() || snapshot.catalog().get(self.relation).is_none();
+            due = self.check(&*snapshot)?.filter(|_| is_lacking);
         }
         Ok(snapshot)
     }
 
     /// Fails if the subscription is over. Otherwise, returns the renewal that is due, if one is.
-    fn check(&self, snapshot: &dyn Snapshot) -> Result<Option<Retention>> {
+    fn check(&mut self, snapshot: &dyn Snapshot) -> Result<Option<Retention>> {
         let catalog = snapshot.catalog();
         self.login.require(catalog, Role::Reader)?;
+        self.follow_replacement(catalog);
         let Some(relation) = catalog.get(self.relation).filter(|relation| relation.name == self.bound.name) else {
             let message =
                 format!("\"{}\" has been dropped, replaced or renamed, which ends its subscriptions", self.bound.name);
@@ -98,7 +179,7 @@ impl Subscriber {
         // A view's subscriber may be sent fewer columns than it now has. A table's changes are not kept across `ALTER TABLE`.
         let is_kept = |&index: &usize| relation.columns[index] == self.bound.columns[index];
         if relation.evolution != self.bound.evolution
-            && (relation.view().is_none() || !self.bound.visible().iter().all(is_kept))
+            && (relation.view().is_none() || !self.columns.iter().all(is_kept))
         {
             let message = format!("the columns of \"{}\" have changed, which ends its subscriptions", relation.name);
             return Err(SqlState::UNDEFINED_RELATION.error(message));
@@ -108,10 +189,32 @@ impl Subscriber {
     }
 }
 
+impl Delivered {
+    /// The changes that take all of them away at `epoch`.
+    async fn retraction(self, epoch: Epoch) -> Result<NewsStream> {
+        let rows = project(self.snapshot.news(self.relation, None).await?, &self.columns);
+        let negate = move |news| match news {
+            News::Changes(_, rows) => Some(News::Changes(epoch, rows.negated())),
+            News::Progress(_) => None,
+        };
+        Ok(rows.try_filter_map(move |news| std::future::ready(Ok(negate(news)))).boxed())
+    }
+}
+
+/// The same news, of just these `columns`.
+fn project(news: NewsStream, columns: &[usize]) -> NewsStream {
+    let columns = columns.to_vec();
+    let project = move |news| match news {
+        News::Changes(epoch, changes) => News::Changes(epoch, changes.project(&columns)),
+        progress => progress,
+    };
+    news.map_ok(project).boxed()
+}
+
 /// Progress is a row of NULLs with the weight 0, so a client that only adds up needn't know it from a change.
-fn batch_of(news: News, indices: &[usize], columns: &[Field]) -> RecordBatch {
+fn batch_of(news: News, columns: &[Field]) -> RecordBatch {
     let (epoch, changes) = match news {
-        News::Changes(epoch, changes) => (epoch, changes.project(indices)),
+        News::Changes(epoch, changes) => (epoch, changes),
         News::Progress(epoch) => {
             let nulls = columns.iter().map(|column| new_null_array(&column.ty.data_type(), 1));
             (epoch, Changes { columns: nulls.collect(), weights: vec![0].into() })

@@ -1,0 +1,9 @@
+# A subscriber that came during a replacement was ended by it
+
+- **Showed as.** `42P01` at the swap, though the view had the same name and columns.
+- **Cause.** A view that nothing reads is replaced by one with another id and key. That is decided when the statement is bound.
+- **Fix.** The subscriber keeps the commit that it was last told while there is a successor. At the swap it gets those rows as going, and
+  the successor's as coming.
+- **Also checked.** A first subscriber between the binding and the leader's decision. That replacement is refused with `40001`.
+- **Cost.** That subscriber is sent both results whole, and holds one commit meanwhile.
+- **Tests.** `test_a_subscriber_that_comes_while_a_view_is_being_replaced_stays`.
