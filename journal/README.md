@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [backfill-speed](backfill-speed.md) | where a backfill's time went |
 | [vectors](vectors.md) | scans in cache-sized vectors, hash aggregation by packed keys, and why views don't share a scan |
 | [seeds](seeds.md) | starting a filter or a roll-up from another view's state |
+| [fingerprints](fingerprints.md) | why a view that is lowered again has the same flows, and what happens if it hasn't |
 | [hot-keys](hot-keys.md) | scanning one partition on many threads, and salting a hot key |
 | [everyday-views](everyday-views.md) | the ordinary views that were furthest from DuckDB: numerics, floats, overall rankings |
 | [joins](joins.md) | join order from samples, and broadcast joins that store no intermediate result |

@@ -1,7 +1,9 @@
 """ALTER TABLE, TRUNCATE and the replacement of a view that has readers: while streams flow, and through crashes."""
 
+import time
 from collections import Counter
 from contextlib import closing
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -67,6 +69,33 @@ def test_a_change_that_would_break_a_view_is_refused_and_names_it(cluster, oracl
         oracle.same(f"ALTER TABLE t {change}")
     oracle.same("SELECT * FROM v")
     oracle.run("ALTER TABLE t ALTER id TYPE bigint", "INSERT INTO t VALUES (5000000000)", "SELECT * FROM t WHERE id = 1")
+
+
+@pytest.mark.parametrize("window", ["TUMBLE({}, at, interval '1 day')", "HOP({}, at, interval '1 day', interval '2 days')"], ids=["tumble", "hop"])
+def test_the_time_column_of_a_window_can_not_be_taken_from_under_its_view(cluster, window):
+    cluster.sql("CREATE TABLE events (id int PRIMARY KEY, at timestamp)", "CREATE TABLE other (id int PRIMARY KEY, at timestamp)")
+    cluster.sql("CREATE MATERIALIZED VIEW recent AS SELECT id, at FROM other")
+    for upstream in ["events", "recent"]:
+        cluster.sql(f"CREATE MATERIALIZED VIEW daily_{upstream} AS SELECT window_start, count(*) FROM {window.format(upstream)} GROUP BY 1")
+    for change in ["DROP at", "RENAME at TO seen", "ALTER at TYPE timestamptz"]:
+        with refused("2BP01", "daily_events"):
+            cluster.sql(f"ALTER TABLE events {change}")
+    with refused("2BP01", "daily_recent"):
+        cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW recent AS SELECT id, at AS seen FROM other")
+
+
+def test_a_backfill_can_start_on_a_table_without_a_key_that_has_just_been_given_a_column(cluster):
+    """The row is still only in memory, and without the column, when the scan looks for its end."""
+    cluster.sql("CREATE TABLE t (a int, b int)")
+    with cluster.commits_held():
+        running = []
+        for worker, statement in enumerate(["INSERT INTO t VALUES (1, 1)", "ALTER TABLE t ADD c int", "CREATE INDEX ON t (b)"]):
+            running.append(in_background(partial(cluster.sql, statement, worker=worker)))
+            time.sleep(0.15)
+    for statement in running:
+        # An index may be refused if the table is altered on its way.
+        assert not statement.exception() or statement is running[2] and statement.exception().sqlstate == "40001"
+    assert cluster.sql("SELECT a, b FROM t WHERE b = 1") == [(1, 1)]
 
 
 def test_streams_and_updates_go_on_while_columns_change(cluster):
@@ -248,6 +277,42 @@ def test_a_view_is_replaced_under_its_readers_while_writes_flow_and_through_cras
     assert [cluster.sql(f"VERIFY MATERIALIZED VIEW {view}") for view in oracle.views] == [[]] * 5
     cluster.sql("DROP MATERIALIZED VIEW rates CASCADE")
     assert cluster.sql("SELECT name FROM seamline.views") == []
+
+
+FLAT = "SELECT id AS k, x FROM dim"
+DEEP = "SELECT id AS k, max(x) AS x FROM (SELECT id, x FROM dim UNION ALL SELECT id, x - 1 FROM dim) both_rows GROUP BY id"
+TWO_JOINS = "SELECT f.id, a.x FROM facts f JOIN a ON a.k = f.d UNION ALL SELECT f.id, b.x FROM facts f JOIN b ON b.k = f.e"
+
+
+def replace_under_a_paused_reader(cluster, old, new, restarts):
+    """`reader` has scanned a part of a table that it joins with `a`, and again with `b`, when `a` gets another query."""
+    cluster.sql("CREATE TABLE facts (id int PRIMARY KEY, d int, e int)", "CREATE TABLE dim (id int PRIMARY KEY, x int)")
+    cluster.sql(f"INSERT INTO facts SELECT i, i % 10, i % 7 FROM generate_series(1, {ROWS}) i")
+    cluster.sql("INSERT INTO dim SELECT i - 1, i FROM generate_series(1, 10) i")
+    cluster.sql(f"CREATE MATERIALIZED VIEW a AS {old}", f"CREATE MATERIALIZED VIEW b AS {FLAT}")
+    cluster.create_view("reader", TWO_JOINS, rate=ROWS // 60, broadcast_joins="always")
+    cluster.await_scanned("reader", ROWS // 30)
+    cluster.set_rate(0, "reader")
+    assert cluster.view("reader").state == "backfilling"
+    cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW a AS {new}")
+    if restarts:
+        restart(cluster)
+    patiently(cluster.sql, "UPDATE dim SET x = -x WHERE id < 3")
+    cluster.set_rate("DEFAULT", "reader")
+    cluster.await_ready("reader")
+    cluster.sql("UPDATE dim SET x = 2 * x", "DELETE FROM facts WHERE id = 1")
+    assert cluster.value("SELECT count(*) FROM reader") == 2 * ROWS - 2
+    assert cluster.sql("VERIFY MATERIALIZED VIEW reader") == []
+    assert not cluster.logged("made by other flows")
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
+def test_a_backfill_counts_each_row_once_when_a_view_that_it_reads_is_replaced_by_a_deeper_one(cluster, restarts):
+    replace_under_a_paused_reader(cluster, FLAT, DEEP, restarts)
+
+
+def test_workers_live_when_a_view_that_a_backfill_reads_is_replaced_by_a_shallower_one(cluster):
+    replace_under_a_paused_reader(cluster, DEEP, FLAT, restarts=False)
 
 
 def test_a_subscriber_gets_only_the_difference_and_a_replacement_that_would_break_a_reader_is_refused(cluster):

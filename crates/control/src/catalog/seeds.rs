@@ -34,9 +34,7 @@ fn restart(id: RelationId, view: &View) -> Vec<Definition> {
 
 /// Whether a queued view can start from its seeds.
 pub(crate) fn are_usable(catalog: &Catalog, view: &View) -> bool {
-    view.rate_limit.is_none()
-        && catalog.has_donors_of(view)
-        && view.donors().all(|donor| catalog.get(donor).is_some_and(|it| it.is_ready()))
+    view.rate_limit.is_none() && catalog.has_donors_of(view)
 }
 
 /// Whether a relation is still fed from donors. Its flows then move to other rounds, so nothing may be built on it yet.

@@ -154,9 +154,11 @@ impl Catalog {
         self.iter().filter_map(|(id, relation)| Some((id, relation.view()?)))
     }
 
-    /// Whether each donor of `view` is still there, with the query that its seeds were matched against.
+    /// Whether each donor of `view` is still ready, with the query that its seeds were matched against.
     pub fn has_donors_of(&self, view: &View) -> bool {
-        view.seeds.iter().all(|seed| self.get(seed.donor.0).is_some_and(|it| it.evolution.version == seed.version))
+        view.seeds
+            .iter()
+            .all(|seed| self.get(seed.donor.0).is_some_and(|it| it.is_ready() && it.evolution.version == seed.version))
     }
 
     /// The view that is being built to replace this one.

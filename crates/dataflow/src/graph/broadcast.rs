@@ -62,7 +62,7 @@ impl Lowering<'_> {
         id
     }
 
-    /// The flow for a sink of the scan `flow` that has probes. Sinks that can run at the same time share one scan.
+    /// The flow for a sink of the scan `flow` that has probes. Sinks of one stage share one scan.
     pub(super) fn pipeline_for(&mut self, flow: usize, sink: &Sink) -> usize {
         let scanned = self.flows[flow].inputs[0];
         let inputs = Vec::from_iter([scanned].into_iter().chain(sink.probes().map(|probe| probe.right)));
@@ -70,8 +70,7 @@ impl Lowering<'_> {
         self.flow(operator, inputs, Vec::new(), None);
         let mut new = self.flows.pop().expect("just added");
         let known = self.flows.iter().position(|it| {
-            matches!(it.operator, Operator::Pipeline(_))
-                && (it.inputs[0], it.stage, it.round) == (scanned, new.stage, new.round)
+            matches!(it.operator, Operator::Pipeline(_)) && (it.inputs[0], it.stage) == (scanned, new.stage)
         });
         let index = known.unwrap_or_else(|| {
             new.inputs.truncate(1);

@@ -12,7 +12,8 @@ use seamline_core::plan::{JoinStrategy, Plan, Ranking, SortKey, Total};
 use seamline_core::seed::Seed;
 use seamline_store::{ArrangementId, Layout};
 
-use super::{Contents, Flow, Graph, errors_of, rows_of};
+use super::fingerprint::Wiring;
+use super::{Contents, Fingerprint, Flow, Graph, errors_of, rows_of};
 use crate::operator::{Compare, Lens, Operator, Pipeline, TopN, Window, window_measures};
 use crate::output::{Measure, ProbeId, Sink, Target, Transform, is_read};
 use crate::scalar::Scalar;
@@ -61,17 +62,13 @@ pub(super) fn lower(
     lowering.feed(&rows, rows_of(id));
     lowering.find_winners();
     lowering.describe(rows_of(id), &view.plan, &Vec::from_iter(0..rows.types.len()), &[]);
-    let Lowering { layouts, flows, wants, contents, .. } = lowering;
-    Graph { layouts, flows: finish(flows), index: view.index.clone(), wants, contents }
+    lowering.finish(view)
 }
 
-/// Leaves out the scans of relations that turned out to be read in place. Of the others, one counts for each relation.
-fn finish(mut flows: Vec<Flow>) -> Vec<Arc<Flow>> {
-    flows.retain(|flow| !flow.sinks.is_empty());
-    flows.sort_by_key(|flow| flow.stage);
-    let mut counted = BTreeSet::new();
-    let count = |flow: Flow| Arc::new(Flow { upstream: flow.upstream.filter(|&it| counted.insert(it)), ..flow });
-    flows.into_iter().map(count).collect()
+/// The first round in which `input` is whole, if these are all the `flows` that may feed it.
+fn round_after(flows: &[Arc<Flow>], input: ArrangementId) -> u32 {
+    let feeders = flows.iter().filter(|flow| flow.sinks.iter().any(|sink| sink.target.id == input));
+    feeders.map(|flow| flow.round + 1).max().unwrap_or(0)
 }
 
 /// Rows on their way to an arrangement.
@@ -150,6 +147,38 @@ pub(super) struct Lowering<'a> {
 }
 
 impl Lowering<'_> {
+    /// Leaves out the scans of relations that turned out to be read in place. Of the others, one counts for each relation.
+    ///
+    /// Rounds are given last, so that nothing else can depend on how deep the upstream views are.
+    fn finish(mut self, view: &View) -> Graph {
+        let mut unscheduled = std::mem::take(&mut self.flows);
+        unscheduled.retain(|flow| !flow.sinks.is_empty());
+        unscheduled.sort_by_key(|flow| flow.stage);
+        let (mut flows, mut counted) = (Vec::new(), BTreeSet::new());
+        for flow in unscheduled {
+            let rounds = flow.inputs.iter().map(|&input| match input.relation == self.view {
+                true => round_after(&flows, input),
+                false => round_after(&(self.upstream)(input.relation).flows, input),
+            });
+            let (round, upstream) = (rounds.max().unwrap_or(0), flow.upstream.filter(|&it| counted.insert(it)));
+            flows.push(Arc::new(Flow { round, upstream, ..flow }));
+        }
+        let wirings = Vec::from_iter(flows.iter().map(|flow| self.wiring(flow)));
+        let fingerprint = Fingerprint::of(self.view, &self.layouts, &wirings);
+        let Self { layouts, wants, contents, .. } = self;
+        Graph { layouts, flows, index: view.index.clone(), wants, contents, fingerprint, dependencies: BTreeSet::new() }
+    }
+
+    fn wiring(&mut self, flow: &Flow) -> Wiring {
+        let inputs = flow.inputs.iter().map(|&input| {
+            // A table can't be given another key, but a hidden one moves behind each added column.
+            let is_table = input.relation != self.view && (self.upstream)(input.relation).flows.is_empty();
+            (input, if is_table { Vec::new() } else { self.layout(input).key_columns() })
+        });
+        let targets = flow.sinks.iter().map(|sink| sink.target.id.index).collect();
+        Wiring { stage: flow.stage, inputs: inputs.collect(), targets }
+    }
+
     /// A part that a plan has several times is computed once.
     pub fn lower(&mut self, plan: &Plan) -> Stream {
         if let Some((_, stream)) = self.lowered.iter().find(|(known, _)| known == plan) {
@@ -382,13 +411,9 @@ impl Lowering<'_> {
     ) -> Stream {
         let feeds_input = |flow: &&Flow| flow.sinks.iter().any(|sink| inputs.contains(&sink.target.id));
         let stage = self.flows.iter().filter(feeds_input).map(|flow| flow.stage + 1).max().unwrap_or(0);
-        let upstream =
-            inputs.iter().filter(|input| input.relation != self.view).map(|input| (self.upstream)(input.relation));
-        let upstream: Vec<_> = upstream.collect();
-        let feeders = self.flows.iter().chain(upstream.iter().flat_map(|graph| graph.flows.iter().map(Arc::as_ref)));
-        let round = feeders.filter(feeds_input).map(|flow| flow.round + 1).max().unwrap_or(0);
-        let index = upstream.first().filter(|_| inputs[0].relation != self.view).and_then(|graph| graph.index.as_ref());
-        let scanned = index.map_or(inputs[0].relation, |index| index.on);
+        let first = inputs[0].relation;
+        let index = (first != self.view).then(|| (self.upstream)(first)).and_then(|graph| graph.index.clone());
+        let scanned = index.map_or(first, |index| index.on);
         self.flows.push(Flow {
             number: self.flows.len(),
             upstream: (![self.view, RelationId::UNIT, RelationId::CLOCK].contains(&scanned)).then_some(scanned),
@@ -396,7 +421,7 @@ impl Lowering<'_> {
             inputs,
             sinks: Vec::new(),
             errors: self.target(errors_of(self.view)),
-            round,
+            round: 0,
             stage,
         });
         Stream { branches: vec![(self.flows.len() - 1, Vec::new())], types, key }

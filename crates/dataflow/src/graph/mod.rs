@@ -10,9 +10,15 @@
 //!
 //! All state is in arrangements, and operators keep none of their own. A graph is not stored: every node derives the
 //! same one from the catalog, so a change to [`lower`] is a change of the stored format.
+//!
+//! > **Invariant.** A view's arrangements and flows follow from its own definition and from its inputs' keys, which never
+//! > change. Whatever else happens upstream changes only its flows' rounds, and the types of columns that it doesn't use.
+//!
+//! State and scan positions mean something only to the flows that made them, so they carry those flows' [`Fingerprint`].
 
 mod aggregate;
 mod broadcast;
+mod fingerprint;
 mod join;
 mod lower;
 mod overflow;
@@ -22,7 +28,7 @@ mod skew;
 mod want;
 mod winners;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
@@ -34,6 +40,7 @@ use seamline_core::{Catalog, RelationId};
 use seamline_store::{ArrangementId, Layout};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::fingerprint::Fingerprint;
 pub use self::seed::list_seeds;
 pub use self::skew::find_hot_keys;
 use crate::host::spending::FlowNumber;
@@ -69,6 +76,9 @@ pub(crate) struct Graph {
     pub wants: Vec<(Want, ArrangementId)>,
     /// Those of its arrangements that may have a seed, or be the donor of one.
     contents: Vec<Contents>,
+    pub fingerprint: Fingerprint,
+    /// The relations whose graphs it was lowered from.
+    dependencies: BTreeSet<RelationId>,
 }
 
 /// Says that an arrangement is the columns `kept` of some `rows`, added up with the sums of `measures`.
@@ -108,6 +118,8 @@ impl Graph {
             index: None,
             wants: Vec::new(),
             contents: Vec::new(),
+            fingerprint: Fingerprint::default(),
+            dependencies: BTreeSet::new(),
         }
     }
 }
@@ -188,10 +200,19 @@ impl Graphs {
     pub fn lower(&mut self, catalog: &Catalog, id: RelationId, view: &View) -> Graph {
         // A view that has just lost a donor is moved to its own upstream later in the same barrier.
         let seeds = if catalog.has_donors_of(view) { &view.seeds[..] } else { &[] };
-        lower::lower(id, view, seeds, &mut |upstream| self.get(catalog, upstream))
+        let mut dependencies = BTreeSet::new();
+        let graph = lower::lower(id, view, seeds, &mut |upstream| {
+            dependencies.insert(upstream);
+            self.get(catalog, upstream)
+        });
+        Graph { dependencies, ..graph }
     }
 
+    /// Forgets a relation's graph, and all that were lowered from it.
     pub fn forget(&mut self, id: RelationId) {
-        self.0.remove(&id);
+        let mut stale = Vec::from_iter(self.0.remove(&id).map(|_| id));
+        while let Some(id) = stale.pop() {
+            stale.extend(self.0.extract_if(.., |_, graph| graph.dependencies.contains(&id)).map(|(id, _)| id));
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Where an operator's input comes from, if it is just some rows and columns of a relation.
 //!
 //! The catalog names a view's wants by the order in which they arise here. Each takes one of the view's arrangements,
-//! used or not, and none changes a flow's round or what it emits. So when a want is met in another way, all else stays.
+//! used or not, and none changes what the others hold. So when a want is met in another way, all other state stays.
 
 use std::sync::Arc;
 

@@ -9,20 +9,26 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, try_join_all};
 use seamline_core::{Commit, Partition, RelationId, Result, SqlState, Upload};
 use seamline_store::persevere;
+use serde::{Deserialize, Serialize};
 
 use super::Dataflow;
 use crate::backfill::{Backfill, Progress};
-use crate::graph::ERRORS;
+use crate::graph::{ERRORS, Fingerprint};
 
-/// The scan positions in a manifest, by view and flow.
-type Positions = BTreeMap<(RelationId, usize), BTreeMap<Partition, Progress>>;
+/// The scan positions in a manifest, by view and flow, with the fingerprint of each view that has any.
+#[derive(Default, Serialize, Deserialize)]
+struct Positions {
+    by_flow: BTreeMap<(RelationId, usize), BTreeMap<Partition, Progress>>,
+    made_by: BTreeMap<RelationId, Fingerprint>,
+}
 
 impl Dataflow {
     pub(super) fn checkpoint(&mut self) -> BoxFuture<'static, Result<Upload>> {
-        let mut positions = Positions::new();
+        let mut positions = Positions::default();
         for (id, view) in &self.views {
             let backfills = view.build.iter().flat_map(|build| &build.backfills);
-            positions.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
+            positions.by_flow.extend(backfills.map(|(flow, backfill)| ((*id, *flow), backfill.progress().clone())));
+            positions.made_by.extend(view.build.as_ref().map(|_| (*id, view.made_by)));
         }
         let mut failing = self.state.with_runs_in(ERRORS);
         failing.extend(self.catalog.iter().map(|(id, _)| id).filter(|&id| self.may_have_rejects(id)));
@@ -46,14 +52,16 @@ impl Dataflow {
             let store = &store;
             persevere(move || store.manifest(commit.members[owner].manifest))
         });
-        let mut positions = Positions::new();
+        let mut positions = Positions::default();
         for ((&owner, kept), manifest) in inherited.iter().zip(try_join_all(manifests).await?) {
             let had = commit.ownership.partitions_of(owner).collect();
             self.state.adopt(&manifest, kept, &had);
             let theirs: Positions =
                 postcard::from_bytes(&manifest.scans).map_err(|error| SqlState::CORRUPT.error(error))?;
-            for (flow, progress) in theirs {
+            positions.made_by.extend(theirs.made_by);
+            for (flow, progress) in theirs.by_flow {
                 positions
+                    .by_flow
                     .entry(flow)
                     .or_default()
                     .extend(progress.into_iter().filter(|(partition, _)| kept.contains(partition)));
@@ -61,12 +69,16 @@ impl Dataflow {
         }
 
         for (id, view) in &mut self.views {
+            view.made_by = positions.made_by.remove(id).unwrap_or(view.made_by);
+            if view.made_by != view.graph.fingerprint {
+                continue;
+            }
             if let Some(overrun) = commit.trailing.cause(*id) {
                 view.trail(overrun, commit.epoch, &[]);
             }
             let Some(build) = &mut view.build else { continue };
             for (index, flow) in view.graph.flows.iter().enumerate().filter(|(_, flow)| flow.stage <= build.stage) {
-                let progress = positions.remove(&(*id, index)).unwrap_or_default();
+                let progress = positions.by_flow.remove(&(*id, index)).unwrap_or_default();
                 assert!(progress.keys().eq(&self.partitions), "a partition was committed without its scan position");
                 build.backfills.insert(index, Backfill::resume(&self.state.trace(flow.inputs[0]), progress));
             }

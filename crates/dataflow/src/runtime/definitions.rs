@@ -11,9 +11,6 @@ use crate::graph::rows_of;
 
 impl Dataflow {
     pub(super) fn define(&mut self, definition: &Definition, epoch: Epoch) {
-        if let &Definition::Swap(old, new) = definition {
-            self.end_history_if_narrower(old, new);
-        }
         self.catalog.apply(definition);
         match *definition {
             // A subscriber resumes by name, and must not be given the changes of what was another relation then.
@@ -24,7 +21,9 @@ impl Dataflow {
                 // Its older changes are stored in the old layout.
                 self.state.end_history(rows_of(id));
                 self.searches.forget_table(id);
-                self.evolve(id);
+                self.graphs.forget(id);
+                self.state.evolve(rows_of(id), self.graphs.get(&self.catalog, id).layout().clone());
+                self.lower_again();
             }
             Definition::Truncate(id) => self.state.truncate(rows_of(id), epoch),
             Definition::Load(table, staging) => {
@@ -34,7 +33,10 @@ impl Dataflow {
             Definition::Swap(old, new) => self.swap(old, new, epoch),
             Definition::Drop(id) => self.remove(id),
             Definition::Supply(view, want, _) => self.resupply(view, want, None),
-            Definition::Unseed(view) => self.unseed(view),
+            Definition::Unseed(view) => {
+                self.host.spending.forget_flows(view);
+                self.change_inputs(view);
+            }
             Definition::Publish(view, want) => {
                 let index = RelationId(self.catalog.next_id().0 - 1);
                 self.follow_catalog(index);
@@ -87,7 +89,8 @@ impl Dataflow {
         if !self.views.contains_key(&id) {
             self.create_arrangements(id);
             let build = stage.map(|_| Build::new(self.limiter(definition.rate_limit), definition.placement));
-            self.views.insert(id, View { graph: self.graphs.get(&self.catalog, id), build });
+            let graph = self.graphs.get(&self.catalog, id);
+            self.views.insert(id, View { made_by: graph.fingerprint, graph, build });
         }
         let Some(build) = self.views.get_mut(&id).and_then(|view| view.build.as_mut()) else { return };
         assert!(stage == Some(build.stage) || build.is_scanned(), "a stage was cut short");
@@ -96,20 +99,20 @@ impl Dataflow {
 
     /// Has a view meet a want as the catalog now says. What it kept for that goes to `heir`, or else is dropped.
     fn resupply(&mut self, id: RelationId, want: usize, heir: Option<ArrangementId>) {
-        self.graphs.forget(id);
-        let Some(view) = self.views.get_mut(&id) else { return };
-        assert!(view.build.is_none(), "a view's inputs changed under its backfill");
-        self.state.hand_over(view.graph.wants[want].1, heir);
-        view.graph = self.graphs.get(&self.catalog, id);
+        if let Some(view) = self.views.get(&id) {
+            self.state.hand_over(view.graph.wants[want].1, heir);
+        }
+        self.change_inputs(id);
     }
 
-    /// Has a view fed from its own upstream from this epoch on. Its arrangements stay as they are.
-    fn unseed(&mut self, id: RelationId) {
+    /// Has a view read the same rows from elsewhere: from another index, or from its own upstream and no longer from its seeds.
+    /// Its new flows take over its arrangements. They couldn't take over scan positions, so it must have none.
+    fn change_inputs(&mut self, id: RelationId) {
         self.graphs.forget(id);
         let Some(view) = self.views.get_mut(&id) else { return };
         assert!(view.build.is_none(), "a view's inputs changed under its backfill");
-        self.host.spending.forget_flows(id);
-        view.graph = self.graphs.get(&self.catalog, id);
+        view.made_by = self.graphs.get(&self.catalog, id).fingerprint;
+        self.lower_again();
     }
 
     pub(super) fn create_arrangements(&mut self, relation: RelationId) {

@@ -3,41 +3,40 @@
 //! None reads or writes a row. Where rows change, the relation's backlog gets the difference, and its readers trail from
 //! the epoch before. So they take it in bounded steps, as a backfill takes any change, and no other view waits.
 
+use std::sync::Arc;
+
 use seamline_core::catalog::Definition;
-use seamline_core::{Barrier, Epoch, Overrun, RelationId};
+use seamline_core::{Barrier, Epoch, Overrun, RelationId, Result, SqlState};
 use seamline_store::ArrangementId;
 
 use super::Dataflow;
 use crate::graph::rows_of;
-use crate::read::with_all_upstream;
 
 impl Dataflow {
-    /// Takes up a relation's columns as the catalog has them, and lowers all views on it again. Their state stays.
-    pub(super) fn evolve(&mut self, relation: RelationId) {
-        let is_affected = |id: &RelationId| with_all_upstream(&self.catalog, *id).contains(&relation);
-        let affected = Vec::from_iter(self.catalog.iter().map(|(id, _)| id).filter(is_affected));
-        affected.iter().for_each(|&id| self.graphs.forget(id));
-        for id in affected {
-            if self.catalog.get(id).is_some_and(|it| it.sql().is_some()) && !self.views.contains_key(&id) {
+    /// Lowers each view whose graph has been forgotten, so that every view runs as it would after a recovery. Their state stays.
+    pub(super) fn lower_again(&mut self) {
+        for (&id, view) in &mut self.views {
+            let graph = self.graphs.get(&self.catalog, id);
+            if Arc::ptr_eq(&graph, &view.graph) {
                 continue;
             }
-            let graph = self.graphs.get(&self.catalog, id);
-            for (index, layout) in (0..).zip(&graph.layouts) {
-                self.state.evolve(ArrangementId { relation: id, index }, layout.clone());
+            if graph.fingerprint == view.made_by {
+                for (index, layout) in (0..).zip(&graph.layouts) {
+                    self.state.evolve(ArrangementId { relation: id, index }, layout.clone());
+                }
             }
-            if let Some(view) = self.views.get_mut(&id) {
-                view.build.iter_mut().for_each(|build| build.abandon_steps());
-                view.graph = graph;
-            }
+            view.build.iter_mut().for_each(|build| build.abandon_steps());
+            view.graph = graph;
         }
     }
 
-    /// A subscriber can't resume across a replacement that drops one of its columns, as it couldn't match the old rows.
-    pub(super) fn end_history_if_narrower(&mut self, old: RelationId, new: RelationId) {
-        let [before, after] = [old, new].map(|id| self.catalog.get(id).expect("a view of this catalog").visible());
-        if !before.iter().all(|column| after.contains(column)) {
-            self.state.end_history(rows_of(old));
-        }
+    /// Fails if a view's state was made by other flows than it now has. That counts as damage, so the leader has it built anew.
+    pub(super) fn check_fingerprints(&mut self) -> Result<()> {
+        let Some((&id, _)) = self.views.iter().find(|(_, view)| view.made_by != view.graph.fingerprint) else {
+            return Ok(());
+        };
+        self.failed = Some(id);
+        Err(SqlState::CORRUPT.error("a view's state was made by other flows than it now has"))
     }
 
     /// Puts the state of the view `new` in the place of that of `old`, as the catalog has done with their definitions.
@@ -47,7 +46,8 @@ impl Dataflow {
         self.state.succeed(new, old, epoch);
         self.remove(new);
         self.host.spending.forget(old);
-        self.evolve(old);
+        self.graphs.forget(old);
+        self.lower_again();
     }
 
     /// Has the readers of the relations whose rows a barrier's definitions have changed trail from the epoch before.

@@ -134,6 +134,7 @@ impl Dataflow {
     pub async fn run_epoch(&mut self, barrier: &Barrier, writes: Vec<Write>) -> Result<Sealed> {
         let (began, was_flushed) = (Instant::now(), self.state.unflushed_bytes() == 0);
         barrier.definitions.iter().for_each(|definition| self.define(definition, barrier.epoch));
+        self.check_fingerprints()?;
         barrier.rejoining.iter().for_each(|&view| self.rejoin(view));
         self.detach_readers(barrier);
 
@@ -309,7 +310,8 @@ impl Dataflow {
         let mut kept = BTreeMap::new();
         for (&id, retention) in self.catalog.retentions() {
             let is_wanted = barrier.at < retention.until || self.state.has_history(rows_of(id));
-            if is_wanted && self.catalog.get(id).is_some_and(|it| it.is_ready() || it.is_recopying()) {
+            if is_wanted && self.catalog.get(id).is_some_and(|it| it.is_ready() || it.is_recopying() || it.is_stopped())
+            {
                 let is_doubtful = self.views.get(&id).is_some_and(|view| view.overrun().is_some())
                     || with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
                 kept.insert(rows_of(id), (Milestone { at: barrier.at, is_doubtful }, *retention));

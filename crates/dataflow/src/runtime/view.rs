@@ -22,7 +22,7 @@ use seamline_store::{ArrangementId, State};
 use crate::backfill::step::Step;
 use crate::backfill::{Backfill, Lags, RateLimiter};
 use crate::exchange::Piece;
-use crate::graph::{Flow, Graph, rows_of};
+use crate::graph::{Fingerprint, Flow, Graph, rows_of};
 use crate::host::budget::{Budget, Budgeted};
 use crate::host::run_on;
 use crate::operator::Pipeline;
@@ -30,6 +30,8 @@ use crate::{Host, shard};
 
 pub(crate) struct View {
     pub graph: Arc<Graph>,
+    /// That of the graph that made its state and its scan positions. No epoch runs while `graph` has another.
+    pub made_by: Fingerprint,
     /// While the view is unfinished or trails, and so is not in the epochs' rounds.
     pub build: Option<Build>,
 }

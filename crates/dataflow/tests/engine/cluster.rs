@@ -186,6 +186,21 @@ impl Cluster {
         self.run_epoch(false).await
     }
 
+    /// Has the first worker begin an epoch that must fail before any exchange. Returns the view that it blames.
+    pub async fn failing_epoch(&mut self) -> (Option<RelationId>, Error) {
+        let barrier = self.next_barrier(false);
+        let error = self.workers[0].run_epoch(&barrier, Vec::new()).await.err().expect("an error");
+        (self.workers[0].failed_view(), error)
+    }
+
+    /// Changes the catalog of the last commit behind the workers' backs.
+    pub async fn forge(&mut self, definition: Definition) {
+        let (commit, catalog, _) = self.committed.as_mut().unwrap();
+        catalog.apply(&definition);
+        let name = ObjectName { generation: self.generation, writer: ObjectName::COORDINATOR, sequence: u64::MAX };
+        commit.catalog = Catalogs::default().write(&Bucket::new(self.objects.clone()), name, catalog).await.unwrap();
+    }
+
     /// Runs an epoch and commits it.
     pub async fn commit(&mut self) -> Vec<Result<u64>> {
         self.finish_commit().await;
@@ -310,7 +325,7 @@ impl Cluster {
         }
     }
 
-    async fn run_epoch(&mut self, commit: bool) -> Vec<Result<u64>> {
+    fn next_barrier(&mut self, commit: bool) -> Barrier {
         indexes::sweep(&self.catalog).into_iter().for_each(|definition| self.define(definition));
         self.start_queued_views();
         self.epoch = self.epoch.next();
@@ -318,16 +333,11 @@ impl Cluster {
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
         let rejoining = std::mem::take(&mut self.rejoining);
-        let barrier = Barrier {
-            epoch: self.epoch,
-            at,
-            commit,
-            intake: true,
-            congested: false,
-            definitions,
-            rejoining,
-            allowance,
-        };
+        Barrier { epoch: self.epoch, at, commit, intake: true, congested: false, definitions, rejoining, allowance }
+    }
+
+    async fn run_epoch(&mut self, commit: bool) -> Vec<Result<u64>> {
+        let barrier = self.next_barrier(commit);
         let mut writes = vec![Vec::new(); self.workers.len()];
         self.writes.drain(..).for_each(|(worker, write)| writes[worker].push(write));
         let running = self.workers.iter_mut().zip(writes).map(|(worker, writes)| worker.run_epoch(&barrier, writes));

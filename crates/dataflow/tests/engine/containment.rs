@@ -263,6 +263,38 @@ fn a_panic_in_a_backfill_fails_its_view_alone() {
 }
 
 #[test]
+fn scan_positions_are_never_taken_up_by_other_flows_than_made_them() {
+    for_seeds(4, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        let [view, other] =
+            [*scan(table), self_join(table)].map(|plan| cluster.create_view(plan, Some(0), Placement::Owner));
+        cluster.commit().await;
+        cluster.forge(Definition::Swap(view, other)).await;
+        cluster.restart(2).await;
+        let (blamed, error) = cluster.failing_epoch().await;
+        assert!(blamed == Some(view) && error.is_damage(), "{error}");
+
+        cluster.restart(2).await;
+        cluster.define(Definition::SetState(view, ViewState::Queued));
+        cluster.define(Definition::SetRateLimit(view, None));
+        cluster.finish_backfills().await;
+    });
+}
+
+#[test]
+fn a_view_does_not_run_on_once_its_input_has_another_key() {
+    for_seeds(4, |seed| async move {
+        let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
+        let reversed = Plan::Scan { relation: table, columns: vec![1, 0] };
+        let [old, new] = [*scan(table), reversed].map(|plan| cluster.create_view(plan, None, Placement::Owner));
+        let reader = cluster.create_view(*scan(old), None, Placement::Owner);
+        cluster.finish_backfills().await;
+        cluster.define(Definition::Swap(old, new));
+        assert_eq!(cluster.failing_epoch().await.0, Some(reader));
+    });
+}
+
+#[test]
 fn epochs_do_none_of_an_unfinished_views_work() {
     for_seeds(10, |seed| async move {
         let (mut cluster, table) = bounded(seed, 10, 1 << 30, 1 << 30).await;
