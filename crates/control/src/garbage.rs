@@ -138,11 +138,13 @@ mod tests {
             failing: vec![],
             held: names("1-1-0 2-0-1"),
             chapters: vec![],
+            stored: vec![],
             next_sequence: 5,
         };
         let commit = Commit {
             generation: Generation(2),
             epoch: Epoch(30),
+            lineage: Default::default(),
             catalog: vec![extent("2-c-15"), extent("2-c-20")],
             ownership: Ownership::default(),
             members: Vec::new(),

@@ -16,7 +16,10 @@ mod scenarios;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{Catalog, Commit, Epoch, Extent, Generation, Member, Ownership, RelationId, RowsScanned, Trailing};
+use seamline_core::{
+    Catalog, Commit, Epoch, Extent, Generation, Lineage, Member, ObjectName, Ownership, RelationId, RowsScanned,
+    Trailing,
+};
 
 pub use catalog::indexes;
 pub use garbage::{Garbage, Holdings, Horizon, Reads};
@@ -91,8 +94,10 @@ pub struct LinkId(pub u64);
 pub enum Event {
     /// [`Leader::deadline`] has come.
     Tick,
-    /// A node has connected.
+    /// A node has connected, and has shown that its store is the leader's.
     Arrived(LinkId, Introduction),
+    /// A node has connected, but can't show that, for this reason. It may yet arrive on the same link.
+    Refused(LinkId, Introduction, String),
     /// It has said something.
     Heard(LinkId, ToLeader),
     /// Its link has closed. It may be restarting.
@@ -140,9 +145,14 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// The objects that the workers say that they have stored since the commit before.
+    pub fn stored(&self) -> impl Iterator<Item = ObjectName> {
+        self.holdings.0.iter().flat_map(|upload| &upload.stored).copied()
+    }
+
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
-    pub fn complete(self, catalog: Vec<Extent>) -> (Commit, Holdings) {
+    pub fn complete(self, catalog: Vec<Extent>, lineage: Lineage) -> (Commit, Holdings) {
         let Self { generation, epoch, ownership, members, barrier_at, scanned, trailing, holdings, .. } = self;
-        (Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned, trailing }, holdings)
+        (Commit { generation, epoch, lineage, catalog, ownership, members, barrier_at, scanned, trailing }, holdings)
     }
 }

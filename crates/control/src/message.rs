@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use seamline_core::cluster::{Command, Outcome, Status};
 use seamline_core::{
-    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Ownership, Partition, RelationId, Result, Upload,
+    Addresses, Barrier, Commit, Epoch, EpochReport, Error, Generation, Ownership, Partition, PeerAddress, RelationId,
+    Result, Upload,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,9 +46,7 @@ pub enum ToLeader {
     Reads(Reads),
     /// What has lately gone wrong in its use of the store, if anything.
     Trouble(Option<String>),
-    /// Its store is this cluster's. No worker gets any work before it has said so.
-    SameStore,
-    /// Whether the store has answered its last probe. A yes implies `SameStore`.
+    /// Whether the store has answered its last probe.
     Probed(bool),
     /// The answer to a [`FromLeader::Check`], for each of those peers.
     Checked(Vec<Dials>),
@@ -125,9 +124,9 @@ pub enum FromLeader {
     /// It would get these partitions if their owners failed, so it is to keep them in its cache.
     SecondHome(Vec<Partition>),
     /// Dial the workers at these addresses, and have them dial back.
-    Check(Vec<String>),
+    Check(Vec<PeerAddress>),
     /// The addresses of the workers that are worth dialling. Nothing should wait for any other.
-    LivePeers(BTreeSet<String>),
+    LivePeers(BTreeSet<PeerAddress>),
     /// A draining worker is no longer needed.
     Released,
     /// To a standby: there is no need to take over.
@@ -140,11 +139,13 @@ pub struct Start {
     /// Its number.
     pub generation: Generation,
     /// Its members' names and peer addresses.
-    pub workers: Vec<(String, String)>,
+    pub workers: Vec<(String, PeerAddress)>,
     /// Which of them holds each partition.
     pub ownership: Ownership,
     /// What it starts from, unless the cluster is new.
     pub commit: Option<Commit>,
+    /// How many epochs are left unused after that commit's. See [`seamline_core::epochs_to_skip`].
+    pub skipped_epochs: u64,
     /// Whether an epoch has lately met damaged rows. Writes are then checked before they are admitted.
     pub suspects_damage: bool,
 }
@@ -152,6 +153,6 @@ pub struct Start {
 impl Start {
     /// The epoch before the generation's first.
     pub fn epoch(&self) -> Epoch {
-        self.commit.as_ref().map_or(Epoch(0), |commit| commit.epoch)
+        Epoch(self.commit.as_ref().map_or(0, |commit| commit.epoch.0) + self.skipped_epochs)
     }
 }

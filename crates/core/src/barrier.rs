@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Definition;
-use crate::{Epoch, Error, RelationId};
+use crate::{Epoch, Error, PeerAddress, RelationId};
 
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub struct Scanner {
     /// Its name.
     pub name: String,
     /// Where its peers reach it.
-    pub address: String,
+    pub address: PeerAddress,
     /// How many threads it scans with.
     pub threads: usize,
 }

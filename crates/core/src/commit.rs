@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Epoch, Generation, Overrun, Ownership, RelationId};
+use crate::{Catalog, Epoch, Generation, Lineage, Overrun, Ownership, PeerAddress, RelationId};
 
 /// The name of an immutable object in the bucket. No name is ever used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub struct Extent {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Addresses {
     /// By other nodes.
-    pub peer: String,
+    pub peer: PeerAddress,
     /// By SQL clients. Coordinators have none.
     pub sql: Option<String>,
     /// By producers. Coordinators have none.
@@ -81,6 +81,8 @@ pub struct Upload {
     pub held: Vec<ObjectName>,
     /// The older parts of what it keeps for subscribers. Each lists objects, that would be too many to name here.
     pub chapters: Vec<Extent>,
+    /// The objects that it has stored since its last upload, and still needs. The leader must find them in its own store.
+    pub stored: Vec<ObjectName>,
     /// The worker's objects from this sequence number on are newer than `held`.
     pub next_sequence: u64,
 }
@@ -91,7 +93,7 @@ pub struct Member {
     /// The worker's name.
     pub name: String,
     /// Where its peers reach it.
-    pub address: String,
+    pub address: PeerAddress,
     /// The state of its partitions.
     pub manifest: Extent,
     /// See [`Upload::failing`].
@@ -114,6 +116,8 @@ pub struct Commit {
     pub generation: Generation,
     /// The epoch. It rises from each commit to the next, across generations too.
     pub epoch: Epoch,
+    /// The history that has led to it.
+    pub lineage: Lineage,
     /// The catalog as of that epoch, in layers that each revise those before.
     pub catalog: Vec<Extent>,
     /// Which of the `members` holds each partition.

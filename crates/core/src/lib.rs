@@ -31,6 +31,7 @@ mod commit;
 mod epoch;
 mod error;
 mod id;
+mod identity;
 mod partition;
 
 pub use barrier::{Allowance, Barrier, BuildProgress, EpochReport, Overrun, Scanner};
@@ -40,4 +41,5 @@ pub use commit::{Addresses, Commit, Extent, Member, ObjectName, RowsScanned, Tra
 pub use epoch::{Epoch, Generation};
 pub use error::{Error, Result, SqlState};
 pub use id::RelationId;
+pub use identity::{ClusterId, Incarnation, Lineage, PeerAddress, Position, Timeline, epochs_to_skip};
 pub use partition::{Ownership, Partition, WorkerIndex};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use seamline_core::cluster::Sample;
-use seamline_core::{Extent, RelationId, Result, Scanner, SqlState};
+use seamline_core::{Extent, PeerAddress, RelationId, Result, Scanner, SqlState};
 use seamline_store::{History, persevere};
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +49,7 @@ pub(crate) enum Reply {
 #[async_trait]
 pub trait Caller: Send + Sync {
     /// Has the worker at this peer address [`serve`] the request.
-    async fn call(&self, address: &str, request: Request) -> Result<Response>;
+    async fn call(&self, address: &PeerAddress, request: Request) -> Result<Response>;
 }
 
 /// Answers a request, on the threads that suit it.
@@ -74,7 +74,7 @@ pub(crate) async fn step_at(host: &Host, step: Step, scanner: Option<(Arc<dyn Ca
             Ok(Reply::Stepped(stepped)) => return Ok(Stepped { scanner: Some(name), ..stepped }),
             Ok(_) => return Err(SqlState::INTERNAL.error("the wrong reply to a step")),
             Err(error) if error.state == SqlState::REFUSED => return Err(error),
-            Err(error) => tracing::warn!(address, %error, "a scan failed there, and is run here instead"),
+            Err(error) => tracing::warn!(%address, %error, "a scan failed there, and is run here instead"),
         }
     }
     contain(persevere(|| step.run(host))).await

@@ -88,6 +88,7 @@ impl Rig {
                 clock: Arc::new(SystemTime::now),
                 runtime: runtime.clone(),
                 secret: Vec::new(),
+                credentials: Default::default(),
                 hooks: Default::default(),
             }
         };
@@ -113,7 +114,9 @@ impl Rig {
                 spending: Default::default(),
                 pages: Default::default(),
             };
-            Worker::start(name.into(), Addresses { peer: name.into(), ..Addresses::default() }, host, environment(name))
+            let environment = environment(name);
+            let peer = environment.credentials.address(name.into());
+            Worker::start(name.into(), Addresses { peer, ..Addresses::default() }, host, environment)
         });
         worker.serving().await;
         let gateway = Gateway::new(Arc::new(worker.clone()), runtime, None, Default::default(), MEMORY_BYTES);

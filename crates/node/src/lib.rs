@@ -3,6 +3,7 @@
 //! These are shells: they carry out what `seamline-control` decides and what `seamline-dataflow` computes. They start
 //! no threads, and know no clock but tokio's and the one in their [`Environment`], so they also run in a simulation.
 
+mod admission;
 mod coordinator;
 mod network;
 mod worker;
@@ -16,7 +17,7 @@ use seamline_store::log::{CommitLog, Incumbent};
 use tokio::runtime::Handle;
 
 pub use coordinator::Coordinator;
-pub use network::{Connection, Network, Tcp, Tls};
+pub use network::{Connection, Credentials, Network, Tcp, Tls};
 pub use seamline_control::Settings;
 pub use worker::Worker;
 
@@ -36,6 +37,8 @@ pub struct Environment {
     pub runtime: Handle,
     /// What peers must prove that they know. Empty for none.
     pub secret: Vec<u8>,
+    /// Who it is to them. No two nodes may share these.
+    pub credentials: Arc<Credentials>,
     /// Left at its default, except by a simulation.
     pub hooks: Hooks,
 }

@@ -1,11 +1,11 @@
 //! `seamline backup` and `seamline restore`. The copying is the store's; this finds the cluster, and pins a commit.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use seamline_client::Target;
-use seamline_core::{Epoch, SqlState};
+use seamline_core::{ClusterId, Epoch, SqlState};
 use seamline_store::Bucket;
 use seamline_store::backup::{self, Copied};
 use seamline_store::log::CommitLog;
@@ -72,7 +72,7 @@ pub async fn back_up(BackupOptions { to, dir, connect, store }: BackupOptions) -
     let (store, to) = (open(&store)?, open(&to)?);
     let mut failure = anyhow!("the cluster has no workers");
     for worker in workers.iter().cycle().take(MAX_ATTEMPTS) {
-        let (_transaction, epoch) = match pin(worker).await {
+        let (_transaction, epoch, time) = match pin(worker).await {
             Ok(pinned) => pinned,
             Err(error) => {
                 failure = error;
@@ -80,7 +80,7 @@ pub async fn back_up(BackupOptions { to, dir, connect, store }: BackupOptions) -
                 continue;
             }
         };
-        match backup::back_up(&store, epoch, &to).await {
+        match backup::back_up(&store, epoch, time, &to).await {
             Ok(copied) => {
                 report("Backed up", epoch, &copied);
                 return Ok(());
@@ -94,11 +94,11 @@ pub async fn back_up(BackupOptions { to, dir, connect, store }: BackupOptions) -
 }
 
 /// Opens a transaction, which keeps the objects of its epoch from being collected for as long as the client lives.
-async fn pin(worker: &str) -> Result<(Client, Epoch)> {
+async fn pin(worker: &str) -> Result<(Client, Epoch, SystemTime)> {
     let client = Target::parse(worker)?.sql().await?;
     client.batch_execute("BEGIN READ ONLY").await?;
-    let epoch: i64 = client.query_one("SELECT current_epoch()", &[]).await?.get(0);
-    Ok((client, Epoch(epoch as u64)))
+    let commit = client.query_one("SELECT current_epoch(), now()", &[]).await?;
+    Ok((client, Epoch(commit.get::<_, i64>(0) as u64), commit.get(1)))
 }
 
 #[tokio::main]
@@ -111,7 +111,8 @@ pub async fn restore(RestoreOptions { from, epoch, dir, store, meta, access }: R
 
     let (store, tls) = (store.unwrap_or_else(|| dir.join("store").to_string_lossy().into()), access.keys()?.tls);
     let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref().map(|tls| &*tls.client));
-    let copied = backup::restore(&backups, epoch, &open(&store)?, log.context("can't open the commit log")?).await;
+    let (store, log) = (open(&store)?, log.context("can't open the commit log")?);
+    let copied = backup::restore(&backups, epoch, ClusterId(rand::random()), &store, log).await;
     report("Restored", epoch, &copied.context("the restore has failed")?);
     println!(
         "Start a cluster on that store, with any number of workers. It leaves the original's sources and sinks alone."

@@ -8,7 +8,7 @@ use seamline_store::log::{CommitLog, Entry, Mirror, Rebuilt};
 
 use crate::access::Access;
 
-/// How long the store is watched for a cluster that is running on it with another log. Even an idle one commits sooner.
+/// How long the store is watched for a cluster that is running on it with another log. Its leader shows itself sooner.
 const WATCH_FOR: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
@@ -28,13 +28,18 @@ pub async fn run(Options { store, meta, access }: Options) -> Result<()> {
     let tls = access.keys()?.tls;
     let log = CommitLog::open(meta.as_deref(), &store, tls.as_ref().map(|tls| &*tls.client));
     let bucket = Bucket::open(&store).with_context(|| format!("can't open the store {store}"))?;
-    let mirror = Mirror::new(log.context("can't open the commit log")?, bucket);
+    let log = log.context("can't open the commit log")?;
+    let mirror = Mirror::new(log.clone(), bucket);
 
-    let highest = mirror.highest().await?;
+    let (signs_of_life, latest) = (mirror.signs_of_life().await?, log.latest().await?);
     tokio::time::sleep(WATCH_FOR).await;
     ensure!(
-        mirror.highest().await? == highest,
+        mirror.signs_of_life().await? == signs_of_life,
         "a cluster is committing to this store, so its log needs no rebuilding; nothing was changed"
+    );
+    ensure!(
+        log.latest().await? == latest,
+        "a cluster with another store is committing to this log: check --store and --meta; nothing was changed"
     );
 
     let Rebuilt { before, after } = mirror.rebuild().await.context("the log was not rebuilt")?;

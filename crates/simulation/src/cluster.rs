@@ -236,7 +236,7 @@ impl Cluster {
             };
             let _inside = process.foreground().enter();
             let peer = if name == WRONG_ADDRESS { "nowhere" } else { name };
-            let addresses = Addresses { peer: peer.into(), ..Addresses::default() };
+            let addresses = Addresses { peer: environment.credentials.address(peer.into()), ..Addresses::default() };
             let start = if name == SCANNER { Worker::start_backfill_only } else { Worker::start };
             worker = Some(start(name.into(), addresses, host, environment));
         } else {

@@ -8,13 +8,15 @@
 //!
 //! > An entry is written only after all the objects that it needs, and an object only after its checksums have been verified.
 //!
-//! Objects are immutable and their names are never used twice in one store. So a backup copies only the objects that the
-//! earlier ones lack, and one that is interrupted loses nothing.
+//! Objects are immutable, so a backup copies only those that the earlier ones lack, and one that is interrupted loses nothing.
+//! But a store that was put back to a snapshot uses their names again. So an object counts as present by its checksums:
+//! either the latest backup names the same, or it is read back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::{Commit, Epoch, Extent, Generation, ObjectName, Result, SqlState};
+use seamline_core::{ClusterId, Commit, Epoch, Error, Extent, Generation, ObjectName, Result, SqlState};
 
 use crate::log::{CommitLog, Entry, Mirror, decode, encode};
 use crate::{Bucket, Catalogs, Manifest, persevere};
@@ -25,6 +27,9 @@ const ORIGIN: (&str, &str) = ("origin", "store");
 const RESTORING: &str = "restoring";
 /// How many objects, of up to 16 MiB each, are in memory at once.
 const COPIES_AT_ONCE: usize = 16;
+
+/// Some parts of objects, by object.
+type Extents = BTreeMap<ObjectName, BTreeSet<Extent>>;
 
 /// What a backup or a restore has copied.
 #[derive(Debug, Default)]
@@ -37,9 +42,10 @@ pub struct Copied {
     pub bytes: u64,
 }
 
-/// Adds the commit of `epoch` to the backups in `to`. It must be a recent one, and the caller must keep it from being collected.
-pub async fn back_up(store: &Bucket, epoch: Epoch, to: &Bucket) -> Result<Copied> {
-    let entry = Mirror::copy_of(store, epoch).await?;
+/// Adds the commit of `epoch` and `time` to the backups in `to`. It must be a recent one, and the caller must keep it from
+/// being collected.
+pub async fn back_up(store: &Bucket, epoch: Epoch, time: SystemTime, to: &Bucket) -> Result<Copied> {
+    let entry = Mirror::copy_of(store, epoch, time).await?;
     let origin = store.fingerprint().await?;
     if !to.has_file(ORIGIN.0, ORIGIN.1).await? {
         check_empty(to, "the destination is neither empty nor a backup").await?;
@@ -49,7 +55,20 @@ pub async fn back_up(store: &Bucket, epoch: Epoch, to: &Bucket) -> Result<Copied
             SqlState::INVALID_ARGUMENT.error("the destination has backups of another store; choose an empty one")
         );
     }
-    let copied = copy(store, entry.commit.as_ref().expect("found by its commit"), to).await?;
+    let commit = entry.commit.as_ref().expect("found by its commit");
+    let mut known = Extents::new();
+    if let Some(&latest) = epochs(to).await?.last() {
+        let (_, latest) = read(to, latest).await?;
+        // Another backup of this cluster may have overtaken this one.
+        let has_led_to =
+            |it: &Commit, later: &Commit| it.lineage.position().is_some_and(|it| later.lineage.contains(it));
+        if latest.epoch >= epoch && !has_led_to(commit, &latest) {
+            return Err(of_another_history());
+        }
+        // If that backup is damaged, nothing is taken on its word.
+        known = extents_of(to, &latest).await.unwrap_or_default();
+    }
+    let copied = copy(store, commit, to, &known).await?;
     to.put_file(ENTRIES, &epoch.0.to_string(), encode(&entry).into()).await.map(|()| copied)
 }
 
@@ -58,9 +77,22 @@ pub async fn epochs(backups: &Bucket) -> Result<BTreeSet<Epoch>> {
     Ok(backups.list_files(ENTRIES).await?.iter().filter_map(|name| name.parse().ok().map(Epoch)).collect())
 }
 
-/// Makes an empty store and an empty log those of a cluster at the backup of `epoch`. It can be repeated if it is interrupted.
-pub async fn restore(backups: &Bucket, epoch: Epoch, store: &Bucket, log: CommitLog) -> Result<Copied> {
+/// The entry of the backup of `epoch`, and apart from it, its commit.
+async fn read(backups: &Bucket, epoch: Epoch) -> Result<(Entry, Commit)> {
     let mut entry = decode(&backups.get_file(ENTRIES, &epoch.0.to_string()).await?)?;
+    let commit = entry.commit.take().ok_or_else(|| SqlState::CORRUPT.error("a backup has no commit"))?;
+    Ok((entry, commit))
+}
+
+/// Makes an empty store and an empty log those of a new `cluster` at the backup of `epoch`. It can be repeated if it is interrupted.
+pub async fn restore(
+    backups: &Bucket,
+    epoch: Epoch,
+    cluster: ClusterId,
+    store: &Bucket,
+    log: CommitLog,
+) -> Result<Copied> {
+    let (mut entry, mut commit) = read(backups, epoch).await?;
     let (mirror, origin) = (Mirror::new(log.clone(), store.clone()), backups.get_file(ORIGIN.0, ORIGIN.1).await?);
     let is_resumed = store.has_file(ORIGIN.0, RESTORING).await? && store.get_file(ORIGIN.0, RESTORING).await? == origin;
     if log.latest().await?.is_some() || mirror.highest().await? > 1 {
@@ -71,15 +103,14 @@ pub async fn restore(backups: &Bucket, epoch: Epoch, store: &Bucket, log: Commit
         check_empty(store, "the store is not empty").await?;
         store.put_file(ORIGIN.0, RESTORING, origin).await?;
     }
-    let commit = entry.commit.as_mut().ok_or_else(|| SqlState::CORRUPT.error("a backup has no commit"))?;
-    let copied = copy(backups, commit, store).await?;
+    let copied = copy(backups, &commit, store, &Extents::new()).await?;
 
-    // The original may still be running at these addresses.
-    commit.members.iter_mut().for_each(|member| member.address.clear());
-    entry.leader.address.clear();
+    // The original may still be running at these addresses. It would refuse every call, but needn't be asked.
+    commit.members.iter_mut().for_each(|member| member.address = Default::default());
+    entry.leader.address = Default::default();
     // No name of an object that an interrupted restore of a later epoch has left is used again.
     let used = store.list().await?.iter().map(|object| object.generation).fold(entry.generation, Generation::max);
-    let entry = Entry { number: 1, generation: Generation(used.0 + 1), ..entry };
+    let entry = Entry { number: 1, cluster, generation: Generation(used.0 + 1), commit: Some(commit), ..entry };
     mirror.copy(&entry).await?;
     if !log.append(&entry).await {
         return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
@@ -91,29 +122,48 @@ async fn check_empty(bucket: &Bucket, otherwise: &str) -> Result<()> {
     if bucket.list().await?.is_empty() { Ok(()) } else { Err(SqlState::INVALID_ARGUMENT.error(otherwise)) }
 }
 
-/// Copies the objects of `commit` that `to` lacks.
-async fn copy(from: &Bucket, commit: &Commit, to: &Bucket) -> Result<Copied> {
-    let (needed, present) = (extents_of(from, commit).await?, BTreeSet::from_iter(to.list().await?));
+fn of_another_history() -> Error {
+    SqlState::INVALID_ARGUMENT.error(
+        "the destination has other data under the same names, as it does once the store has been put back to a snapshot; \
+         choose an empty one",
+    )
+}
+
+/// Copies the objects of `commit` that `to` lacks. Those that it has must be the same, as they are `known` to be, or prove to be.
+async fn copy(from: &Bucket, commit: &Commit, to: &Bucket, known: &Extents) -> Result<Copied> {
+    let (mut needed, present) = (extents_of(from, commit).await?, &BTreeSet::from_iter(to.list().await?));
     let copied = Copied { needed: needed.len(), ..Copied::default() };
+    needed.retain(|object, extents| {
+        !present.contains(object) || known.get(object).is_none_or(|it| !it.is_superset(extents))
+    });
     let copy_one = |(object, extents): (ObjectName, BTreeSet<Extent>)| async move {
-        let bytes = persevere(|| from.get_whole(object)).await?;
-        let is_sound = |Extent { offset, len, checksum, .. }: &Extent| {
-            bytes.get(*offset as usize..(offset + len) as usize).is_some_and(|part| crc32fast::hash(part) == *checksum)
+        let is_sound = |bytes: &[u8]| {
+            extents.iter().all(|Extent { offset, len, checksum, .. }| {
+                bytes.get(*offset as usize..(offset + len) as usize).is_some_and(|it| crc32fast::hash(it) == *checksum)
+            })
         };
-        if !extents.iter().all(is_sound) {
+        if present.contains(&object) {
+            return if is_sound(&persevere(|| to.get_whole(object)).await?) {
+                Ok(None)
+            } else {
+                Err(of_another_history())
+            };
+        }
+        let bytes = persevere(|| from.get_whole(object)).await?;
+        if !is_sound(&bytes) {
             return Err(SqlState::CORRUPT.error(format!("object {object} is damaged")));
         }
-        persevere(|| to.put(object, bytes.clone())).await.map(|()| bytes.len() as u64)
+        persevere(|| to.put(object, bytes.clone())).await.map(|()| Some(bytes.len() as u64))
     };
-    let lacking = needed.into_iter().filter(|(object, _)| !present.contains(object));
-    let copies = stream::iter(lacking).map(copy_one).buffer_unordered(COPIES_AT_ONCE);
+    let copies = stream::iter(needed).map(copy_one).buffer_unordered(COPIES_AT_ONCE);
     copies
+        .try_filter_map(async |bytes| Ok(bytes))
         .try_fold(copied, async |all, bytes| Ok(Copied { objects: all.objects + 1, bytes: all.bytes + bytes, ..all }))
         .await
 }
 
 /// All that a commit names, however indirectly, by object.
-async fn extents_of(bucket: &Bucket, commit: &Commit) -> Result<BTreeMap<ObjectName, BTreeSet<Extent>>> {
+async fn extents_of(bucket: &Bucket, commit: &Commit) -> Result<Extents> {
     let (mut extents, mut manifests) = (BTreeSet::new(), Vec::new());
     for commit in commit.trailing.earlier().chain([commit]) {
         Catalogs::default().read(bucket, &commit.catalog).await?;

@@ -3,12 +3,15 @@
 //! Nothing is decided here, so it needs no conditional writes. Whatever is read is checked against the checksum in
 //! the [`Extent`] that led to it, so a damaged object is an error and never wrong rows.
 //!
+//! A folder can be unmounted, which leaves another at its path. So a node [binds](Bucket::bind) its bucket to its cluster,
+//! and from then on a store that lacks the cluster's file is out of reach, rather than empty.
+//!
 //! A commit waits for the slowest of many requests. So one that takes far longer than usual is made a second time, and
 //! the first answer counts; objects being immutable, that is always safe. What is usual depends on all the bytes that are
 //! under way: requests that are slow because they share a full link would only get slower by being repeated.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +19,7 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
-use seamline_core::{Error, Extent, ObjectName, Result, SqlState};
+use seamline_core::{ClusterId, Error, Extent, ObjectName, Result, SqlState};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -29,6 +32,8 @@ const FOLDER: &str = "objects";
 const PROBE: &str = "probe";
 /// A path outside that folder, of an object that is written once. See [`Bucket::fingerprint`].
 const MARKER: &str = "marker";
+/// A folder with one empty file, which is named by the cluster's id.
+const CLUSTER: &str = "cluster";
 const PROBES: u32 = 10;
 /// Once writes have gone unanswered for this long, probes write too.
 const WRITES_IN_DOUBT_AFTER: Duration = Duration::from_secs(1);
@@ -55,6 +60,8 @@ pub struct Bucket {
     last_failure: Arc<Mutex<Option<(Instant, Error)>>>,
     /// When the first write began, of those since the last that succeeded.
     writing_since: Arc<Mutex<Option<Instant>>>,
+    /// The cluster that it is bound to.
+    cluster: Arc<OnceLock<ClusterId>>,
     /// Its URL or canonical path, if it was opened by one.
     location: Arc<str>,
     /// If that is what it is.
@@ -74,6 +81,7 @@ impl Bucket {
             objects,
             last_failure: Arc::default(),
             writing_since: Arc::default(),
+            cluster: Arc::default(),
             location: Arc::default(),
             folder: None,
             usual: Arc::default(),
@@ -92,10 +100,56 @@ impl Bucket {
             return Ok(Self { location: url.trim_end_matches('/').into(), ..Self::new(objects) });
         }
         let folder = url.strip_prefix("file://").unwrap_or(url);
+        if folder.contains("://") {
+            return Err(SqlState::INVALID_ARGUMENT.error(format!("{url} is neither a folder nor s3://bucket/prefix")));
+        }
         std::fs::create_dir_all(folder).map_err(unavailable)?;
         let objects = object_store::local::LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         let location = std::fs::canonicalize(folder).map_err(unavailable)?.to_string_lossy().into();
         Ok(Self { location, folder: Some(folder.into()), ..Self::new(Arc::new(objects.with_fsync(true))) })
+    }
+
+    /// Writes the file that shows it to be the store of `cluster`.
+    pub async fn label(&self, cluster: ClusterId) -> Result<()> {
+        self.put_file(CLUSTER, &cluster.to_string(), Bytes::new()).await
+    }
+
+    /// Takes it for the store of `cluster` from now on. That is for life, as a process caches objects by their names.
+    pub fn bind(&self, cluster: ClusterId) -> Result<()> {
+        if *self.cluster.get_or_init(|| cluster) != cluster {
+            return Err(SqlState::INVALID_ARGUMENT.error("this process has served another cluster: restart it"));
+        }
+        Ok(())
+    }
+
+    /// Fails unless it is still the store of the cluster that it is bound to, if any.
+    pub(crate) async fn check_label(&self) -> Result<()> {
+        self.find_label().await.map_err(unavailable)
+    }
+
+    async fn find_label(&self) -> object_store::Result<()> {
+        let Some(cluster) = self.cluster.get() else { return Ok(()) };
+        let path = Path::from_iter([CLUSTER, &cluster.to_string()]);
+        match self.objects.head(&path).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                let reason = format!("it has no {path}: mount it again, or restart this node if it has been replaced");
+                Err(object_store::Error::Generic { store: "identity", source: reason.into() })
+            }
+            found => found.map(drop),
+        }
+    }
+
+    /// Makes a request. If the store is a folder, that must be the cluster's both before and after.
+    async fn while_mounted<T>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> object_store::Result<T> {
+        if self.folder.is_none() {
+            return request.await;
+        }
+        self.find_label().await?;
+        let answer = request.await;
+        self.find_label().await.and(answer)
     }
 
     /// For drills: each read and write takes 100 ms longer, and one in a hundred 2 s, as with a distant store.
@@ -162,11 +216,11 @@ impl Bucket {
         let probe = async |number| {
             tokio::time::sleep(patience * number / PROBES).await;
             if must_write {
-                self.objects.put(&PROBE.into(), FORMAT.as_slice().into()).await?;
+                self.while_mounted(self.objects.put(&PROBE.into(), FORMAT.as_slice().into())).await?;
                 *self.writing_since.lock() = None;
                 return Ok(());
             }
-            match self.objects.head(&PROBE.into()).await {
+            match self.while_mounted(self.objects.head(&PROBE.into())).await {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
                 Err(error) => Err(error),
             }
@@ -185,7 +239,7 @@ impl Bucket {
     /// can't tell, as a copy has the same.
     pub async fn fingerprint(&self) -> Result<String> {
         let path = MARKER.into();
-        let marker = match self.objects.head(&path).await {
+        let marker = match self.while_mounted(self.objects.head(&path)).await {
             Err(object_store::Error::NotFound { .. }) => {
                 let created = self.objects.put_opts(&path, FORMAT.as_slice().into(), PutMode::Create.into());
                 match created.await {
@@ -215,12 +269,13 @@ impl Bucket {
 
     /// The names of the files in one of the bucket's folders.
     pub(crate) async fn list_files(&self, folder: &str) -> Result<Vec<String>> {
-        let files: Vec<_> = self.objects.list(Some(&folder.into())).try_collect().await.map_err(unavailable)?;
+        let listing = async { self.objects.list(Some(&folder.into())).try_collect().await };
+        let files: Vec<_> = self.while_mounted(listing).await.map_err(unavailable)?;
         Ok(files.iter().filter_map(|file| Some(file.location.filename()?.to_owned())).collect())
     }
 
     pub(crate) async fn delete_file(&self, folder: &str, name: &str) -> Result<()> {
-        match self.objects.delete(&Path::from_iter([folder, name])).await {
+        match self.while_mounted(self.objects.delete(&Path::from_iter([folder, name]))).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(unavailable(error)),
         }
@@ -229,15 +284,20 @@ impl Bucket {
     pub(crate) async fn put_file(&self, folder: &str, name: &str, bytes: Bytes) -> Result<()> {
         let path = Path::from_iter([folder, name]);
         self.writing_since.lock().get_or_insert_with(Instant::now);
-        let put = self.hedged(bytes.len() as u64, || self.objects.put(&path, bytes.clone().into())).await;
+        let put =
+            self.hedged(bytes.len() as u64, || self.while_mounted(self.objects.put(&path, bytes.clone().into()))).await;
         put.map_err(|error| self.noted(unavailable(error)))?;
         *self.writing_since.lock() = None;
         Ok(())
     }
 
+    pub(crate) async fn has(&self, object: ObjectName) -> Result<bool> {
+        self.has_file(FOLDER, &object.to_string()).await
+    }
+
     pub(crate) async fn has_file(&self, folder: &str, name: &str) -> Result<bool> {
         let path = Path::from_iter([folder, name]);
-        match self.hedged(0, || self.objects.head(&path)).await {
+        match self.hedged(0, || self.while_mounted(self.objects.head(&path))).await {
             Ok(_) => Ok(true),
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             Err(error) => Err(unavailable(error)),
@@ -333,6 +393,9 @@ impl Bucket {
 
     /// Tells lost data from an outage. Stores have no one way to say that an object is too short.
     async fn diagnose(&self, extent: Extent, error: object_store::Error) -> Error {
+        if let Err(error) = self.check_label().await {
+            return error;
+        }
         match (error, self.objects.head(&path(extent.object)).await) {
             (object_store::Error::NotFound { .. }, Err(object_store::Error::NotFound { .. })) => {
                 SqlState::MISSING.error(format!("object {} is missing from the store", extent.object))

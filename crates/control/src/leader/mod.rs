@@ -64,11 +64,15 @@ pub struct Leader {
     /// The last commit, and its catalog.
     commit: Option<Commit>,
     catalog: Catalog,
+    /// How many epochs are left unused after that commit, if it is another leader's.
+    skipped_epochs: u64,
     recent_commits: VecDeque<CommitStatus>,
     /// The generations started since the last commit. If they keep failing, they are started less often.
     attempts: u32,
     phase: Phase,
     roster: Roster,
+    /// The nodes that have been refused, and why. They are shown to operators, and are told and asked nothing.
+    refused: BTreeMap<LinkId, (Introduction, String)>,
     /// The nodes that have fallen silent since the last commit. They are not restarting, so nobody waits for them.
     silent: BTreeSet<String>,
     handover: Handover,
@@ -101,6 +105,8 @@ impl Leader {
             generation,
             commit,
             catalog,
+            skipped_epochs: 0,
+            refused: BTreeMap::new(),
             recent_commits: VecDeque::new(),
             attempts: 0,
             phase: Phase::Gathering { since: None, wait: WAIT_AT_TAKEOVER },
@@ -114,6 +120,11 @@ impl Leader {
             has_reserve: false,
             next_tick: Duration::ZERO,
         }
+    }
+
+    /// The same leader, which leaves so many epochs unused before its first.
+    pub fn skipping(self, skipped_epochs: u64) -> Self {
+        Self { skipped_epochs, ..self }
     }
 
     /// When the next [`Event::Tick`] is due.
@@ -130,16 +141,12 @@ impl Leader {
     pub fn step(&mut self, now: Now, event: Event) -> Vec<Action> {
         let mut out = Vec::new();
         // Counting who has gathered looks at every worker, so it isn't done for each thing that each of them says.
-        let can_wait = match (&self.phase, &event) {
-            (Phase::Gathering { .. }, Event::Heard(link, _)) => {
-                self.roster.nodes.get(link).is_none_or(|node| node.has_same_store)
-            }
-            _ => false,
-        };
+        let can_wait = matches!((&self.phase, &event), (Phase::Gathering { .. }, Event::Heard(..)));
         match event {
             Event::Tick if now.elapsed < self.next_tick => {}
             Event::Tick => self.tick(now.elapsed, &mut out),
             Event::Arrived(link, introduction) => self.arrived(now.elapsed, link, introduction, &mut out),
+            Event::Refused(link, introduction, why) => drop(self.refused.insert(link, (introduction, why))),
             Event::Heard(link, message) => self.heard(now, link, message, &mut out),
             Event::Lost(link) | Event::Silent(link) => {
                 let silent = self.roster.nodes.get(&link).filter(|_| matches!(event, Event::Silent(_)));
@@ -248,8 +255,9 @@ impl Leader {
     }
 
     fn arrived(&mut self, now: Duration, link: LinkId, introduction: Introduction, out: &mut Vec<Action>) {
+        self.refused.remove(&link);
         if let Some((older, namesake)) = self.roster.find(&introduction.name) {
-            // At the same address it has restarted or reconnected. Elsewhere it must wait for the other to go.
+            // The same process has reconnected. Any other, be it a restart or a clone, must wait for that one to go.
             if namesake.introduction.addresses.peer != introduction.addresses.peer {
                 return out.push(Action::Close(link));
             }
@@ -266,6 +274,7 @@ impl Leader {
     }
 
     fn lost(&mut self, now: Duration, link: LinkId) {
+        self.refused.remove(&link);
         self.roster.remove(link, now);
         self.commands.retain(|(_, asker, _)| asker.0 != link);
         if let Phase::Running(live) = &mut self.phase
@@ -282,7 +291,6 @@ impl Leader {
             ToLeader::Reads(reads) => node.reads = reads,
             ToLeader::Trouble(trouble) => node.trouble = trouble,
             ToLeader::Probed(answered) => node.probed(answered, now),
-            ToLeader::SameStore => node.has_same_store = true,
             ToLeader::Checked(outcomes) => {
                 self.roster.checked(link, &outcomes, now);
                 self.change_members(now, &self.roster.candidates(now), out);
@@ -364,8 +372,8 @@ impl Leader {
         let workers: Vec<_> = nodes.map(|node| (node.name.clone(), node.addresses.peer.clone())).collect();
         self.rebalance_at = (!is_balanced(&ownership, links.len())).then(|| now + self.settings.rebalance_after);
         let suspects_damage = self.damage_met_at.is_some_and(|then| now < then + SUSPICION);
-        let terms =
-            Start { generation: self.generation, workers, ownership, commit: self.commit.clone(), suspects_damage };
+        let (generation, commit, skipped_epochs) = (self.generation, self.commit.clone(), self.skipped_epochs);
+        let terms = Start { generation, workers, ownership, commit, skipped_epochs, suspects_damage };
         out.push(Action::Send(links.clone(), FromLeader::Start(terms.clone())));
         if self.settings.second_homes {
             let mut followed = vec![Vec::new(); links.len()];
@@ -395,6 +403,7 @@ impl Leader {
         self.builds.retain(&live.catalog);
         self.builds.committed(&catalog, &commit.trailing);
         (self.commit, self.catalog, self.attempts) = (Some(commit), catalog, 0);
+        self.skipped_epochs = 0;
         self.silent.clear();
         if self.recent_commits.len() == RECENT_COMMITS {
             self.recent_commits.pop_front();
@@ -420,7 +429,7 @@ impl Leader {
                 let candidates = self.roster.candidates(now.elapsed).len();
                 *since = (candidates > 0).then(|| since.unwrap_or(now.elapsed));
                 let Some(waited) = since.map(|since| now.elapsed - since) else { return };
-                let is_back = |name| self.roster.find(name).is_some_and(|(_, node)| node.has_same_store);
+                let is_back = |name| self.roster.find(name).is_some();
                 let gathered = match &self.commit {
                     Some(commit) => {
                         waited >= *wait
@@ -467,6 +476,10 @@ impl Leader {
             let row = row(&node.introduction, role, state, share.unwrap_or(0));
             let cuts = cut_off.contains(link).then(|| self.roster.describe_cuts(*link));
             nodes.push(NodeStatus { error: cuts.or(node.trouble.clone()), ..row });
+        }
+        for (node, why) in self.refused.values().filter(|(node, _)| self.roster.find(&node.name).is_none()) {
+            let role = if node.role == Role::Standby { "coordinator" } else { "worker" };
+            nodes.push(NodeStatus { error: Some(why.clone()), ..row(node, role, "joining", 0) });
         }
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
         Status {

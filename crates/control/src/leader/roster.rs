@@ -1,13 +1,13 @@
 //! The nodes that are connected to the leader, and which of them the next generation should have.
 //!
-//! A worker gets partitions only if its store is the cluster's, that store answers it, and it and the others can dial
-//! each other ([`Reachability`]).
+//! A node is on the roster only if its store is the cluster's. A worker gets partitions only if that store answers it,
+//! and it and the others can dial each other ([`Reachability`]).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Epoch, Generation, Scanner};
+use seamline_core::{Epoch, Generation, PeerAddress, Scanner};
 
 use crate::leader::reachability::Reachability;
 use crate::message::{Dials, FromLeader, Introduction, Role};
@@ -26,8 +26,6 @@ pub(crate) struct Node {
     pub(crate) introduction: Introduction,
     pub(crate) reads: Reads,
     pub(crate) trouble: Option<String>,
-    /// Whether it has shown that its store is the cluster's.
-    pub(crate) has_same_store: bool,
     store: Reach,
     pub(crate) draining: bool,
     /// Until when it is left out for having been without the store.
@@ -38,7 +36,7 @@ pub(crate) struct Node {
     /// Whether it is a member of the latest generation, or has come as one of the last commit.
     is_member: bool,
     /// What it was last told with [`FromLeader::LivePeers`].
-    live_peers: Option<Arc<BTreeSet<String>>>,
+    live_peers: Option<Arc<BTreeSet<PeerAddress>>>,
 }
 
 /// What a worker's probes of the store have shown.
@@ -58,7 +56,6 @@ enum Reach {
 
 impl Node {
     pub(crate) fn probed(&mut self, answered: bool, now: Duration) {
-        self.has_same_store |= answered;
         match self.store {
             _ if answered => self.store = Reach::Has(now),
             Reach::Has(_) => self.store = Reach::Lacks,
@@ -67,7 +64,7 @@ impl Node {
     }
 
     fn is_willing(&self) -> bool {
-        self.introduction.role == Role::Worker && self.has_same_store && !self.draining
+        self.introduction.role == Role::Worker && !self.draining
     }
 
     fn is_eligible(&self, now: Duration) -> bool {
@@ -109,7 +106,6 @@ impl Roster {
             introduction,
             reads: Reads::default(),
             trouble: None,
-            has_same_store: false,
             store,
             draining: false,
             stranded_until: Duration::ZERO,
@@ -227,8 +223,8 @@ impl Roster {
     }
 
     pub(crate) fn scanners(&self) -> Vec<Scanner> {
-        let scanner = |Node { introduction: node, draining, has_same_store, .. }: &Node| match node.role {
-            Role::Scanner { threads } if *has_same_store && !draining => {
+        let scanner = |Node { introduction: node, draining, .. }: &Node| match node.role {
+            Role::Scanner { threads } if !draining => {
                 Some(Scanner { name: node.name.clone(), address: node.addresses.peer.clone(), threads })
             }
             _ => None,

@@ -18,10 +18,13 @@ fn a_worker_that_restarts_at_once_keeps_its_partitions() {
 }
 
 #[test]
-fn a_name_is_taken_over_only_from_the_same_address() {
+fn a_name_is_taken_over_only_by_the_same_process() {
     let mut story = Story::running(true);
     story.connect("b").expect("close link 1; stop; start aaabbb from 1; 2!; committed 2");
     story.arrive("b", Introduction { name: "b".into(), ..introduce("elsewhere", Role::Worker) }).expect("close link 3");
+    let mut clone = introduce("b", Role::Worker);
+    clone.addresses.peer.incarnation.0 += 1;
+    story.arrive("b", clone).expect("close link 4");
 }
 
 #[test]
@@ -154,7 +157,8 @@ fn a_newcomer_that_came_while_the_members_were_away_must_reach_them_too() {
 #[test]
 fn a_member_that_restarts_on_another_store_gets_no_partitions_even_if_it_is_the_last() {
     let mut story = Story::running(true);
-    story.lose("b").arrive("b", introduce("b", Role::Worker)).say("b", ToLeader::Probed(false));
+    story.lose("b").names.push("b");
+    story.happen(Event::Refused(story.link("b"), introduce("b", Role::Worker), "another store".into()));
     assert_eq!(starts(story.wait(60_000)), "aaaaaa");
     assert_eq!(starts(story.lose("a").wait(60_000)), "");
 }

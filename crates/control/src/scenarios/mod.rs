@@ -17,7 +17,7 @@ use seamline_core::cluster::{Command, Status};
 use seamline_core::index::Supply;
 use seamline_core::plan::Plan;
 use seamline_core::{
-    Addresses, Barrier, BuildProgress, EpochReport, ObjectName, Overrun, RelationId, SqlState, Upload,
+    Addresses, Barrier, BuildProgress, EpochReport, ObjectName, Overrun, PeerAddress, RelationId, SqlState, Upload,
 };
 
 use super::message::{Dials, Need, Progress, Role};
@@ -246,7 +246,7 @@ impl Story {
                 Action::Raise(_) => events.push(Event::Raised),
                 Action::Publish(proposal) => {
                     self.committed = proposal.new_catalog.as_ref().unwrap_or(&self.committed).clone();
-                    self.commit = Some(proposal.complete(vec![NOWHERE]).0);
+                    self.commit = Some(proposal.complete(vec![NOWHERE], Default::default()).0);
                     events.extend(self.commit.clone().map(Event::Published));
                 }
             }
@@ -275,7 +275,10 @@ impl Story {
             }
             FromLeader::Check(peers) => {
                 let me = self.names[to[0].0 as usize];
-                let dials = |peer: &String| match ((self.is_cut)(me, peer), (self.is_cut)(peer, me)) {
+                let dials = |PeerAddress { host_port: peer, .. }: &PeerAddress| match (
+                    (self.is_cut)(me, peer),
+                    (self.is_cut)(peer, me),
+                ) {
                     (true, _) => Dials::OutboundFails,
                     (_, true) => Dials::InboundFails,
                     _ => Dials::BothWork,
@@ -344,6 +347,7 @@ impl Story {
             (self.symptoms)(barrier, &mut report);
             news.push((link, Progress::Ran(barrier.epoch, report)));
             let upload = Upload {
+                stored: Vec::new(),
                 manifest: NOWHERE,
                 failing: Vec::new(),
                 held: Vec::new(),
@@ -357,7 +361,8 @@ impl Story {
 }
 
 fn introduce(name: &str, role: Role) -> Introduction {
-    Introduction { name: name.into(), role, addresses: Addresses { peer: name.into(), ..Addresses::default() } }
+    let peer = PeerAddress { host_port: name.into(), ..PeerAddress::default() };
+    Introduction { name: name.into(), role, addresses: Addresses { peer, ..Addresses::default() } }
 }
 
 fn describe(state: &ViewState) -> String {

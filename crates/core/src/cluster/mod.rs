@@ -26,7 +26,7 @@ use crate::catalog::Relation;
 use crate::expr::Selection;
 use crate::subscription::News;
 use crate::write::{Put, Write};
-use crate::{Catalog, Changes, Epoch, RelationId, Result, Trailing};
+use crate::{Catalog, Changes, Epoch, Lineage, RelationId, Result, Trailing};
 
 /// The whole cluster, through one worker.
 #[async_trait]
@@ -81,6 +81,11 @@ pub trait Cluster: Send + Sync {
 pub trait Snapshot: Send + Sync {
     /// The epoch.
     fn epoch(&self) -> Epoch;
+
+    /// The history that has led to it. Whoever keeps its place outside the cluster keeps a [`Position`](crate::Position).
+    fn lineage(&self) -> Lineage {
+        Lineage::default()
+    }
 
     /// When its barrier was sent.
     fn time(&self) -> SystemTime;

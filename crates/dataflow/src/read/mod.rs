@@ -17,7 +17,7 @@ use seamline_core::catalog::{Relation, ViewState};
 use seamline_core::cluster::{Read, Sample, Stored};
 use seamline_core::source::{SourceState, rejects_of};
 use seamline_core::write::Put;
-use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Changes, Commit, Error, Extent, Member, PeerAddress, RelationId, Result, SqlState};
 
 use crate::graph::{Graphs, errors_of, rows_of};
 use crate::host::pages::Lease;
@@ -246,7 +246,7 @@ impl Reader {
     }
 
     /// Asks `owner`, and forgets it if it doesn't answer.
-    pub async fn ask(&self, owner: &mut Option<String>, question: impl Fn() -> Ask) -> Result<Reply> {
+    pub async fn ask(&self, owner: &mut Option<PeerAddress>, question: impl Fn() -> Ask) -> Result<Reply> {
         if let Some(address) = owner {
             match self.caller.call(address, Request(question())).await {
                 Err(error) if error.state == SqlState::UNAVAILABLE => *owner = None,

@@ -52,6 +52,13 @@ pub async fn news(
             let message = format!("epoch {since} is not committed; the latest is {}", commit.epoch);
             return Err(SqlState::INVALID_ARGUMENT.error(message));
         }
+        Some(since) if !commit.lineage.contains_epoch(since) => {
+            return Err(SqlState::SNAPSHOT_TOO_OLD.error(format!(
+                "the changes of \"{}\" since epoch {since} are not retained, as that epoch is not in this cluster's recent \
+                 history; subscribe without SINCE, to start again from a snapshot",
+                subject.name
+            )));
+        }
         Some(since) if since == commit.epoch => vec![Span { after: Some(since), epoch: since, changed: Vec::new() }],
         Some(since) => {
             let asking = owners.iter().map(|owner| history(&reader, owner, arrangement, since, commit.epoch));

@@ -29,8 +29,8 @@ use seamline_core::catalog::Kind;
 use seamline_core::source::rejects_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
-    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, RelationId, Result,
-    Scanner, Upload, WorkerIndex, ipc,
+    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, PeerAddress, RelationId,
+    Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
@@ -53,7 +53,7 @@ pub struct Assignment {
     /// Which of the `workers` this one is.
     pub me: WorkerIndex,
     /// The name and the peer address of each worker.
-    pub workers: Vec<(String, String)>,
+    pub workers: Vec<(String, PeerAddress)>,
     /// Their partitions.
     pub ownership: Ownership,
     /// What to resume from, unless the cluster is new. State and scan positions follow their partitions.

@@ -126,7 +126,7 @@ impl Cluster {
             let assignment = Assignment {
                 generation: self.generation,
                 me,
-                workers: (0..workers).map(|worker| (worker.to_string(), worker.to_string())).collect(),
+                workers: (0..workers).map(|worker| (worker.to_string(), address_of(worker))).collect(),
                 ownership: self.ownership.clone(),
                 commit: self.committed.as_ref().map(|(commit, ..)| commit.clone()),
             };
@@ -219,14 +219,16 @@ impl Cluster {
         let Some((epoch, catalog, tables, uploads, trailing)) = self.uploading.take() else { return };
         let member = |(worker, upload): (usize, Upload)| Member {
             name: worker.to_string(),
-            address: worker.to_string(),
+            address: address_of(worker),
             manifest: upload.manifest,
             failing: upload.failing,
         };
         let name = ObjectName { generation: self.generation, writer: ObjectName::COORDINATOR, sequence: epoch.0 };
+        let position = Position { timeline: Timeline(1), epoch };
         let commit = Commit {
             generation: self.generation,
             epoch,
+            lineage: self.committed.as_ref().map(|it| it.0.lineage.clone()).unwrap_or_default().then(position),
             catalog: Catalogs::default().write(&Bucket::new(self.objects.clone()), name, &catalog).await.unwrap(),
             ownership: self.ownership.clone(),
             members: uploads.await.unwrap().into_iter().enumerate().map(member).collect(),
@@ -445,10 +447,15 @@ pub struct Network {
     pub most_received: AtomicU64,
 }
 
+fn address_of(worker: usize) -> PeerAddress {
+    PeerAddress { host_port: worker.to_string(), ..PeerAddress::default() }
+}
+
 #[async_trait]
 impl Caller for Network {
-    async fn call(&self, address: &str, request: Request) -> Result<Response> {
-        let host = self.hosts.get(address.parse::<usize>().unwrap()).ok_or(SqlState::UNAVAILABLE.error("gone"))?;
+    async fn call(&self, address: &PeerAddress, request: Request) -> Result<Response> {
+        let host =
+            self.hosts.get(address.host_port.parse::<usize>().unwrap()).ok_or(SqlState::UNAVAILABLE.error("gone"))?;
         self.calls.fetch_add(1, Ordering::Relaxed);
         seamline_dataflow::serve(host, over_the_wire(request)).await.map(over_the_wire)
     }

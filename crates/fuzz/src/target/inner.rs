@@ -22,8 +22,8 @@ use super::postgres::run;
 use crate::mutate::Input;
 use crate::rig::Rig;
 
-/// The version, a nonce and a proof.
-const HANDSHAKE_BYTES: usize = 8 + 16 + 32;
+/// The version, a nonce, credentials and a proof.
+const HANDSHAKE_BYTES: usize = 8 + 16 + 17 + 32;
 
 type Decoder = fn(&[u8]) -> Result<(), String>;
 
@@ -71,6 +71,7 @@ pub async fn messages(rig: &Rig) -> Vec<Input> {
         let Some((handshake, mut rest)) = recording.split_at_checked(HANDSHAKE_BYTES) else { continue };
         all.push(vec![[&[u8::MAX], handshake].concat()]);
         while let Some((len, after)) = rest.split_first_chunk()
+            && let Some((_checksums, after)) = after.split_first_chunk::<8>()
             && let Some((message, after)) = after.split_at_checked(u32::from_le_bytes(*len) as usize)
         {
             messages.push(message.to_vec());

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use seamline_control::{Garbage, Holdings, Reads};
-use seamline_core::{Commit, Epoch, Extent, ObjectName, Result};
+use seamline_core::{Commit, Epoch, Extent, ObjectName, Result, Timeline};
 use seamline_store::{Bucket, Manifest, log};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -23,6 +23,8 @@ use crate::Environment;
 pub(super) type Published = (Commit, Holdings);
 
 const PAUSE: Duration = Duration::from_secs(1);
+/// How long the log stands still before the leader writes a pulse. `seamline rebuild-log` must watch for over twice as long.
+const PULSE_EVERY: Duration = Duration::from_millis(1200);
 const TRIM_MIRROR_EVERY: Duration = Duration::from_secs(10);
 /// The time from one listing to the next, for each object in it. S3 lists a thousand in a request, so that is one a second.
 const PAUSE_PER_OBJECT: Duration = Duration::from_millis(1);
@@ -92,10 +94,29 @@ impl Collector {
 }
 
 impl Coordinator {
+    /// Shows in the bucket that it leads, whenever no new entry does. With a lost log it doesn't, so that can be rebuilt.
+    pub(super) async fn keep_pulse(&self, timeline: Timeline) -> Infallible {
+        let (mut last, mut count) = (0, 0);
+        loop {
+            sleep(PULSE_EVERY).await;
+            if let Ok(Some(latest)) = self.environment.log.latest().await
+                && std::mem::replace(&mut last, latest.number) == latest.number
+                && latest.timeline == timeline
+                && self.mirror.check_log().await.is_ok()
+            {
+                count += 1;
+                let _ = self.mirror.put_pulse(timeline, count).await;
+            }
+        }
+    }
+
     /// Deletes old copies of the log's entries. The newest are never touched, so even a deposed leader may do this.
-    pub(super) async fn trim_mirror(&self) -> Infallible {
+    /// It also deletes the proofs of other terms, once, which at worst has a node make its own again.
+    pub(super) async fn trim_mirror(&self, timeline: Timeline) -> Infallible {
+        let mut has_trimmed_proofs = false;
         loop {
             sleep(TRIM_MIRROR_EVERY).await;
+            has_trimmed_proofs = has_trimmed_proofs || self.mirror.trim_proofs(timeline).await.is_ok();
             if let Ok(Some(latest)) = self.environment.log.latest().await
                 && let Err(error) = self.mirror.trim(latest.number).await
             {

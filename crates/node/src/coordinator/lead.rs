@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use seamline_control::message::{FromLeader, Progress, ToLeader};
 use seamline_control::{Action, Event, Leader, LinkId, Now, Proposal, Reads, Settings};
-use seamline_core::{Catalog, Extent, Generation, ObjectName};
+use seamline_core::{Catalog, Extent, Generation, ObjectName, Position, Timeline, epochs_to_skip};
 use seamline_store::Catalogs;
-use seamline_store::log::{Entry, Incumbent};
+use seamline_store::log::{Entry, Mirror};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Coordinator;
 use super::collect::{Collector, Published};
+use crate::admission::examine;
 use crate::network::{Connection, Encoded, Link, Purpose, Sender};
 use crate::{Environment, SUCCESSION_POLL};
 
@@ -39,6 +40,8 @@ impl Coordinator {
         let catalog = Catalog::clone(&catalogs.last());
         let settings = Settings { partitions: entry.partition_count, ..self.settings.clone() };
         let leader = Leader::new(self.introduction(), settings, entry.generation, entry.commit.clone(), catalog);
+        let (timeline, now) = (entry.timeline, (self.environment.clock)());
+        let leader = leader.skipping(entry.commit.as_ref().map_or(0, |last| epochs_to_skip(last.barrier_at, now)));
         let (events, inputs) = mpsc::channel(self.environment.hooks.slots(QUEUED_EVENTS));
         let (to_record, records) = mpsc::channel(1);
         let (reads, published) = (watch::Sender::new(Reads::default()), watch::Sender::new(None));
@@ -51,8 +54,9 @@ impl Coordinator {
             () = self.environment.succession(&self.me, SUCCESSION_POLL) => {}
             never = self.decide(leader, inputs, to_record, &reads) => match never {},
             never = self.keep_reserve(&events) => match never {},
-            never = self.trim_mirror() => match never {},
-            never = self.welcome(&events) => match never {},
+            never = self.trim_mirror(timeline) => match never {},
+            never = self.keep_pulse(timeline) => match never {},
+            never = self.welcome(timeline, &events) => match never {},
             never = collecting => match never.expect("the collector doesn't panic") {},
         }
     }
@@ -98,7 +102,7 @@ impl Coordinator {
         }
     }
 
-    /// Appends to the log, until that loses.
+    /// Appends to the log, until that loses, or the store lacks what a commit rests on.
     async fn record(
         &self,
         mut entry: Entry,
@@ -109,13 +113,19 @@ impl Coordinator {
     ) {
         let mut last_generation = Generation(0);
         while let Some(record) = records.recv().await {
+            let stored = if let Record::Commit(proposal) = &record { proposal.stored().collect() } else { Vec::new() };
+            if !self.is_in_store(&entry, &stored).await {
+                return;
+            }
             entry.number += 1;
             let mut commit = None;
             match record {
                 Record::Generation(generation) => entry.generation = generation,
                 Record::Commit(proposal) => {
                     let catalog = self.store_catalog(&mut catalogs, &proposal, &entry).await;
-                    entry.commit = Some(commit.insert(proposal.complete(catalog)).0.clone());
+                    let lineage = entry.commit.take().map(|last| last.lineage).unwrap_or_default();
+                    let lineage = lineage.then(Position { timeline: entry.timeline, epoch: proposal.epoch });
+                    entry.commit = Some(commit.insert(proposal.complete(catalog, lineage)).0.clone());
                 }
             }
             while let Err(error) = self.mirror.copy(&entry).await {
@@ -133,6 +143,19 @@ impl Coordinator {
                 Event::Published(commit)
             });
             let _ = events.send((event, None)).await;
+        }
+    }
+
+    /// Whether its own store has the log's `last` entry, and the `objects` that the workers have stored since.
+    ///
+    /// If not, it must step down. In the next term all nodes prove their stores anew, and do that work again.
+    async fn is_in_store(&self, last: &Entry, objects: &[ObjectName]) -> bool {
+        loop {
+            match self.mirror.lacks(last, objects).await {
+                Ok(lacking) => return lacking.inspect(|it| tracing::error!("the store lacks {it}")).is_none(),
+                Err(error) => tracing::warn!("entry {} can't commit yet: {error}", last.number + 1),
+            }
+            sleep(RETRY_AFTER).await;
         }
     }
 
@@ -159,7 +182,7 @@ impl Coordinator {
         std::future::pending().await
     }
 
-    async fn welcome(&self, events: &mpsc::Sender<Input>) -> Infallible {
+    async fn welcome(&self, timeline: Timeline, events: &mpsc::Sender<Input>) -> Infallible {
         // Otherwise a worker that is given up wrongly costs all the time that its successors take to fill their caches.
         let is_failover_cheap = self.settings.second_homes || !self.bucket.is_remote();
         let (mut followers, mut id) = (JoinSet::new(), LinkId(0));
@@ -168,7 +191,7 @@ impl Coordinator {
             id.0 += 1;
             followers.spawn(hear(
                 self.environment.clone(),
-                self.me.clone(),
+                (self.mirror.clone(), timeline),
                 is_failover_cheap,
                 connection,
                 id,
@@ -182,17 +205,25 @@ impl Coordinator {
 /// Turns one follower's connection into events.
 async fn hear(
     environment: Environment,
-    me: Incumbent,
+    (mirror, timeline): (Mirror, Timeline),
     is_failover_cheap: bool,
     connection: Box<dyn Connection>,
     id: LinkId,
     events: mpsc::Sender<Input>,
 ) -> Option<()> {
-    let (purpose, Link { sender, mut receiver }) = environment.greet(connection).await?;
+    let (purpose, mut link) = environment.greet(connection).await?;
     let introduction = match purpose {
-        Purpose::Follow(leader, introduction) if leader == me => introduction,
+        Purpose::Follow(of, introduction) if of == timeline => introduction,
         _ => return None,
     };
+    loop {
+        match examine(&mirror, timeline, introduction.addresses.peer.incarnation, &mut link).await {
+            Ok(Ok(())) => break,
+            Ok(Err(why)) => events.send((Event::Refused(id, introduction.clone(), why), None)).await.ok()?,
+            Err(_) => return events.send((Event::Lost(id), None)).await.ok(),
+        }
+    }
+    let Link { sender, mut receiver } = link;
     let name = introduction.name.clone();
     if is_failover_cheap {
         sender.give_up_sooner();

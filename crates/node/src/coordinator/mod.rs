@@ -6,11 +6,11 @@ mod collect;
 mod lead;
 mod standby;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use seamline_control::Settings;
 use seamline_control::message::{Introduction, Role};
-use seamline_core::{Addresses, Error, Generation, Result, SqlState};
+use seamline_core::{Addresses, ClusterId, Error, Generation, Result, SqlState, Timeline};
 use seamline_store::log::{Entry, Incumbent, Mirror};
 use seamline_store::{Bucket, Catalogs};
 use tokio::time::sleep;
@@ -27,14 +27,25 @@ pub struct Coordinator {
     mirror: Mirror,
     environment: Environment,
     leading: AtomicBool,
+    /// How often it has tried to take the log over.
+    claim_count: AtomicU64,
 }
 
 impl Coordinator {
     /// A coordinator whose peers reach it at `address`.
     pub fn new(name: String, address: String, settings: Settings, bucket: Bucket, environment: Environment) -> Self {
+        let address = environment.credentials.address(address);
         let me = Incumbent { name, address, started_at: (environment.clock)() };
         let mirror = Mirror::new(environment.log.clone(), bucket.clone());
-        Self { me, settings, bucket, mirror, environment, leading: AtomicBool::new(false) }
+        Self {
+            me,
+            settings,
+            bucket,
+            mirror,
+            environment,
+            leading: AtomicBool::new(false),
+            claim_count: AtomicU64::new(0),
+        }
     }
 
     /// Whether it is in charge, as far as it knows.
@@ -61,7 +72,7 @@ impl Coordinator {
                     self.leading.store(true, Ordering::Relaxed);
                     self.lead(entry, catalogs).await;
                     self.leading.store(false, Ordering::Relaxed);
-                    tracing::warn!("another coordinator has taken over");
+                    tracing::warn!("no longer leading");
                 }
                 Ok(None) => {}
                 Err(error) if error.state == SqlState::UNAVAILABLE => {
@@ -111,18 +122,25 @@ impl Coordinator {
             _ => Ok(()),
         };
         let is_mirrored = is_mirrored(latest.clone());
+        // An incarnation is random, so these are too.
+        let timeline =
+            Timeline(leader.address.incarnation.0.wrapping_add(self.claim_count.fetch_add(1, Ordering::Relaxed)));
         let entry = match latest {
-            Some(last) => {
-                Entry { number: last.number + 1, generation: Generation(last.generation.0 + 1), leader, ..last }
-            }
+            Some(last) => Entry {
+                number: last.number + 1,
+                generation: Generation(last.generation.0 + 1),
+                timeline,
+                leader,
+                ..last
+            },
             // A new cluster would use the old one's object names again, and collect the rest as garbage.
             None if !self.bucket.list().await?.is_empty() && log.latest().await?.is_none() => {
                 let reason = "the store holds a cluster's data, but the commit log is empty: check --store and --meta";
                 return Err(SqlState::INVALID_ARGUMENT.error(reason));
             }
             None => {
-                let partition_count = self.settings.partitions;
-                Entry { number: 1, generation: Generation(1), leader, partition_count, commit: None }
+                let (cluster, partition_count) = (ClusterId(timeline.0), self.settings.partitions);
+                Entry { number: 1, cluster, timeline, generation: Generation(1), leader, partition_count, commit: None }
             }
         };
         let mut catalogs = Catalogs::default();
@@ -132,7 +150,12 @@ impl Coordinator {
             let has_moved_on = log.latest().await?.is_some_and(|latest| latest.number >= entry.number);
             return if has_moved_on { Ok(None) } else { Err(error) };
         }
-        self.mirror.copy(&entry).await?;
-        Ok(log.append(&entry).await.then_some((entry, catalogs)))
+        futures::try_join!(self.mirror.copy(&entry), self.bucket.label(entry.cluster))?;
+        if !log.append(&entry).await {
+            return Ok(None);
+        }
+        self.bucket.bind(entry.cluster)?;
+        self.environment.credentials.admit_to(timeline);
+        Ok(Some((entry, catalogs)))
     }
 }

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use seamline_control::message::FromLeader;
 use seamline_core::{Error, Member, Result};
-use seamline_store::log::{Entry, Incumbent};
+use seamline_store::log::Entry;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -36,8 +36,8 @@ impl Coordinator {
     pub(super) async fn stand_by(&self, has_led: bool) -> Result<Option<Entry>> {
         loop {
             let Some(entry) = self.environment.log.latest().await? else { return Ok(None) };
-            // That was this coordinator before it restarted; or a twin, to whom it will yield next time.
-            if entry.leader.name == self.me.name && !has_led {
+            // That was this coordinator before it stepped down or restarted; or a twin, to whom it will yield next time.
+            if entry.leader == self.me || entry.leader.name == self.me.name && !has_led {
                 return Ok(Some(entry));
             }
             let (leader, latest) = (entry.leader.clone(), watch::Sender::new(entry));
@@ -68,7 +68,7 @@ impl Coordinator {
             let reassure = || quiet_looks.store(0, Ordering::Relaxed);
             let entry = tokio::select! {
                 biased;
-                never = self.listen_to(&leader, reassure, &has_lost_leader) => match never {},
+                never = self.listen_to(&latest, reassure, &has_lost_leader) => match never {},
                 watched = watch_log => watched.map(|()| Some(latest.borrow().clone()))?,
                 entry = poll_workers => entry?,
             };
@@ -80,11 +80,16 @@ impl Coordinator {
 
     /// Sets `has_lost` while a leader that has been heard is out of reach. One that has never been heard may be new, and
     /// its workers on their way to it.
-    async fn listen_to(&self, leader: &Incumbent, reassure: impl Fn(), has_lost: &watch::Sender<bool>) -> Infallible {
+    async fn listen_to(
+        &self,
+        latest: &watch::Sender<Entry>,
+        reassure: impl Fn(),
+        has_lost: &watch::Sender<bool>,
+    ) -> Infallible {
         let mut has_heard = false;
         loop {
-            let purpose = Purpose::Follow(leader.clone(), self.introduction());
-            if let Ok(mut link) = self.environment.dial(&leader.address, purpose).await {
+            let entry = latest.borrow().clone();
+            if let Ok(mut link) = self.environment.join(&entry, self.introduction(), &self.bucket).await {
                 link.sender.give_up_sooner();
                 while let Ok(FromLeader::Leading) = link.receiver.recv().await {
                     reassure();

@@ -1,4 +1,5 @@
-//! Each end shows that it is a node of this version that knows the cluster's secret, without sending the secret.
+//! Each end shows that it is a node of this version that knows the cluster's secret, without sending the secret;
+//! and says who it is, under the same signature.
 //!
 //! Until then only a fixed number of bytes is read, so a stranger can't make a node allocate or decode anything. This
 //! keeps out those who can connect. It takes TLS beneath to keep out those who can tap the wire.
@@ -10,6 +11,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::Connection;
+use super::credentials::Presented;
 
 /// The digits are the version of all messages between nodes.
 const PROTOCOL: [u8; 8] = *b"SNET0003";
@@ -20,22 +22,28 @@ pub(super) enum Side {
     Listener,
 }
 
-pub(super) async fn shake(connection: &mut impl Connection, side: Side, secret: &[u8]) -> io::Result<()> {
-    let ours: [u8; 16] = rand::random();
-    write(connection, &[&PROTOCOL[..], &ours].concat()).await?;
+/// Returns who the other end is.
+pub(super) async fn shake(
+    connection: &mut impl Connection,
+    side: Side,
+    secret: &[u8],
+    me: Presented,
+) -> io::Result<Presented> {
+    let ours: ([u8; 16], _) = (rand::random(), me.to_bytes());
+    write(connection, &[&PROTOCOL[..], &ours.0, &ours.1].concat()).await?;
     if read(connection).await? != PROTOCOL {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the other end is not a node of this version"));
     }
-    let theirs: [u8; 16] = read(connection).await?;
+    let theirs = (read(connection).await?, read(connection).await?);
 
     // A proof names its side, so that it can't be sent back to the node that made it.
-    let (nonces, other) = match side {
+    let (greetings, other) = match side {
         Side::Dialer => ([ours, theirs], Side::Listener),
         Side::Listener => ([theirs, ours], Side::Dialer),
     };
     let proof = |side: Side| {
-        let mac = Hmac::<Sha256>::new_from_slice(secret).expect("any length of key will do");
-        mac.chain_update([side as u8]).chain_update(nonces.as_flattened())
+        let mac = Hmac::<Sha256>::new_from_slice(secret).expect("any length of key will do").chain_update([side as u8]);
+        greetings.iter().fold(mac, |mac, (nonce, credentials)| mac.chain_update(nonce).chain_update(credentials))
     };
     let signed = proof(side).finalize().into_bytes();
     if let Side::Dialer = side {
@@ -46,7 +54,8 @@ pub(super) async fn shake(connection: &mut impl Connection, side: Side, secret: 
     if let Side::Listener = side {
         write(connection, if verdict.is_ok() { &signed } else { &[0; 32] }).await?;
     }
-    verdict.map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the other end has a different secret"))
+    verdict.map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "the other end has a different secret"))?;
+    Ok(Presented::from_bytes(theirs.1))
 }
 
 async fn write(connection: &mut impl Connection, bytes: &[u8]) -> io::Result<()> {

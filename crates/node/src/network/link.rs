@@ -1,6 +1,9 @@
 //! Messages over one connection, in order, until it breaks. This is also the cluster's failure detector.
 //!
-//! A message is its length and its `postcard` encoding. An idle end sends empty ones as heartbeats, and a link that
+//! A message is a header with its length and checksum, and its `postcard` encoding. One that has been changed on its way
+//! breaks the link, and is never delivered.
+//!
+//! An idle end sends empty ones as heartbeats, and a link that
 //! falls silent is broken off. So whoever waits on a dead, paused or cut-off peer gets an error within seconds, while
 //! a peer that is merely slow can take as long as it needs.
 //!
@@ -37,6 +40,9 @@ const SILENT_WAITS: u32 = 6;
 const SILENT_WAITS_AT_THE_LEADER: u32 = 3;
 
 const MAX_MESSAGE_BYTES: usize = 2 << 30;
+
+/// The body's length, its CRC-32, and the CRC-32 of those two: a wrong length would have the reader wait for ever.
+const HEADER_BYTES: usize = 12;
 
 /// Only small messages ever fill this: each kind of large one waits for an answer.
 const OUTGOING_MESSAGES: usize = 4096;
@@ -80,14 +86,21 @@ pub(crate) struct Encoded(Bytes);
 
 impl Encoded {
     pub(crate) fn new(message: &impl Serialize) -> Result<Self> {
-        let mut bytes = postcard::to_extend(message, vec![0; 4]).map_err(|error| SqlState::INTERNAL.error(error))?;
-        let len = bytes.len() - 4;
+        let mut bytes =
+            postcard::to_extend(message, vec![0; HEADER_BYTES]).map_err(|error| SqlState::INTERNAL.error(error))?;
+        let len = bytes.len() - HEADER_BYTES;
         if len > MAX_MESSAGE_BYTES {
             return Err(SqlState::INVALID_ARGUMENT.error(format!("{len} bytes are too many to send at once")));
         }
-        bytes[..4].copy_from_slice(&(len as u32).to_le_bytes());
+        let header = header(len as u32, crc32fast::hash(&bytes[HEADER_BYTES..]));
+        bytes[..HEADER_BYTES].copy_from_slice(header.as_flattened());
         Ok(Self(bytes.into()))
     }
+}
+
+fn header(len: u32, checksum: u32) -> [[u8; 4]; 3] {
+    let [len, checksum] = [len, checksum].map(u32::to_le_bytes);
+    [len, checksum, crc32fast::hash([len, checksum].as_flattened()).to_le_bytes()]
 }
 
 /// What a link does about a silent peer, and whether it has met one.
@@ -177,7 +190,7 @@ async fn write_messages(mut writer: impl AsyncWrite + Unpin, mut messages: mpsc:
         match timeout(HEARTBEAT, messages.recv()).await {
             Ok(Some(message)) => writer.write_all(&message.0).await?,
             Ok(None) => return writer.shutdown().await,
-            Err(_idle) => writer.write_all(&[0; 4]).await?,
+            Err(_idle) => writer.write_all(header(0, 0).as_flattened()).await?,
         }
         writer.flush().await?;
     }
@@ -189,15 +202,25 @@ async fn read_messages(
     silence: &Silence,
 ) -> io::Result<()> {
     loop {
-        let len = u32::from_le_bytes(read(&mut reader, 4, silence).await?.try_into().expect("four bytes")) as usize;
-        if len > MAX_MESSAGE_BYTES {
-            return Err(io::ErrorKind::InvalidData.into());
+        let head = read(&mut reader, HEADER_BYTES, silence).await?;
+        let [len, checksum] = [0, 1].map(|field| u32::from_le_bytes(head.as_chunks().0[field]));
+        if head != header(len, checksum).as_flattened() || len as usize > MAX_MESSAGE_BYTES {
+            return Err(garbled());
         }
         if len > 0 {
+            let message = read(&mut reader, len as usize, silence).await?;
+            if crc32fast::hash(&message) != checksum {
+                return Err(garbled());
+            }
             // If nobody listens any more, messages may still be on their way out.
-            let _ = messages.send(read(&mut reader, len, silence).await?).await;
+            let _ = messages.send(message).await;
         }
     }
+}
+
+fn garbled() -> io::Error {
+    tracing::warn!("a message from another node has the wrong checksum, so its link is broken off");
+    io::ErrorKind::InvalidData.into()
 }
 
 async fn read(reader: &mut (impl AsyncRead + Unpin), len: usize, silence: &Silence) -> io::Result<Vec<u8>> {

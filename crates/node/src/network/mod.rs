@@ -2,6 +2,7 @@
 //!
 //! Each has one [`Purpose`], so that nothing urgent ever queues behind bulk data.
 
+mod credentials;
 mod handshake;
 mod link;
 mod resumable;
@@ -14,14 +15,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use seamline_control::message::Introduction;
-use seamline_core::{Error, Generation, RelationId, Result, SqlState, WorkerIndex};
-use seamline_store::log::Incumbent;
+use seamline_core::{Error, Generation, PeerAddress, RelationId, Result, SqlState, Timeline, WorkerIndex};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Environment;
+pub use credentials::Credentials;
+use credentials::Presented;
 use handshake::Side;
 pub(crate) use link::{Encoded, Link, Sender};
 pub(crate) use resumable::{Origin, Resumable};
@@ -53,8 +55,8 @@ pub trait Network: Send + Sync {
 /// The first message on every link. What follows belongs to the generation named here, if one is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// To follow this leader.
-    Follow(Incumbent, Introduction),
+    /// To follow the leader of this timeline, which is the only purpose that is open to a node that it has not admitted.
+    Follow(Timeline, Introduction),
     /// To exchange frames with this member.
     Exchange(Generation, WorkerIndex, Lane),
     /// To send a producer's batches to its home.
@@ -64,7 +66,7 @@ pub(crate) enum Purpose {
     /// To learn a worker's other addresses.
     Locate,
     /// To learn whether a worker can dial this address.
-    DialBack(String),
+    DialBack(PeerAddress),
     /// To learn whether a worker hears a leader.
     HasLeader,
 }
@@ -77,12 +79,22 @@ pub(crate) enum Lane {
 }
 
 impl Environment {
-    /// Opens a link to the node at `address`.
-    pub(crate) async fn dial(&self, address: &str, purpose: Purpose) -> Result<Link> {
-        let (this, to) = (self.clone(), address.to_owned());
+    /// Opens a link to the process at `address`.
+    pub(crate) async fn dial(&self, address: &PeerAddress, purpose: Purpose) -> Result<Link> {
+        let (this, to, me) = (self.clone(), address.clone(), self.credentials.present());
+        let is_to_follow = matches!(purpose, Purpose::Follow(..));
+        if me.timeline.is_none() && !is_to_follow {
+            return Err(unavailable("no coordinator has admitted this node yet"));
+        }
         let dialing = self.runtime.spawn(async move {
-            let connecting = async { this.open(this.network.connect(&to).await?, Side::Dialer).await };
-            timeout(CONNECT_TIMEOUT, connecting).await?
+            let connecting = async { this.open(this.network.connect(&to.host_port).await?, Side::Dialer, me).await };
+            match timeout(CONNECT_TIMEOUT, connecting).await?? {
+                (_, other) if other.incarnation != to.incarnation => {
+                    Err(io::Error::other("another process answers there"))
+                }
+                (_, other) if !other.is_peer_of(&me) && !is_to_follow => Err(io::Error::other("it has another leader")),
+                (link, _) => Ok(link),
+            }
         });
         let dialed = AbortOnDropHandle::new(dialing).await.map_err(io::Error::other).flatten();
         let link = dialed.map_err(|error| unavailable(format!("can't connect to {address}: {error}")))?;
@@ -103,18 +115,25 @@ impl Environment {
 
     /// Learns what an accepted connection is for, unless it isn't from a peer.
     pub(crate) async fn greet(&self, connection: Box<dyn Connection>) -> Option<(Purpose, Link)> {
-        let opening = async { self.open(self.network.secure(connection).await?, Side::Listener).await };
+        let me = self.credentials.present();
+        let opening = async { self.open(self.network.secure(connection).await?, Side::Listener, me).await };
         let opened = timeout(CONNECT_TIMEOUT, opening).await.ok()?;
         if let Some(error) = opened.as_ref().err().filter(|error| error.kind() == io::ErrorKind::InvalidData) {
             tracing::warn!("refused a connection to the peer port: {error}");
         }
-        let mut link = opened.ok()?;
-        Some((link.receiver.recv().await.ok()?, link))
+        let (mut link, other) = opened.ok()?;
+        let purpose = link.receiver.recv().await.ok()?;
+        (other.is_peer_of(&me) || matches!(purpose, Purpose::Follow(..))).then_some((purpose, link))
     }
 
-    async fn open(&self, mut connection: Box<dyn Connection>, side: Side) -> io::Result<Link> {
-        handshake::shake(&mut connection, side, &self.secret).await?;
-        Ok(Link::over(connection, &self.runtime, &self.hooks))
+    async fn open(
+        &self,
+        mut connection: Box<dyn Connection>,
+        side: Side,
+        me: Presented,
+    ) -> io::Result<(Link, Presented)> {
+        let other = handshake::shake(&mut connection, side, &self.secret, me).await?;
+        Ok((Link::over(connection, &self.runtime, &self.hooks), other))
     }
 }
 

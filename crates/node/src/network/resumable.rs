@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use seamline_core::Result;
+use seamline_core::{PeerAddress, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -37,7 +37,7 @@ type Header = Option<u64>;
 /// Where a link's connections come from.
 pub(crate) enum Origin {
     /// This end has dialed the first, and dials the others at this address, for this purpose.
-    Dialed(Link, String, Purpose),
+    Dialed(Link, PeerAddress, Purpose),
     /// The other end dials.
     Accepted(UnboundedReceiver<Link>),
 }

@@ -1,9 +1,13 @@
-use tokio::io::{AsyncWriteExt, duplex};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, advance, sleep};
 
 use super::handshake::shake;
 use super::*;
+
+fn me() -> Presented {
+    Credentials::default().present()
+}
 
 fn link(connection: impl Connection + 'static) -> Link {
     Link::over(Box::new(connection), &Handle::current(), &Default::default())
@@ -34,12 +38,30 @@ async fn a_silent_peer_is_given_up_but_not_for_a_stall_of_our_own() {
     assert!(near.sender.is_broken());
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_message_arrives_with_any_of_its_bits_flipped() {
+    let (near, mut wire) = duplex(1024);
+    link(near).sender.post(&"pay 100");
+    let mut sent = Vec::new();
+    wire.read_to_end(&mut sent).await.unwrap();
+    for flipped in (0..sent.len() * 8).map(Some).chain([None]) {
+        let (mut bytes, (far, mut wire)) = (sent.clone(), duplex(1024));
+        flipped.into_iter().for_each(|bit| bytes[bit / 8] ^= 1 << (bit % 8));
+        wire.write_all(&bytes).await.unwrap();
+        let (began, mut far) = (Instant::now(), link(far));
+        assert_eq!(far.receiver.recv::<String>().await.ok(), flipped.is_none().then(|| "pay 100".into()));
+        assert!(began.elapsed().is_zero(), "it waited for more");
+    }
+}
+
 #[tokio::test]
 async fn only_those_who_know_the_secret_get_in() {
     for (secret, welcome) in [("sesame", true), ("barley", false), ("", false)] {
         let (mut near, mut far) = duplex(64);
-        let (dialer, listener) =
-            tokio::join!(shake(&mut near, Side::Dialer, secret.as_bytes()), shake(&mut far, Side::Listener, b"sesame"));
+        let (dialer, listener) = tokio::join!(
+            shake(&mut near, Side::Dialer, secret.as_bytes(), me()),
+            shake(&mut far, Side::Listener, b"sesame", me())
+        );
         assert_eq!((dialer.is_ok(), listener.is_ok()), (welcome, welcome));
     }
 }
@@ -48,11 +70,11 @@ async fn only_those_who_know_the_secret_get_in() {
 async fn a_stranger_gets_nowhere_with_garbage_or_with_an_echo() {
     let (mut near, mut far) = duplex(64);
     near.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-    assert_eq!(shake(&mut far, Side::Listener, b"").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    assert_eq!(shake(&mut far, Side::Listener, b"", me()).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
 
     // The listener goes last, so only a dialer can be sent its own proof.
     let (near, mut far) = duplex(64);
     let (mut from, mut to) = tokio::io::split(near);
     tokio::spawn(async move { tokio::io::copy(&mut from, &mut to).await });
-    assert_eq!(shake(&mut far, Side::Dialer, b"sesame").await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    assert_eq!(shake(&mut far, Side::Dialer, b"sesame", me()).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
 }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use seamline_control::message::Progress;
 use seamline_core::cluster::{Costs, PartitionScan, SessionStatus, Signal};
 use seamline_core::write::Write;
-use seamline_core::{Extent, Member, Result, SqlState, WorkerIndex};
+use seamline_core::{Extent, Member, PeerAddress, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Caller, Host, Request, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -59,16 +59,16 @@ pub(super) async fn confirm(link: &mut Link, seat: &Seat) -> Result<u64> {
 }
 
 pub(super) struct Calls {
-    own_address: String,
+    own_address: PeerAddress,
     host: Host,
     environment: Environment,
     pub(super) live_peers: LivePeers,
     /// By address, the links that are not in use, and since when.
-    idle: Mutex<BTreeMap<String, Vec<(Link, Instant)>>>,
+    idle: Mutex<BTreeMap<PeerAddress, Vec<(Link, Instant)>>>,
 }
 
 impl Calls {
-    pub(super) fn new(own_address: String, host: Host, environment: Environment) -> Self {
+    pub(super) fn new(own_address: PeerAddress, host: Host, environment: Environment) -> Self {
         Self { own_address, host, environment, live_peers: LivePeers::default(), idle: Mutex::default() }
     }
 
@@ -83,26 +83,26 @@ impl Calls {
         self.ask(&member.address, Call::Costs(member.manifest)).await
     }
 
-    pub(super) async fn sessions(&self, address: &str) -> Result<Vec<SessionStatus>> {
+    pub(super) async fn sessions(&self, address: &PeerAddress) -> Result<Vec<SessionStatus>> {
         self.ask(address, Call::Sessions).await
     }
 
-    pub(super) async fn signal(&self, address: &str, pid: i32, signal: Signal) -> Result<bool> {
+    pub(super) async fn signal(&self, address: &PeerAddress, pid: i32, signal: Signal) -> Result<bool> {
         self.ask(address, Call::Signal(pid, signal)).await
     }
 
-    fn reuse(&self, address: &str) -> Option<Link> {
+    fn reuse(&self, address: &PeerAddress) -> Option<Link> {
         let mut idle = self.idle.lock();
         let links = idle.get_mut(address)?;
         std::iter::from_fn(|| links.pop()).map(|(link, _)| link).find(|link| !link.sender.is_broken())
     }
 
-    async fn ask<T: DeserializeOwned>(&self, address: &str, call: Call) -> Result<T> {
+    async fn ask<T: DeserializeOwned>(&self, address: &PeerAddress, call: Call) -> Result<T> {
         let asking = async { self.ask_on(self.link(address).await?, address, call).await? };
         self.live_peers.unless_gone(address, asking).await
     }
 
-    async fn link(&self, address: &str) -> Result<Link> {
+    async fn link(&self, address: &PeerAddress) -> Result<Link> {
         match self.reuse(address) {
             Some(link) => Ok(link),
             None => self.environment.dial(address, Purpose::Call).await,
@@ -110,22 +110,27 @@ impl Calls {
     }
 
     /// The outer error means that no answer came.
-    async fn ask_on<T: DeserializeOwned>(&self, mut link: Link, address: &str, call: Call) -> Result<Result<T>> {
+    async fn ask_on<T: DeserializeOwned>(
+        &self,
+        mut link: Link,
+        address: &PeerAddress,
+        call: Call,
+    ) -> Result<Result<T>> {
         link.sender.send(&call).await?;
         let answer = link.receiver.recv().await?;
         self.put_back(address, link);
         Ok(answer)
     }
 
-    fn put_back(&self, address: &str, link: Link) {
+    fn put_back(&self, address: &PeerAddress, link: Link) {
         self.idle.lock().entry(address.to_owned()).or_default().push((link, Instant::now()));
     }
 }
 
 #[async_trait]
 impl Caller for Calls {
-    async fn call(&self, address: &str, request: Request) -> Result<Response> {
-        if address == self.own_address {
+    async fn call(&self, address: &PeerAddress, request: Request) -> Result<Response> {
+        if *address == self.own_address {
             return seamline_dataflow::serve(&self.host, request).await;
         }
         self.ask(address, Call::Dataflow(Box::new(request))).await

@@ -12,31 +12,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use seamline_control::message::{FromLeader, Ticket, ToLeader};
 use seamline_core::{Epoch, Result};
-use seamline_store::log::{Incumbent, Mirror};
+use seamline_store::log::{Entry, Incumbent};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::{Seat, Shared, recovering};
 use crate::SUCCESSION_POLL;
-use crate::network::{Link, Purpose, Sender, unavailable};
+use crate::network::{Link, Sender, unavailable};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 const UPKEEP_EVERY: Duration = Duration::from_millis(500);
 /// With the wait before the first look at the log, this is as long as a standby waits.
 const QUIET: Duration = Duration::from_millis(2500);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
-/// The pause between attempts at a [`StoreProof`].
-const PROVE_EVERY: Duration = Duration::from_millis(250);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
-
-/// Whether a worker's store is the one that the cluster's log is mirrored in. A worker with another would write objects
-/// where nobody else looks, and commits would name them.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum StoreProof {
-    Pending,
-    Failed,
-    Passed,
-}
 
 /// Carries questions to the leader.
 pub(super) struct LeaderLink {
@@ -70,7 +59,7 @@ impl Shared {
         loop {
             let trouble = match self.environment.log.latest().await {
                 Ok(Some(entry)) => {
-                    let Err(trouble) = self.follow_one(&entry.leader).await;
+                    let Err(trouble) = self.follow_one(&entry).await;
                     trouble
                 }
                 Ok(None) => unavailable("no coordinator has started yet"),
@@ -90,13 +79,14 @@ impl Shared {
         }
     }
 
-    /// Follows `leader` until it is lost or replaced.
-    async fn follow_one(self: &Arc<Self>, leader: &Incumbent) -> Result<Infallible> {
+    /// Follows the leader that has written `entry`, until it is lost or replaced.
+    async fn follow_one(self: &Arc<Self>, entry: &Entry) -> Result<Infallible> {
+        let leader = &entry.leader;
         let replaced = || unavailable("another coordinator has taken over");
         // A dial to a silent leader hangs, and its successor is waiting for this worker meanwhile.
         let link = tokio::select! {
             biased;
-            link = self.environment.dial(&leader.address, Purpose::Follow(leader.clone(), self.me.clone())) => link?,
+            link = self.environment.join(entry, self.me.clone(), self.host.store.bucket()) => link?,
             () = self.environment.succession(leader, RECONNECT_AFTER) => return Err(replaced()),
         };
         // A silent leader is not given up early, as that would cost a recovery if it were only slow. But a standby that
@@ -137,52 +127,19 @@ impl Shared {
     pub(super) async fn probe_store(self: Arc<Self>) {
         let mut leaders = self.leader.subscribe();
         loop {
-            let is_proven = *self.store_proof.lock() == StoreProof::Passed;
-            let answered = if is_proven {
-                self.host.store.bucket().answers(PROBE_PATIENCE).await
-            } else {
-                self.prove_store().await
-            };
+            let answered = self.host.store.bucket().answers(PROBE_PATIENCE).await;
             if let Some(line) = &*leaders.borrow_and_update() {
                 line.sender.post(&ToLeader::Probed(answered));
             }
-            if answered || !is_proven {
-                let _ = timeout(if answered { PROBE_EVERY } else { PROVE_EVERY }, leaders.changed()).await;
+            if answered {
+                let _ = timeout(PROBE_EVERY, leaders.changed()).await;
             }
         }
-    }
-
-    /// Looks for the log's latest entry in the store.
-    async fn prove_store(&self) -> bool {
-        let (log, bucket) = (&self.environment.log, self.host.store.bucket());
-        let Ok(Some(entry)) = log.latest().await else { return false };
-        let mirror = Mirror::new(log.clone(), bucket.clone());
-        let proof = match timeout(PROBE_PATIENCE, mirror.has_copy(&entry)).await {
-            Ok(Ok(true)) => StoreProof::Passed,
-            Ok(Ok(false)) => StoreProof::Failed,
-            Ok(Err(_)) | Err(_) => {
-                // A probe notes the failure, for operators to see.
-                bucket.answers(PROBE_PATIENCE).await;
-                StoreProof::Pending
-            }
-        };
-        *self.store_proof.lock() = proof;
-        proof == StoreProof::Passed
-    }
-
-    /// What is wrong with its store, for operators.
-    fn store_trouble(&self) -> Option<String> {
-        let is_foreign = *self.store_proof.lock() == StoreProof::Failed;
-        let foreign = is_foreign.then(|| "its store is not this cluster's: check --store".into());
-        foreign.or(self.host.store.bucket().trouble())
     }
 
     async fn obey(self: &Arc<Self>, Link { sender, mut receiver }: Link) -> Result<Infallible> {
         let (tickets, askers, heard_of) = Default::default();
         let line = Arc::new(LeaderLink { sender, tickets, askers, heard_of });
-        if *self.store_proof.lock() == StoreProof::Passed {
-            line.sender.post(&ToLeader::SameStore);
-        }
         self.leader.send_replace(Some(line.clone()));
 
         let mut upkeep = interval(UPKEEP_EVERY);
@@ -197,7 +154,7 @@ impl Shared {
                 }
                 _ = upkeep.tick() => {
                     line.sender.post(&ToLeader::Reads(self.snapshots.reads()));
-                    line.sender.post(&ToLeader::Trouble(self.store_trouble()));
+                    line.sender.post(&ToLeader::Trouble(self.host.store.bucket().trouble()));
                     self.calls.close_idle();
                 }
                 message = receiver.recv() => self.heard(&line, message?),

@@ -45,7 +45,7 @@ use crate::Environment;
 use crate::network::{Link, Purpose, unavailable};
 use calls::Calls;
 use costs::LatestCosts;
-use follow::{LeaderLink, StoreProof};
+use follow::LeaderLink;
 use seat::Seat;
 use snapshots::Snapshots;
 
@@ -79,7 +79,6 @@ struct Shared {
     warming: Mutex<Option<AbortOnDropHandle<()>>>,
     /// The partitions that it would get if their owners failed.
     second_home: watch::Sender<Vec<Partition>>,
-    store_proof: Mutex<StoreProof>,
     draining: CancellationToken,
     released: CancellationToken,
 }
@@ -116,7 +115,6 @@ impl Worker {
             sessions: OnceLock::new(),
             warming: Mutex::default(),
             second_home: watch::Sender::default(),
-            store_proof: Mutex::new(StoreProof::Pending),
             draining: CancellationToken::new(),
             released: CancellationToken::new(),
         });

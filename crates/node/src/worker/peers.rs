@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use seamline_control::message::Dials;
-use seamline_core::Result;
+use seamline_core::{PeerAddress, Result};
 use tokio::sync::watch;
 
 use crate::Environment;
@@ -16,15 +16,19 @@ use crate::network::{Link, Purpose, unavailable};
 /// A link takes seconds to find that its peer is gone, and each new dial would wait again. The leader finds out sooner,
 /// and once for all. A stale list costs only time: a read that gives up on a peer goes to the bucket.
 #[derive(Clone, Default)]
-pub(super) struct LivePeers(Arc<watch::Sender<Option<BTreeSet<String>>>>);
+pub(super) struct LivePeers(Arc<watch::Sender<Option<BTreeSet<PeerAddress>>>>);
 
 impl LivePeers {
-    pub(super) fn set(&self, addresses: BTreeSet<String>) {
+    pub(super) fn set(&self, addresses: BTreeSet<PeerAddress>) {
         self.0.send_replace(Some(addresses));
     }
 
     /// Does `work`, which depends on the worker at `address`, unless that is or becomes known to be out of reach.
-    pub(super) async fn unless_gone<T>(&self, address: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(super) async fn unless_gone<T>(
+        &self,
+        address: &PeerAddress,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let mut live = self.0.subscribe();
         let gone = async { drop(live.wait_for(|live| live.as_ref().is_some_and(|it| !it.contains(address))).await) };
         tokio::select! {
@@ -37,8 +41,8 @@ impl LivePeers {
 
 impl Environment {
     /// Dials each of `peers`, and has it dial back to `own_address`.
-    pub(super) async fn check_peers(&self, own_address: &str, peers: &[String]) -> Vec<Dials> {
-        let check = async |peer: &String| {
+    pub(super) async fn check_peers(&self, own_address: &PeerAddress, peers: &[PeerAddress]) -> Vec<Dials> {
+        let check = async |peer: &PeerAddress| {
             let mut link = self.dial(peer, Purpose::DialBack(own_address.to_owned())).await?;
             link.receiver.recv().await
         };
@@ -51,7 +55,7 @@ impl Environment {
     }
 
     /// The other end of [`Self::check_peers`].
-    pub(super) async fn dial_back(&self, address: &str, link: Link) -> Result<()> {
+    pub(super) async fn dial_back(&self, address: &PeerAddress, link: Link) -> Result<()> {
         let dialed = self.dial(address, Purpose::Locate).await;
         link.sender.send(&dialed.is_ok()).await
     }

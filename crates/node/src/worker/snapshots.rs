@@ -25,7 +25,7 @@ use seamline_core::index::Want;
 use seamline_core::statistics::SAMPLE_ROWS;
 use seamline_core::subscription::News;
 use seamline_core::write::Put;
-use seamline_core::{Catalog, Commit, Epoch, Error, Generation, RelationId, Result, SqlState, Trailing};
+use seamline_core::{Catalog, Commit, Epoch, Error, Generation, Lineage, RelationId, Result, SqlState, Trailing};
 use seamline_dataflow::{Caller, Host, explain, find_hot_keys, list_seeds, list_wants};
 use seamline_store::Catalogs;
 use seamline_store::log::{CommitLog, Entry, Mirror};
@@ -214,6 +214,10 @@ impl Pinned {
 impl Snapshot for Pinned {
     fn epoch(&self) -> Epoch {
         self.commit.epoch
+    }
+
+    fn lineage(&self) -> Lineage {
+        self.commit.lineage.clone()
     }
 
     fn time(&self) -> SystemTime {

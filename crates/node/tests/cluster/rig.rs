@@ -113,11 +113,13 @@ impl Rig {
     }
 
     pub fn worker(&self, name: &'static str) -> Worker {
-        Worker::start(name.into(), addresses(name), self.host(), self.environment(name))
+        let environment = self.environment(name);
+        Worker::start(name.into(), addresses(name, &environment), self.host(), environment)
     }
 
     pub fn scanner(&self, name: &'static str) -> Worker {
-        Worker::start_backfill_only(name.into(), addresses(name), self.host(), self.environment(name))
+        let environment = self.environment(name);
+        Worker::start_backfill_only(name.into(), addresses(name, &environment), self.host(), environment)
     }
 
     fn host(&self) -> Host {
@@ -157,13 +159,14 @@ impl Rig {
             clock: Arc::new(move || SystemTime::UNIX_EPOCH + started.elapsed()),
             runtime: Handle::current(),
             secret: Vec::new(),
+            credentials: Default::default(),
             hooks: Default::default(),
         }
     }
 }
 
-fn addresses(name: &str) -> Addresses {
-    Addresses { peer: name.into(), ..Addresses::default() }
+fn addresses(name: &str, environment: &Environment) -> Addresses {
+    Addresses { peer: environment.credentials.address(name.into()), ..Addresses::default() }
 }
 
 pub fn row(n: i64) -> Put {

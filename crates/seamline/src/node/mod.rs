@@ -93,6 +93,7 @@ impl Identity {
             clock: Arc::new(SystemTime::now),
             runtime: peers.clone(),
             secret,
+            credentials: Default::default(),
             hooks: Default::default(),
         };
         tracing::info!(name = self.name, pid = std::process::id(), port = ports.0, store = self.store, "started");

@@ -69,7 +69,7 @@ pub fn run(Options { identity, resources, backfill_only }: Options) -> Result<()
     };
     let address = |port| Some(identity.access.address(port));
     let addresses = Addresses {
-        peer: peer_address,
+        peer: environment.credentials.address(peer_address),
         sql: address(ports.sql()),
         flight: address(ports.flight()),
         http: address(ports.http()),

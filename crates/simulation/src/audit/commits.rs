@@ -267,10 +267,7 @@ fn compare_views(last: &Committed, next: &Committed, steps: &Steps) {
 
 /// Whether a donor that `view` had at the `last` commit has gone, been replaced, failed or trailed by the `next`.
 fn has_lost_a_donor(view: &View, last: &Committed, next: &Committed, steps: &Steps) -> bool {
-    let has_trailed = |donor| {
-        (last.commit.epoch.0..=next.commit.epoch.0)
-            .any(|epoch| steps.trails(next.commit.generation, Epoch(epoch), donor))
-    };
+    let has_trailed = |donor| steps.trails_within(next.commit.generation, last.commit.epoch..=next.commit.epoch, donor);
     let is_lost = |donor| !last.is_readable(donor) || !next.is_readable(donor) || has_trailed(donor);
     !next.catalog.has_donors_of(view) || view.donors().any(is_lost)
 }

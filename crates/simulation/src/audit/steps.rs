@@ -1,6 +1,7 @@
 //! The backfill's invariant, at the end of every epoch, whether or not it is ever committed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use seamline_core::catalog::Definition;
@@ -44,6 +45,11 @@ struct Account {
 impl Steps {
     pub fn trails(&self, generation: Generation, epoch: Epoch, view: RelationId) -> bool {
         self.trailing.get(&(generation, epoch)).is_some_and(|views| views.contains(&view))
+    }
+
+    pub fn trails_within(&self, generation: Generation, epochs: RangeInclusive<Epoch>, view: RelationId) -> bool {
+        let epochs = (generation, *epochs.start())..=(generation, *epochs.end());
+        self.trailing.range(epochs).any(|(_, views)| views.contains(&view))
     }
 
     /// The phases that a generation was in when it ended: those of its `last` committed epoch, and of all later ones.

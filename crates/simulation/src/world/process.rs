@@ -8,7 +8,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use rand::seq::SliceRandom;
-use seamline_node::{Environment, Hooks};
+use seamline_core::Incarnation;
+use seamline_node::{Credentials, Environment, Hooks};
 use seamline_store::Bucket;
 use seamline_store::log::CommitLog;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -71,6 +72,7 @@ impl Process {
             clock: Arc::new(|| node.wall_clock()),
             runtime: self.foreground().clone(),
             secret: Vec::new(),
+            credentials: Arc::new(Credentials::new(Incarnation(dice::within(0..u64::MAX)))),
             hooks,
         }
     }

@@ -256,7 +256,7 @@ fn node(node: NodeStatus) -> Row {
         text(state),
         text(is_leader),
         text(partitions),
-        text(addresses.peer),
+        text(addresses.peer.host_port),
         addresses.sql,
         addresses.flight,
         addresses.http,

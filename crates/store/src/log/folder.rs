@@ -31,7 +31,8 @@ pub(super) struct Folder {
 impl Folder {
     pub(super) fn open(parent: &Path) -> io::Result<Self> {
         let root = parent.join("log");
-        if !root.exists() {
+        let this = Self { root: root.clone(), synced: Arc::default() };
+        if this.numbers()?.is_empty() {
             // The root appears with folder 0 in it and is never empty again, so 0 too is made only once.
             fs::create_dir_all(parent)?;
             let draft = TempDir::new_in(parent)?;
@@ -41,16 +42,21 @@ impl Folder {
         }
         let parent = parent.canonicalize()?;
         parent.ancestors().take(2).try_for_each(sync)?;
-        Ok(Self { root, synced: Arc::default() })
+        Ok(this)
     }
 
     fn folder(&self, number: u64) -> PathBuf {
         self.root.join(number.to_string())
     }
 
+    /// There are none only if the log has been lost.
     fn numbers(&self) -> io::Result<Vec<u64>> {
         let mut numbers = Vec::new();
-        for entry in fs::read_dir(&self.root)? {
+        let entries = match fs::read_dir(&self.root) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(numbers),
+            entries => entries?,
+        };
+        for entry in entries {
             numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
         }
         numbers.sort_unstable();
@@ -58,7 +64,7 @@ impl Folder {
     }
 
     fn last_number(&self) -> io::Result<u64> {
-        self.numbers()?.pop().ok_or_else(|| io::Error::other(format!("{} has been emptied", self.root.display())))
+        Ok(self.numbers()?.pop().unwrap_or(0))
     }
 
     fn latest(&self) -> io::Result<Option<Vec<u8>>> {

@@ -11,12 +11,17 @@
 //!
 //! Appending somebody else's commit is safe: its objects were stored before it was copied, and no client is told that a
 //! commit has failed until the log has taken another entry in its place. The bucket still decides nothing.
+//!
+//! The bucket also shows who shares it. Its contents can't, as a copy of it has the same. So a node writes a *proof* that
+//! no copy can have yet, for the leader to find; and a leader that commits nothing writes a *pulse*, for a rebuild to see.
 
 use std::collections::BTreeSet;
+use std::time::{SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use seamline_core::{Commit, Epoch, Generation, ObjectName, Result, SqlState};
+use seamline_core::{Commit, Epoch, Generation, Incarnation, ObjectName, Result, SqlState, Timeline};
 
 use super::{CommitLog, Entry, decode, encode};
 use crate::{Bucket, Catalogs, Manifest};
@@ -27,7 +32,14 @@ const FOLDER: &str = "commits";
 /// How many numbers are kept behind the latest, so that a listing that overlaps a trim still finds recent copies.
 const KEPT: u64 = 8;
 
+/// The bucket's folder for proofs, which are empty. Each is named by a leader's timeline and a node's incarnation.
+const PROOFS: &str = "proofs";
+
+/// The folder and the name of the pulse.
+const PULSE: (&str, &str) = ("pulse", "leader");
+
 const CONCURRENT_DELETES: usize = 16;
+const CONCURRENT_LOOKUPS: usize = 256;
 
 /// A commit log together with its copy in the bucket.
 #[derive(Clone)]
@@ -62,8 +74,70 @@ impl Mirror {
         self.bucket.has_file(FOLDER, &file_name(entry.number, &encode(entry))).await
     }
 
+    /// Why no commit may follow `last`, if the bucket lacks the copy of that or any of the commit's new `objects`.
+    ///
+    /// Then somebody's store has changed under it, or the log has been rebuilt elsewhere.
+    pub async fn lacks(&self, last: &Entry, objects: &[ObjectName]) -> Result<Option<String>> {
+        let lookups = objects.iter().copied().map(|object| async move {
+            Ok(self.bucket.has(object).await?.then_some(()).ok_or(format!("object {object}")))
+        });
+        let lookups =
+            stream::iter(Vec::from_iter(lookups)).buffer_unordered(CONCURRENT_LOOKUPS).try_collect::<Vec<_>>();
+        let (found, has_last, ()) = futures::try_join!(lookups, self.has_copy(last), self.bucket.check_label())?;
+        let last = (!has_last).then(|| format!("entry {} of the commit log", last.number));
+        Ok(last.or(found.into_iter().find_map(Result::err)))
+    }
+
+    /// Stores the proof of a `node` for the leader of `timeline`.
+    pub async fn put_proof(&self, timeline: Timeline, node: Incarnation) -> Result<()> {
+        self.bucket.put_file(PROOFS, &proof_name(timeline, node), Bytes::new()).await
+    }
+
+    /// Whether the bucket has that proof. It is younger than both the node and the term, so then they share the bucket.
+    pub async fn has_proof(&self, timeline: Timeline, node: Incarnation) -> Result<bool> {
+        self.bucket.has_file(PROOFS, &proof_name(timeline, node)).await
+    }
+
+    /// Deletes the proofs of all terms but `timeline`.
+    pub async fn trim_proofs(&self, timeline: Timeline) -> Result<()> {
+        let mut names = self.bucket.list_files(PROOFS).await?;
+        names.retain(|name| !name.starts_with(&timeline.to_string()));
+        self.delete_all(PROOFS, names).await
+    }
+
+    /// Shows that the leader of `timeline` is alive. `count` must differ each time.
+    pub async fn put_pulse(&self, timeline: Timeline, count: u64) -> Result<()> {
+        self.bucket.put_file(PULSE.0, PULSE.1, format!("{timeline} {count}").into()).await
+    }
+
+    /// What changes every few seconds, for as long as any coordinator leads from this bucket.
+    pub async fn signs_of_life(&self) -> Result<(u64, Option<Bytes>)> {
+        let has_pulse = self.bucket.has_file(PULSE.0, PULSE.1).await?;
+        let pulse = if has_pulse { Some(self.bucket.get_file(PULSE.0, PULSE.1).await?) } else { None };
+        Ok((self.highest().await?, pulse))
+    }
+
     /// The log's latest entry, checked against the bucket: it has every commit that was ever acknowledged.
     pub async fn latest(&self) -> Result<Option<Entry>> {
+        let (highest, files, latest) = self.compare().await?;
+        let last = latest.as_ref().map_or(0, |entry| entry.number);
+        let (true, Some(current)) = (highest > last, &latest) else { return Ok(latest) };
+        match self.with_newest_commit(&files).await?.filter(|undecided| undecided.commit != current.commit) {
+            Some(undecided) if self.has_copy(current).await? => {
+                self.log.append(&undecided).await;
+                self.log.latest().await
+            }
+            _ => Ok(latest),
+        }
+    }
+
+    /// Fails if the log has lost entries.
+    pub async fn check_log(&self) -> Result<()> {
+        self.compare().await.map(drop)
+    }
+
+    /// The highest number among the copies, the names of those that have it, and the log's latest entry, unless that is behind.
+    async fn compare(&self) -> Result<(u64, Vec<String>, Option<Entry>)> {
         // Listed first, so that a log that merely moves on meanwhile doesn't seem to be behind.
         let (highest, files) = self.newest_files().await?;
         let latest = self.log.latest().await?;
@@ -75,32 +149,31 @@ impl Mirror {
                  was lost or restored from a backup, run `seamline rebuild-log`"
             )));
         }
-        let (true, Some(current)) = (highest > last, &latest) else { return Ok(latest) };
-        match self.with_newest_commit(&files).await?.filter(|undecided| undecided.commit != current.commit) {
-            Some(undecided) if self.has_copy(current).await? => {
-                self.log.append(&undecided).await;
-                self.log.latest().await
-            }
-            _ => Ok(latest),
-        }
+        Ok((highest, files, latest))
     }
 
     /// The copy in `bucket` of an entry with the commit of `epoch`, which the caller knows to be a recent one of the log.
-    pub(crate) async fn copy_of(bucket: &Bucket, epoch: Epoch) -> Result<Entry> {
+    /// Its `time`, to the microsecond, tells it from another cluster's of the same number.
+    pub(crate) async fn copy_of(bucket: &Bucket, epoch: Epoch, time: SystemTime) -> Result<Entry> {
+        let micros = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let mut names = bucket.list_files(FOLDER).await?;
         names.sort();
         for name in names.iter().rev() {
             // It may have been trimmed since it was listed.
             let Ok(bytes) = bucket.get_file(FOLDER, name).await else { continue };
             let entry = decode(&bytes)?;
-            if entry.commit.as_ref().is_some_and(|commit| commit.epoch == epoch) {
+            if entry
+                .commit
+                .as_ref()
+                .is_some_and(|commit| commit.epoch == epoch && micros(commit.barrier_at) == micros(time))
+            {
                 return Ok(entry);
             }
         }
         Err(SqlState::MISSING.error(format!("the store has no record of epoch {epoch}; is it this cluster's?")))
     }
 
-    /// The highest number among the copies, or 0. It rises for as long as any coordinator leads from this bucket.
+    /// The highest number among the copies, or 0.
     pub async fn highest(&self) -> Result<u64> {
         Ok(self.newest_files().await?.0)
     }
@@ -120,6 +193,16 @@ impl Mirror {
         let Some(newest) = self.with_newest_commit(&files).await? else {
             return Err(SqlState::MISSING.error(format!("the store has no copy of a commit log in {FOLDER}/")));
         };
+        let is_ours = match &before {
+            Some(before) if highest <= last => self.has_copy(before).await?,
+            Some(before) => leads_to(before, &newest),
+            None => true,
+        };
+        if !is_ours {
+            return Err(SqlState::INVALID_ARGUMENT.error(
+                "the commit log is not of this store's history, but of another cluster or a copy: check --store and --meta",
+            ));
+        }
         if highest <= last {
             return Ok(Rebuilt { before, after: None });
         }
@@ -135,7 +218,15 @@ impl Mirror {
         if !self.log.append_after(last, &entry).await {
             return Err(SqlState::UNAVAILABLE.error("somebody else has written to the commit log meanwhile"));
         }
+        // A leader of the lost log may only have been paused or cut off. It commits nothing without its last entry's copy.
+        let older = self.files().await?.into_iter().filter(|(number, _)| *number < entry.number);
+        self.delete_all(FOLDER, older.map(|(_, name)| name).collect()).await?;
         Ok(Rebuilt { before, after: Some(entry) })
+    }
+
+    async fn delete_all(&self, folder: &str, names: Vec<String>) -> Result<()> {
+        let delete = async |name: String| self.bucket.delete_file(folder, &name).await;
+        stream::iter(names).map(Ok).try_for_each_concurrent(CONCURRENT_DELETES, delete).await
     }
 
     /// Fails unless the catalog and manifests of `commit` can be read, and all that they name is among `objects`.
@@ -178,6 +269,17 @@ impl Mirror {
         let rivals = try_join_all(files.iter().map(read)).await?;
         Ok(rivals.into_iter().max_by_key(|entry| entry.commit.as_ref().map(|commit| commit.epoch)))
     }
+}
+
+/// Whether `later` is of the same cluster as `earlier`, and has its commit in its history.
+fn leads_to(earlier: &Entry, later: &Entry) -> bool {
+    let position = earlier.commit.as_ref().and_then(|commit| commit.lineage.position());
+    earlier.cluster == later.cluster
+        && position.is_none_or(|position| later.commit.as_ref().is_some_and(|it| it.lineage.contains(position)))
+}
+
+fn proof_name(timeline: Timeline, node: Incarnation) -> String {
+    format!("{timeline}-{:016x}", node.0)
 }
 
 fn file_name(number: u64, bytes: &[u8]) -> String {

@@ -17,7 +17,7 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use rustls::ClientConfig;
-use seamline_core::{Commit, Error, Generation, Result, SqlState};
+use seamline_core::{ClusterId, Commit, Error, Generation, PeerAddress, Result, SqlState, Timeline};
 use serde::{Deserialize, Serialize};
 
 pub use memory::Memory;
@@ -34,8 +34,8 @@ pub struct Incumbent {
     /// The coordinator's name.
     pub name: String,
     /// Where its peers reach it.
-    pub address: String,
-    /// Tells it from earlier processes of the same name, and from other clusters' at the same address.
+    pub address: PeerAddress,
+    /// When it started, by its own clock.
     pub started_at: SystemTime,
 }
 
@@ -44,6 +44,10 @@ pub struct Incumbent {
 pub struct Entry {
     /// Its place in the log.
     pub number: u64,
+    /// Whose log it is.
+    pub cluster: ClusterId,
+    /// The term of its `leader`.
+    pub timeline: Timeline,
     /// The only generation that can still commit.
     pub generation: Generation,
     /// Who wrote it.

@@ -5,14 +5,16 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
+use seamline_core::{Epoch, Lineage, Position};
 use tempfile::TempDir;
 
 use super::folder::Folder;
 use super::*;
 
 fn entry(number: u64, leader: &str) -> Entry {
-    let leader = Incumbent { name: leader.into(), address: String::new(), started_at: SystemTime::UNIX_EPOCH };
-    Entry { number, generation: Generation(number), leader, partition_count: 8, commit: None }
+    let leader = Incumbent { name: leader.into(), address: Default::default(), started_at: SystemTime::UNIX_EPOCH };
+    let (cluster, timeline) = Default::default();
+    Entry { number, cluster, timeline, generation: Generation(number), leader, partition_count: 8, commit: None }
 }
 
 /// Loses the answer to its first swap.
@@ -131,8 +133,10 @@ fn no_damaged_entry_is_believed() {
 
 fn committing(number: u64, epoch: u64) -> Entry {
     let (catalog, ownership, members, scanned, trailing) = Default::default();
-    let (generation, epoch, barrier_at) = (Generation(1), seamline_core::Epoch(epoch), SystemTime::UNIX_EPOCH);
-    let commit = Commit { generation, epoch, catalog, ownership, members, barrier_at, scanned, trailing };
+    let (generation, epoch, barrier_at) = (Generation(1), Epoch(epoch), SystemTime::UNIX_EPOCH);
+    let lineage = Lineage::default().then(Position { timeline: Timeline(0), epoch: Epoch(1) });
+    let lineage = lineage.then(Position { timeline: Timeline(0), epoch });
+    let commit = Commit { generation, epoch, lineage, catalog, ownership, members, barrier_at, scanned, trailing };
     Entry { commit: Some(commit), generation, ..entry(number, "leader") }
 }
 

@@ -84,17 +84,19 @@ async fn store(shared: &Shared, manifests: &mut ManifestWriter, flush: Flush) ->
     let all = documents.iter().map(|(name, bytes)| (**name, bytes.clone())).chain(checkpoint.chapters);
     let put =
         async |(name, bytes): (ObjectName, Bytes)| persevere(|| objects.store.bucket().put(name, bytes.clone())).await;
-    let uploads = Vec::from_iter(all.map(put));
+    let (mut stored, uploads): (Vec<_>, Vec<_>) = all.map(|document| (document.0, put(document))).unzip();
     try_join(writer.finish(), try_join_all(uploads)).await?;
     written.install(shared);
 
     // The manifest's runs are still alive here, so their objects count as held even if a compaction has replaced them.
     let (held, next_sequence) = objects.held();
+    stored.extend(objects.stored.lock().drain(..).filter(|object| held.contains(object)));
     let chapters = manifest.histories.values().flat_map(|history| &history.chapters).map(|it| it.manifest).collect();
     objects.is_committing.send_replace(false);
     objects.store.keep_own(extent, Manifest { traces: unheld, ..manifest });
     let failing = checkpoint.failing;
-    let upload = Upload { manifest: extent, failing, held: held.iter().copied().collect(), chapters, next_sequence };
+    let upload =
+        Upload { manifest: extent, failing, held: held.iter().copied().collect(), chapters, stored, next_sequence };
     let _ = checkpoint.done.send(upload);
     objects.store.sweep(&held);
     Ok(())

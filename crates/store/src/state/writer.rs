@@ -43,6 +43,8 @@ pub(super) struct Objects {
     pub is_committing: watch::Sender<bool>,
     pub fuel: Arc<Fuel>,
     names: Mutex<Names>,
+    /// The objects of runs that have been stored since the last checkpoint.
+    pub stored: Arc<Mutex<Vec<ObjectName>>>,
 }
 
 struct Names {
@@ -67,6 +69,7 @@ impl Objects {
             is_committing: watch::Sender::new(false),
             fuel: Arc::new(Fuel::new(sizes.slice_bytes, background.clone())),
             names: Mutex::new(Names { next, holds: Vec::new() }),
+            stored: Arc::default(),
         }
     }
 
@@ -197,10 +200,11 @@ impl Writer<'_> {
             let _ = self.objects.is_committing.subscribe().wait_for(|is_committing| !is_committing).await;
         }
         let (store, name, bytes) = (self.objects.store.clone(), *name, Bytes::from(bytes));
+        let stored = self.objects.stored.clone();
         self.uploads.spawn(async move {
             let upload = persevere(|| store.bucket().put(name, bytes.clone()));
             let keep = store.disk.write(name, 0, bytes.clone());
-            futures::join!(upload, keep).0
+            futures::join!(upload, keep).0.map(|()| stored.lock().push(name))
         });
         self.wait_for_uploads(UPLOADS_AT_ONCE).await
     }

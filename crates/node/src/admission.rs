@@ -1,0 +1,96 @@
+//! How a node shows a leader that they share a store, before either heeds anything else that the other says.
+//!
+//! > A node has a leader's timeline among its credentials only once that leader has found the node's proof in its own store.
+//!
+//! A copy of a store has all that its original had, and its log names the original's leader. But the proof is named by both
+//! the leader's term and the node's process, so it is younger than any copy that either could have been started on.
+//! It holds for the whole term: what a worker stores after that is looked for at each commit.
+
+use std::time::Duration;
+
+use seamline_control::message::Introduction;
+use seamline_core::{Incarnation, Result, Timeline};
+use seamline_store::Bucket;
+use seamline_store::log::{Entry, Mirror};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::Environment;
+use crate::network::{Link, Purpose, unavailable};
+
+/// The pause before a node that has been refused tries again.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// After waiting this long for its store, a node tells the leader so, and goes on waiting.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What a node says first on its link to a leader.
+#[derive(Serialize, Deserialize)]
+enum Plea {
+    /// It has stored its proof. Answered with a `Result<()>`.
+    Proof,
+    /// It can't yet, for this reason.
+    Trouble(String),
+    /// It has been admitted, and its peers will find it so. The link is now for following.
+    Admitted,
+}
+
+impl Environment {
+    /// Opens a link to the leader that has written `entry`, and tries for as long as that lasts to be admitted with `bucket`.
+    pub(crate) async fn join(&self, entry: &Entry, me: Introduction, bucket: &Bucket) -> Result<Link> {
+        let mut link = self.dial(&entry.leader.address, Purpose::Follow(entry.timeline, me)).await?;
+        let (sender, mut last_refusal) = (link.sender.clone(), None);
+        while self.credentials.present().timeline != Some(entry.timeline) {
+            let verdict = tokio::select! {
+                biased;
+                () = sender.broken() => return Err(unavailable("the leader has gone, or is of another term")),
+                verdict = self.prove(entry, bucket, &mut link) => verdict,
+            };
+            if let Err(refusal) = verdict.and_then(|()| bucket.bind(entry.cluster)) {
+                sender.post(&Plea::Trouble(refusal.message.clone()));
+                if last_refusal.replace(refusal.clone()).as_ref() != Some(&refusal) {
+                    tracing::warn!("not admitted by {}: {}", entry.leader.name, refusal.message);
+                }
+                sleep(RETRY_AFTER).await;
+            } else {
+                self.credentials.admit_to(entry.timeline);
+            }
+        }
+        sender.post(&Plea::Admitted);
+        Ok(link)
+    }
+
+    async fn prove(&self, entry: &Entry, bucket: &Bucket, link: &mut Link) -> Result<()> {
+        let mirror = Mirror::new(self.log.clone(), bucket.clone());
+        let proof = mirror.put_proof(entry.timeline, self.credentials.present().incarnation);
+        // The second fails if its log is an old copy of the one that the store mirrors.
+        let mut storing = Box::pin(futures::future::try_join(proof, mirror.check_log()));
+        loop {
+            match timeout(PATIENCE, &mut storing).await {
+                Ok(stored) => break stored.map(drop)?,
+                Err(_) => link.sender.post(&Plea::Trouble("the store failed: it doesn't answer".into())),
+            }
+        }
+        link.sender.post(&Plea::Proof);
+        link.receiver.recv().await?
+    }
+}
+
+/// The leader's end of [`Environment::join`]. Returns whether the `node` is admitted, or else why not so far.
+pub(crate) async fn examine(
+    mirror: &Mirror,
+    timeline: Timeline,
+    node: Incarnation,
+    link: &mut Link,
+) -> Result<Result<(), String>> {
+    loop {
+        match link.receiver.recv().await? {
+            Plea::Admitted => return Ok(Ok(())),
+            Plea::Trouble(why) => return Ok(Err(why)),
+            Plea::Proof => {
+                let foreign = || unavailable("its store is not this cluster's: check --store");
+                let found = mirror.has_proof(timeline, node).await;
+                link.sender.post(&found.and_then(|found| found.then_some(()).ok_or_else(foreign)));
+            }
+        }
+    }
+}
