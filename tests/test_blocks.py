@@ -44,7 +44,6 @@ def test_what_cannot_be_honoured_is_refused_with_nothing_applied(cluster, block)
         ("DELETE FROM t", "INSERT INTO t VALUES (2, 0)"),
         ("CREATE TABLE w (k int)", "INSERT INTO w VALUES (1)"),
         ("DROP TABLE u", "CREATE MATERIALIZED VIEW v AS SELECT 1"),
-        ("ALTER TABLE t RENAME TO w; ALTER TABLE u RENAME TO t", "CREATE VIEW v AS SELECT * FROM t"),
     ]:
         block.execute(first)
         with refused("0A000", "autocommit"):

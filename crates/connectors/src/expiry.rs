@@ -1,8 +1,8 @@
 //! Retention: deletes a table's rows once they are older than it keeps them.
 //!
 //! Each pass reads the keys of the expired rows at a commit, as any query would, and deletes them a bounded batch at a time.
-//! A deletion tests each row's time again, so a row that has been renewed meanwhile stays. A pass keeps no state, and
-//! views see its deletions as they see any others.
+//! A deletion tests each row's time again, so a row that has been renewed meanwhile stays; and it is bound to the retention,
+//! so a pass ends at the commit that changes that. A pass keeps no state, and views see its deletions as they see any others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use futures::{StreamExt, TryStreamExt, stream};
+use seamline_core::binding::{Binding, Premise};
 use seamline_core::cluster::{Cluster, Read};
 use seamline_core::write::{Action, Edit, Write};
 use seamline_core::{RelationId, Result, SqlState};
@@ -40,6 +41,8 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
     let snapshot = cluster.snapshot().await?;
     let Some(table) = snapshot.catalog().get(id).filter(|table| table.expiry.is_some()).cloned() else { return Ok(()) };
     let selection = seamline_sql::expired_rows(&table, snapshot.time())?;
+    let retention = table.expiry.iter().map(|expiry| Premise::Expiry(id, expiry.clone()));
+    let binding = Binding::from_iter(retention).with(Premise::columns(id, &table));
     // A table without a primary key has a hidden one after its columns.
     let columns = if table.key().is_empty() { vec![table.columns.len()] } else { table.key().to_vec() };
     let streams = snapshot.read(Read { relation: id, selection: selection.clone(), columns }).await?;
@@ -57,9 +60,7 @@ async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, readin
         for start in (0..keys.num_rows()).step_by(rows_at_once) {
             let keys = keys.slice(start, rows_at_once.min(keys.num_rows() - start));
             let action = Action::DeleteAmong { keys, selection: selection.clone() };
-            cluster
-                .write(Write::Edit(Edit { table: id, version: table.evolution.version, action, promised: None }))
-                .await?;
+            cluster.write(Write::Edit(Edit { table: id, binding: binding.clone(), action, promised: None })).await?;
         }
     }
 }

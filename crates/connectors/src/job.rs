@@ -10,12 +10,13 @@ use arrow::datatypes::Int64Type;
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use seamline_core::cluster::{Acknowledgement, Read, Snapshot};
+use seamline_core::binding::{Binding, Premise};
+use seamline_core::cluster::{Acknowledgement, Command, Read, Snapshot};
 use seamline_core::expr::{Pin, Selection};
 use seamline_core::inlet::{Batch, Inlet};
 use seamline_core::ipc::batch_of;
-use seamline_core::source::SourceState;
-use seamline_core::{Error, RelationId, Result, SqlState};
+use seamline_core::source::{Secret, SourceState, UpstreamTypes};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
 
 use crate::vault::Vault;
 
@@ -28,13 +29,15 @@ pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct Job {
     pub inlet: Arc<dyn Inlet>,
     pub vault: Vault,
+    /// The catalog that its present session has its tables' settings from, if those can change.
+    bound_to: Mutex<Arc<Catalog>>,
     last: Mutex<Option<Shared<Acknowledgement>>>,
     troubles: Mutex<BTreeMap<RelationId, String>>,
 }
 
 impl Job {
     pub fn new(inlet: Arc<dyn Inlet>, vault: Vault) -> Self {
-        Self { inlet, vault, last: Mutex::default(), troubles: Mutex::default() }
+        Self { inlet, vault, bound_to: Mutex::default(), last: Mutex::default(), troubles: Mutex::default() }
     }
 
     pub async fn admit(&self, batch: Batch) -> Result<Shared<Acknowledgement>> {
@@ -85,7 +88,28 @@ impl Job {
     pub async fn suspend(&self, table: RelationId, state: SourceState) -> Result<()> {
         state.failure().inspect(|reason| tracing::warn!(table = table.0, "a source stops: {reason}"));
         state.recopy_reason().inspect(|reason| tracing::warn!(table = table.0, "a table is copied again: {reason}"));
-        self.inlet.set_state(table, state).await
+        self.set_state(table, state).await
+    }
+
+    /// Moves a source on, and returns once that is committed.
+    pub async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()> {
+        self.amend(table, Command::SetSourceState(table, state)).await
+    }
+
+    /// Replaces a source's settings and types, and returns once that is committed.
+    pub async fn set_settings(&self, table: RelationId, settings: Secret, types: UpstreamTypes) -> Result<()> {
+        self.amend(table, Command::SetSourceSettings(table, settings, types)).await
+    }
+
+    /// Has a command about a table carried out, unless `REFRESH TABLE` has replaced the settings that it rests on.
+    pub async fn amend(&self, table: RelationId, command: Command) -> Result<()> {
+        let binding = Binding::from_iter(self.bound_to.lock().get(table).map(|it| Premise::refreshes(table, it)));
+        self.inlet.amend(command.bound(binding)).await
+    }
+
+    /// Begins a session that takes its tables' settings from `catalog`.
+    pub fn bind_to(&self, catalog: Arc<Catalog>) {
+        *self.bound_to.lock() = catalog;
     }
 }
 

@@ -98,6 +98,7 @@ impl Options {
             slot,
             owner,
             state,
+            refreshes: 0,
             retypings: Vec::new(),
             types: Default::default(),
         })

@@ -196,5 +196,5 @@ pub fn write_rejects(table: RelationId, rejects: &mut Vec<Reject>) -> Option<Wri
         Arc::new(BinaryArray::from_iter(rejects.iter().map(|it| it.message.as_deref()))),
         Arc::new(TimestampMicrosecondArray::from_value(chrono::Utc::now().timestamp_micros(), rejects.len())),
     ];
-    Some(Write::Put(Put { table: rejects_of(table), rows: batch_of(columns, rejects.len()), deletes: Vec::new() }))
+    Some(Write::Put(Put::new(rejects_of(table), batch_of(columns, rejects.len()))))
 }

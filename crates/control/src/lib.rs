@@ -21,6 +21,7 @@ use seamline_core::{
     Trailing,
 };
 
+pub use catalog::commands::try_out;
 pub use catalog::indexes;
 pub use garbage::{Garbage, Holdings, Horizon, Reads};
 pub use leader::Leader;

@@ -42,7 +42,7 @@ impl SqlState {
     pub const UNDEFINED_SCHEMA: Self = Self::new("3F000");
     /// A newer stream of the same producer has taken over.
     pub const FENCED: Self = Self::new("40001");
-    /// Another write has changed what a transaction was told. Nothing of it happened.
+    /// Another write has changed what a transaction was told, or what it was bound to. Nothing of it happened.
     pub const CONFLICT: Self = Self::new("40001");
     /// A write or a definition may or may not have been committed.
     pub const OUTCOME_UNKNOWN: Self = Self::new("40003");
@@ -72,7 +72,7 @@ impl SqlState {
     pub const LIMIT_EXCEEDED: Self = Self::new("54000");
     /// The view's backfill has not finished, or has failed.
     pub const NOT_READY: Self = Self::new("55000");
-    /// An edit can't run in this epoch. Nothing happened, and its worker sends it again: no client sees this.
+    /// A write can't be taken yet, or as it is. Nothing happened, and its worker sends it again: no client sees this.
     pub const POSTPONED: Self = Self::new("55S01");
     /// The client cancelled the statement.
     pub const CANCELLED: Self = Self::new("57014");

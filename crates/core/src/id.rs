@@ -15,4 +15,6 @@ impl RelationId {
     /// The built-in table behind [`Plan::Now`](crate::plan::Plan::Now). It is written only while some view reads it.
     pub const CLOCK: Self = Self(u32::MAX);
     pub(crate) const FIRST_OF_USERS: Self = Self(2);
+    /// The first of the provisional ids, which a block's new relations have until the leader gives them real ones.
+    pub(crate) const FIRST_PROVISIONAL: Self = Self(1 << 30);
 }

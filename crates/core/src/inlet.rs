@@ -9,8 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 
-use crate::cluster::{Acknowledgement, Snapshot};
-use crate::source::{Secret, SourceState, UpstreamTypes};
+use crate::cluster::{Acknowledgement, Command, Snapshot};
 use crate::write::{RowSizes, Write};
 use crate::{Epoch, RelationId, Result};
 
@@ -52,17 +51,11 @@ pub trait Inlet: Send + Sync {
     /// Asks for an early commit of what has been admitted, as a waiting statement does.
     fn hasten(&self);
 
-    /// Moves a source on, and returns once that is committed.
-    async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()>;
+    /// Has a command about a source carried out in this generation, and returns once that is committed.
+    async fn amend(&self, command: Command) -> Result<()>;
 
-    /// See [`Command::DetachSource`](crate::cluster::Command::DetachSource). Returns once that is committed.
+    /// See [`Command::DetachSource`]. Returns once that is committed.
     async fn detach(&self, table: RelationId, store: String) -> Result<()>;
-
-    /// Replaces a source's settings and types, and returns once that is committed.
-    async fn set_settings(&self, table: RelationId, settings: Secret, types: UpstreamTypes) -> Result<()>;
-
-    /// See [`Retyping`](crate::source::Retyping). Returns once that is committed.
-    async fn retype(&self, table: RelationId, column: usize, sql_type: String) -> Result<()>;
 
     /// Takes a slot that is gone from its database out of the catalog.
     async fn forget_slot(&self, name: &str) -> Result<()>;

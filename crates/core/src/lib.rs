@@ -7,6 +7,7 @@
 //! * Clients reach all of it through a [`cluster::Cluster`].
 
 pub mod batches;
+pub mod binding;
 pub mod cancel;
 pub mod catalog;
 pub mod cluster;

@@ -22,6 +22,8 @@ pub struct Source {
     pub owner: String,
     /// How far it has come.
     pub state: SourceState,
+    /// How many times `REFRESH TABLE` has replaced its settings.
+    pub refreshes: u32,
     /// The changes of its columns' types upstream, oldest first.
     pub retypings: Vec<Retyping>,
     /// What queries of it must know about its types upstream.

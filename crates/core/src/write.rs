@@ -10,6 +10,7 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::RelationId;
+use crate::binding::Binding;
 use crate::expr::{Expr, Selection};
 
 /// One statement, or one batch of a stream.
@@ -31,6 +32,14 @@ impl Write {
             Self::Edit(edit) => edit.table,
         }
     }
+
+    /// What it takes for granted. It does nothing in an epoch whose catalog says otherwise.
+    pub fn binding(&self) -> &Binding {
+        match self {
+            Self::Put(put) | Self::Replay(Replay { put, .. }) => &put.binding,
+            Self::Edit(edit) => &edit.binding,
+        }
+    }
 }
 
 /// Rows that each replace, or remove, whatever has their key. They apply in order.
@@ -44,6 +53,16 @@ pub struct Put {
     /// For each row, whether it removes its key; or empty, if none does. The table must have a primary key, or be
     /// a [bag](crate::catalog::Relation::is_bag).
     pub deletes: Vec<bool>,
+    /// The names by which its writer found the table and the columns. One that comes with an offset must have none
+    /// when it is admitted, as an epoch can't leave it out.
+    pub binding: Binding,
+}
+
+impl Put {
+    /// The insertion of rows by a writer that knows the table by its id.
+    pub fn new(table: RelationId, rows: RecordBatch) -> Self {
+        Self { table, rows, deletes: Vec::new(), binding: Binding::default() }
+    }
 }
 
 /// A [`Put`] from the only writer that its table has, with what only the stored rows can complete.
@@ -63,8 +82,8 @@ pub struct Replay {
 pub struct Edit {
     /// The table.
     pub table: RelationId,
-    /// The [version](crate::catalog::Evolution::version) of the table that it was planned for. It fails on any other.
-    pub version: u32,
+    /// It must include the table's [columns](crate::binding::Premise::columns), for which its expressions were made.
+    pub binding: Binding,
     /// What to do.
     pub action: Action,
     /// How many rows its client has been told that it writes, if it has. With any other count, it does nothing.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use datafusion::sql::sqlparser::ast::visit_relations;
 use seamline_core::Result;
+use seamline_core::binding::Binding;
 
 use crate::bind::{Binder, Context, Parameter};
 use crate::parse::{self, Control, Syntax};
@@ -70,6 +71,11 @@ impl Parsed {
         &self.text[..self.public_bytes]
     }
 
+    /// The bytes of its text, unless it shares that with the `other`.
+    pub fn text_bytes_beside(&self, other: &Self) -> usize {
+        if Arc::ptr_eq(&self.text, &other.text) { 0 } else { self.text.len() }
+    }
+
     /// Its command tag, without any counts.
     pub fn tag(&self) -> &'static str {
         self.tag
@@ -123,19 +129,19 @@ impl Parsed {
 
     /// Plans it, given each parameter's type and its value as an array of one row.
     pub fn plan(&self, context: &Context, parameters: &[(Type, ArrayRef)]) -> Result<Statement> {
-        self.plan_with(context, parameters, None)
+        self.plan_with(context, parameters, None).map(|(statement, _)| statement)
     }
 
-    /// The same, with what [`Statement::statistics`] has found.
+    /// The same, with what [`Statement::statistics`] has found. Returns also the binding for the command that it comes to, if any.
     pub fn plan_with(
         &self,
         context: &Context,
         parameters: &[(Type, ArrayRef)],
         statistics: Option<&Statistics>,
-    ) -> Result<Statement> {
+    ) -> Result<(Statement, Binding)> {
         let parameters = parameters.iter().map(|(ty, value)| Parameter { ty: Some(*ty), value: ty.to_text(value, 0) });
         let mut binder = Binder::new(context, &self.text, parameters.collect(), false);
         binder.statistics = statistics;
-        binder.statement(&self.syntax)
+        Ok((binder.statement(&self.syntax)?, binder.binding.take()))
     }
 }

@@ -103,7 +103,7 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
                 }
                 Some(News::Batch(batch, offsets)) => {
                     if let (None, Some(id)) = (&bound, &found) {
-                        job.inlet.set_state(table, SourceState::Bound(id.clone())).await?;
+                        job.set_state(table, SourceState::Bound(id.clone())).await?;
                         // Another worker may have come first, with another id. Then the next session will say so.
                         bound = bound_id(&*job.inlet.snapshot().await?, table);
                         if bound != found {

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
+use seamline_core::cluster::Command;
 use seamline_core::inlet::Batch;
 use seamline_core::source::SourceState;
 use seamline_core::write::Write;
@@ -72,7 +73,7 @@ impl TableCopy<'_> {
         drop(job.admit(Batch { writes: Vec::new(), offsets: vec![(target.table, PRODUCER.into(), offset)] }).await?);
         if let Some(reason) = reason {
             job.settled().await?;
-            job.inlet.set_state(target.table, SourceState::Recopying { reason: reason.into(), has_copy: true }).await?;
+            job.set_state(target.table, SourceState::Recopying { reason: reason.into(), has_copy: true }).await?;
         }
         Ok(Ok(()))
     }
@@ -86,11 +87,11 @@ impl TableCopy<'_> {
     ) -> Result<Lsn> {
         let (job, table) = (self.job, self.target.table);
         let (offset, link) = self.take_snapshot(&mut connection, name).await?;
-        job.inlet.set_settings(table, Vault::default().seal(&link), link.types()).await?;
+        job.set_settings(table, Vault::default().seal(&link), link.types()).await?;
         // An earlier attempt may have retyped columns too.
         let latest = job.inlet.snapshot().await?.catalog().get(table).cloned();
         for (column, sql_type) in latest.map(|table| link.retypings(&table)).unwrap_or_default() {
-            job.inlet.retype(table, column, sql_type).await?;
+            job.amend(table, Command::Retype(table, column, sql_type)).await?;
         }
         job.report(table, None);
         self.read_rows(connection, &link.shape, difference).await.map(|()| offset)

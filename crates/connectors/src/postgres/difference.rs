@@ -107,7 +107,7 @@ impl Difference {
     fn put(&self, net: &Changes, picks: Vec<u32>) -> Write {
         let rows = net.take(&picks.into());
         let deletes = rows.weights.iter().map(|&weight| weight < 0).collect();
-        Write::Put(Put { table: self.table, rows: rows.to_batch(), deletes })
+        Write::Put(Put { deletes, ..Put::new(self.table, rows.to_batch()) })
     }
 }
 

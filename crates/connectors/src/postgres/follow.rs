@@ -67,7 +67,7 @@ impl Follow<'_, '_> {
                 self.job.settled().await?;
             }
             for &table in &self.unready {
-                self.job.inlet.set_state(table, SourceState::Ready).await?;
+                self.job.set_state(table, SourceState::Ready).await?;
             }
             std::future::pending().await
         };

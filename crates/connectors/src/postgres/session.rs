@@ -6,6 +6,7 @@ use std::mem::replace;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use seamline_core::binding::Premise;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Snapshot;
 use seamline_core::source::SourceState;
@@ -115,6 +116,7 @@ fn awaits_recopy(table: &Relation) -> bool {
 
 impl<'a> Session<'a> {
     async fn new(job: &'a Job, slot: &'a str, database: Database, snapshot: &dyn Snapshot) -> Result<Self> {
+        job.bind_to(snapshot.catalog().clone());
         let mut tables = Vec::new();
         for id in followers(snapshot.catalog(), slot) {
             let relation = snapshot.catalog().get(id).expect("just listed").clone();
@@ -207,16 +209,17 @@ impl<'a> Session<'a> {
     }
 
     /// Waits until the set of tables has changed, or one is to be copied again. But a copy is broken off only if its own
-    /// table is gone.
+    /// table is gone, or has been refreshed.
     async fn outdated(&self, copying: Option<&Table>) -> Result<()> {
-        let own = Vec::from_iter(self.tables.iter().map(|it| (it.target.table, awaits_recopy(&it.target.relation))));
+        let standing = |id, table: &Relation| (Premise::refreshes(id, table), awaits_recopy(table));
+        let own = Vec::from_iter(self.tables.iter().map(|it| standing(it.target.table, &it.target.relation)));
         let mut epoch = self.epoch;
         loop {
             self.job.inlet.catalog_changed(epoch).await;
             let snapshot = self.job.inlet.snapshot().await?;
-            let now = Vec::from_iter(snapshot.catalog().followers(self.slot).map(|(id, it)| (id, awaits_recopy(it))));
+            let now = Vec::from_iter(snapshot.catalog().followers(self.slot).map(|(id, it)| standing(id, it)));
             let is_outdated = match copying {
-                Some(table) => now.iter().all(|&(id, _)| id != table.target.table),
+                Some(Table { target, .. }) => !now.contains(&standing(target.table, &target.relation)),
                 None => now != own || !snapshot.catalog().is_named(self.slot),
             };
             if is_outdated {

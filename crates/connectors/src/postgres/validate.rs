@@ -112,7 +112,7 @@ impl<'a> Validator<'a> {
             match successor(table, link, shapes, self.slot) {
                 Ok(next) if next == *link => {}
                 Ok(next) => {
-                    self.job.inlet.set_settings(table, Vault::default().seal(&next), next.types()).await?;
+                    self.job.set_settings(table, Vault::default().seal(&next), next.types()).await?;
                     *link = next;
                 }
                 Err(misfit) => misfits.push(misfit),

@@ -94,11 +94,7 @@ fn check_width(relation: &Relation) -> Result<()> {
 /// Fails unless the readers of the view `id` can go on with `new` in its place.
 pub(super) fn check_replacement(catalog: &Catalog, id: RelationId, new: &Relation) -> Result<()> {
     let (old, name) = (catalog.get(id).expect("just found"), &new.name);
-    if new.evolution.version != old.evolution.version + 1
-        || !new.columns.iter().zip(&old.columns).all(|(a, b)| a.data_type == b.data_type)
-    {
-        return Err(SqlState::CONFLICT.error(format!("\"{name}\" has just been altered")));
-    } else if reaches(catalog, new, id) {
+    if reaches(catalog, new, id) {
         return Err(INVALID_DEFINITION.error(format!("the new query of \"{name}\" reads that view, or a view on it")));
     }
     check_width(new)?;

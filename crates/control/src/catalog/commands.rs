@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use seamline_core::catalog::{ColumnChange, Definition, Kind, Noun, Relation, ViewState, name};
 use seamline_core::cluster::{Command, Outcome};
-use seamline_core::index::Index;
 use seamline_core::source::{Slot, SourceState, rejects_of};
 use seamline_core::subscription::Retention;
 use seamline_core::user::{Role, User, UserChange};
 use seamline_core::{Catalog, Epoch, Error, RelationId, Result, SqlState};
 
-use super::alter;
+use super::{alter, validate};
 
 const DUPLICATE_OBJECT: SqlState = SqlState::new("42710");
 
@@ -32,8 +31,26 @@ pub(crate) fn cancel(catalog: &Catalog, id: RelationId) -> Result<Decision> {
     remove(catalog, catalog.get(id).map(|_| id).into_iter().collect(), true, Vec::new())
 }
 
-/// The definitions that carry `command` out, and what to tell the client once they are committed.
-pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
+/// The definitions that carry `command` out, and what to tell the client once they are committed. They leave the catalog valid.
+pub(crate) fn accept(catalog: &Catalog, mut command: Command) -> Result<Decision> {
+    command.assign_ids(catalog.next_id());
+    let (definitions, outcome) = decide(catalog, command)?;
+    if !definitions.is_empty() {
+        let mut after = catalog.clone();
+        definitions.iter().for_each(|definition| after.apply(definition));
+        validate::check_integrity(&after)?;
+    }
+    Ok((definitions, outcome))
+}
+
+/// Makes a command's changes in a block's [draft](Catalog::draft), for its later statements to be bound against. One that
+/// fails makes none, and the leader gives its error at `COMMIT`. Users are left alone, as rights count only once committed.
+pub fn try_out(draft: &mut Catalog, command: Command) {
+    let (definitions, _) = decide(draft, command).unwrap_or_default();
+    definitions.iter().filter(|it| !matches!(it, Definition::SetUser(..))).for_each(|it| draft.apply(it));
+}
+
+fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
     match command {
         Command::Create { relation, if_not_exists } => create(catalog, relation, if_not_exists),
         Command::CreateSource { relation, slot, if_not_exists } => {
@@ -67,12 +84,16 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
         }
         Command::Recopy(id, settings) => {
             let source = catalog.get(id).and_then(|table| table.source.as_ref());
-            let is_idle =
-                source.is_some_and(|source| matches!(source.state, SourceState::Ready | SourceState::Stopped(_)));
+            if source.is_none_or(|source| matches!(source.state, SourceState::Detached { .. })) {
+                return Err(SqlState::NOT_READY.error("the table is gone, or its source belongs to another cluster"));
+            }
             let state = SourceState::Recopying { reason: "REFRESH TABLE asked for it".into(), has_copy: false };
-            let definitions = vec![Definition::SetSourceSettings(id, settings), Definition::SetSourceState(id, state)];
-            Ok((if is_idle { definitions } else { Vec::new() }, Outcome::default()))
+            Ok((
+                vec![Definition::RefreshSource(id, settings), Definition::SetSourceState(id, state)],
+                Outcome::default(),
+            ))
         }
+        Command::Bound(binding, command) => binding.check(catalog).and_then(|()| decide(catalog, *command)),
         Command::Fenced(_, command) => decide(catalog, *command),
         Command::ForgetSlot(name) => Ok((vec![Definition::SetSlot(name, None)], Outcome::default())),
         Command::Replace(view) => replace(catalog, view),
@@ -89,11 +110,7 @@ pub(crate) fn decide(catalog: &Catalog, command: Command) -> Result<Decision> {
             found => alter_table(catalog, found?, change),
         },
         Command::SetExpiry(id, expiry) => {
-            let fits = |table: &Arc<Relation>| expiry.iter().all(|it| table.visible().contains(&it.column));
-            match catalog.get(id).is_some_and(fits) {
-                true => Ok((vec![Definition::SetExpiry(id, expiry)], Outcome::default())),
-                false => Err(SqlState::CONFLICT.error("the table has just been altered or dropped")),
-            }
+            Ok((Vec::from_iter(catalog.get(id).map(|_| Definition::SetExpiry(id, expiry))), Outcome::default()))
         }
         Command::Truncate(name) => truncate(catalog, &name),
         Command::Stage(table) => {
@@ -272,9 +289,7 @@ fn together(catalog: &Catalog, commands: Vec<Command>) -> Result<Decision> {
 
 fn replace(catalog: &Catalog, mut view: Relation) -> Result<Decision> {
     let is_in_place = view.evolution.version > 0;
-    if catalog.find(&view.name).is_none() && is_in_place {
-        return Err(SqlState::CONFLICT.error(format!("\"{}\" has just been dropped", view.name)));
-    } else if catalog.find(&view.name).is_none() {
+    if catalog.find(&view.name).is_none() {
         return create(catalog, view, false);
     }
     let old = find(catalog, &view.name, view.noun())?;
@@ -353,15 +368,6 @@ fn create(catalog: &Catalog, relation: Relation, if_not_exists: bool) -> Result<
     for id in relation.needs() {
         let gone = || format!("a relation that \"{}\" reads has just been dropped", relation.name);
         let needed = catalog.get(id).ok_or_else(|| SqlState::UNDEFINED_RELATION.error(gone()))?;
-        let mut references = relation.sql().into_iter().flat_map(|sql| &sql.references);
-        let has_other_columns =
-            |index: &Index| index.columns().iter().zip(&relation.columns).any(|(&at, own)| needed.columns[at] != *own);
-        if references.any(|it| it.relation == id && it.version != needed.evolution.version)
-            || relation.index().is_some_and(has_other_columns)
-        {
-            return Err(SqlState::CONFLICT
-                .error(format!("the columns of \"{}\" have just been altered or renamed", needed.name)));
-        }
         check_not_being_replaced(catalog, id)?;
         if needed.is_staging {
             return Err(OBJECT_IN_USE.error(format!("\"{}\" belongs to a load that is under way", needed.name)));

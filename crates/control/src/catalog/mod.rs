@@ -4,3 +4,4 @@ mod alter;
 pub mod commands;
 pub mod indexes;
 pub(crate) mod seeds;
+pub(crate) mod validate;

@@ -16,7 +16,7 @@ use seamline_core::{
 
 use crate::builds::governor::Governor;
 use crate::builds::{self, Builds, Conditions, Steps};
-use crate::catalog::{commands, indexes, seeds};
+use crate::catalog::{commands, indexes, seeds, validate};
 use crate::leader::cadence::{Cadence, DueBarrier};
 use crate::leader::roster::Roster;
 use crate::message::{FromLeader, Need, Start, Ticket};
@@ -225,7 +225,7 @@ impl LiveGeneration {
                 _ => out.push(answer(asker, Ok(Outcome::default()))),
             };
         }
-        if let Command::Drop { .. } = command {
+        if let Command::Drop { .. } = command.inner() {
             self.uncommitted.drops.push((asker, command.clone()));
         }
         self.uncommitted.flushers.extend(matches!(command, Command::Flush).then_some(asker));
@@ -233,7 +233,7 @@ impl LiveGeneration {
             Command::Cancel(view) if self.uncommitted.newly_ready.contains(&view) => {
                 commands::cancel(&self.catalog, view)
             }
-            command => commands::decide(&self.catalog, command),
+            command => commands::accept(&self.catalog, command),
         };
         let outcome = decision.map(|(definitions, outcome)| {
             self.uncommitted.has_commands |= !definitions.is_empty();
@@ -418,6 +418,15 @@ impl LiveGeneration {
         }
         let DueBarrier { epoch, commit, intake } = self.cadence.next(now.elapsed)?;
         self.define(seeds::release(&self.catalog, &self.trailing, &self.definitions));
+        // The leader's own steps can't be refused as a command is, but a new generation undoes them.
+        if commit
+            && self.uncommitted.catalog_changed
+            && let Err(flaw) = validate::check_integrity(&self.catalog)
+        {
+            debug_assert!(false, "{flaw}");
+            self.abandon();
+            return None;
+        }
         if commit {
             self.committing = Some(Committing {
                 epoch,

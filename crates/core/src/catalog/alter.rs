@@ -58,6 +58,7 @@ impl Relation {
     pub fn add_column(&mut self, column: Column, missing: Constant) -> usize {
         let index = self.columns.len();
         self.set_visible([self.visible(), vec![index]].concat());
+        self.evolution.dropped_names.retain(|dropped| *dropped != column.name);
         self.columns.push(column);
         self.evolution.missing.push(missing);
         index
@@ -69,6 +70,13 @@ impl Relation {
         let column = &mut self.columns[index];
         self.evolution.dropped_names.push(std::mem::take(&mut column.name));
         (column.not_null, column.default) = (false, None);
+    }
+
+    /// Gives a column a name that no other has.
+    pub fn rename_column(&mut self, index: usize, name: &str) {
+        self.evolution.dropped_names.retain(|dropped| dropped != name);
+        name.clone_into(&mut self.columns[index].name);
+        self.evolution.version += 1;
     }
 
     /// Gives a column the type of `wider`.

@@ -14,13 +14,13 @@ use crate::ipc;
 /// The changes to a relation's columns since it was created.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evolution {
-    /// How many there have been. A statement that was planned for another version is planned again.
+    /// How many there have been.
     pub version: u32,
     /// The indices of the columns that SQL sees, in its order; or none if that is all of them, as they are stored.
     pub(super) visible: Option<Vec<usize>>,
     /// The missing value of each added column. Those are the relation's last columns.
     pub missing: Vec<Constant>,
-    /// The names that dropped columns had. A producer may still send them.
+    /// The names that dropped columns had, and no column has had since. A producer may still send them.
     pub dropped_names: Vec<String>,
 }
 

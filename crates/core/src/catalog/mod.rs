@@ -75,6 +75,8 @@ pub enum Definition {
     Retain(RelationId, Retention),
     /// Replaces what a table's connector knows of its source.
     SetSourceSettings(RelationId, Secret),
+    /// Gives a table's source the settings of a `REFRESH TABLE`, which outdates all that its connector has decided.
+    RefreshSource(RelationId, Secret),
     /// Replaces what queries know of a followed table's types.
     SetUpstreamTypes(RelationId, UpstreamTypes),
     /// Has newer queries read the column at this index of a followed table as this type.
@@ -284,9 +286,7 @@ impl Catalog {
                 }
             }
             Definition::RenameColumn(id, index, name) => {
-                let relation = self.relation_mut(*id);
-                relation.columns[*index].name.clone_from(name);
-                relation.evolution.version += 1;
+                self.relation_mut(*id).rename_column(*index, name);
                 self.update_indexes(*id);
             }
             Definition::SetColumns(id, columns, evolution) => {
@@ -326,6 +326,10 @@ impl Catalog {
             }
             Definition::SetSourceSettings(id, settings) => {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").settings = settings.clone();
+            }
+            Definition::RefreshSource(id, settings) => {
+                let source = self.relation_mut(*id).source.as_mut().expect("a table with a source");
+                (source.settings, source.refreshes) = (settings.clone(), source.refreshes + 1);
             }
             Definition::SetUpstreamTypes(id, types) => {
                 self.relation_mut(*id).source.as_mut().expect("a table with a source").types = types.clone();
@@ -371,6 +375,11 @@ impl Catalog {
             }
         }
         catalog
+    }
+
+    /// A copy in which to try out a block's commands. Its new relations get provisional ids, which no other session's can have.
+    pub fn draft(&self) -> Self {
+        Self { next_id: RelationId::FIRST_PROVISIONAL, ..self.clone() }
     }
 
     /// What has changed since `earlier`.

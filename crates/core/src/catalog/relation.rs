@@ -51,7 +51,7 @@ pub struct Relation {
 }
 
 /// A table's retention.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Expiry {
     /// The index of the column with each row's time. A row that has NULL there is kept.
     pub column: usize,

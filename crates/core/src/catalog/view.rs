@@ -36,8 +36,6 @@ pub struct Reference {
     pub at: Range<usize>,
     /// The byte of the text at which an alias for it would go, unless it has one.
     pub alias_at: Option<usize>,
-    /// Its [version](super::Evolution::version) then.
-    pub version: u32,
     /// The columns that it showed then, each with its index. The query keeps seeing just those, by those names.
     pub columns: Vec<(usize, String)>,
     /// The indices of the columns that the query names. They can't be dropped, renamed or retyped.

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{ColumnChange, Expiry, Noun, Relation};
+use crate::binding::Binding;
+use crate::catalog::{ColumnChange, Expiry, Kind, Noun, Relation};
 use crate::source::{Secret, Slot, SourceState, UpstreamTypes};
 use crate::subscription::Retention;
 use crate::user::{Role, UserChange};
@@ -37,10 +38,12 @@ pub enum Command {
     SetSourceSettings(RelationId, Secret, UpstreamTypes),
     /// Has newer queries read the column at this index of a followed table as this type. One that is gone is skipped.
     Retype(RelationId, usize, String),
-    /// Has a table that is ready or stopped copied again from its database, with these settings. Any other is skipped.
+    /// Has a table copied again from its database, with these settings. A copy that is under way starts over.
     Recopy(RelationId, Secret),
     /// A connector's command, which is refused unless its generation is still the current one.
     Fenced(Generation, Box<Command>),
+    /// A command that is refused with `CONFLICT` unless its binding holds.
+    Bound(Binding, Box<Command>),
     /// Removes a slot that no table follows.
     ForgetSlot(String),
     /// Adds a view, in place of any of the same name and kind. A materialized one has a name of its own until it is
@@ -139,6 +142,49 @@ pub enum Command {
 }
 
 impl Command {
+    /// The same command, on condition that `binding` holds. One that changes nothing needs no condition.
+    pub fn bound(self, binding: Binding) -> Self {
+        if let Self::Flush | Self::HoldCommits(_) = self { self } else { Self::Bound(binding, Box::new(self)) }
+    }
+
+    /// The command within any binding.
+    pub fn inner(&self) -> &Self {
+        if let Self::Bound(_, command) = self { command.inner() } else { self }
+    }
+
+    /// The relation that it creates, if it is a `Create` or a `Replace`.
+    pub fn created_mut(&mut self) -> Option<&mut Relation> {
+        match self {
+            Self::Bound(_, command) => command.created_mut(),
+            Self::Create { relation, .. } | Self::Replace(relation) => Some(relation),
+            _ => None,
+        }
+    }
+
+    /// Puts real ids, from `first` on, in place of the provisional ones of a block's [draft](crate::Catalog::draft). If its
+    /// commands then create other relations than they did there, the bindings of those that name them fail.
+    pub fn assign_ids(&mut self, first: RelationId) {
+        let renumber = |id: &mut RelationId| {
+            if let Some(place) = id.0.checked_sub(RelationId::FIRST_PROVISIONAL.0) {
+                *id = RelationId(first.0 + place);
+            }
+        };
+        match self {
+            Self::Together(commands) => commands.iter_mut().for_each(|command| command.assign_ids(first)),
+            Self::Bound(binding, command) => {
+                binding.renumber(renumber);
+                command.assign_ids(first);
+            }
+            Self::Create { relation: Relation { kind: Kind::PlainView(sql), .. }, .. }
+            | Self::Replace(Relation { kind: Kind::PlainView(sql), .. }) => {
+                sql.references.iter_mut().for_each(|reference| renumber(&mut reference.relation));
+            }
+            Self::SetExpiry(id, _) => renumber(id),
+            // The others go by name, or can't share a block.
+            _ => {}
+        }
+    }
+
     /// The least role with which `user` may ask for it. A view can be built again, which a table can't.
     pub fn role(&self, user: &str) -> Role {
         match self {
@@ -148,6 +194,7 @@ impl Command {
             Self::Drop { noun: Noun::Table | Noun::Sink, .. } | Self::Rename { noun: Noun::Table | Noun::Sink, .. } => {
                 Role::Admin
             }
+            Self::Bound(_, command) => command.role(user),
             Self::Together(commands) => commands.iter().map(|command| command.role(user)).max().unwrap_or(Role::Reader),
             Self::Drop { .. } | Self::Rename { .. } | Self::Replace(_) | Self::Cancel(_) | Self::SetRateLimit(..) => {
                 Role::Writer

@@ -192,7 +192,7 @@ pub trait Producer: Send {
     /// Returns once the batch has its place in the order of writes, which takes a while if the cluster is overloaded.
     ///
     /// An offset that was already applied is skipped and acknowledged. A gap is an `INVALID_ARGUMENT`; after a newer
-    /// stream has opened, everything is `FENCED`.
+    /// stream has opened, everything is `FENCED`. A batch whose binding doesn't hold is `POSTPONED`, and can be sent anew.
     async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement>;
 
     /// Sends batches whose offsets are consecutive, and yields what [`Self::send`] would for each. They may travel together,

@@ -46,6 +46,7 @@ impl Dataflow {
             | Definition::DetachSource(..)
             | Definition::AdoptSource(_)
             | Definition::SetSourceSettings(..)
+            | Definition::RefreshSource(..)
             | Definition::SetUpstreamTypes(..)
             | Definition::Retype(..)
             | Definition::SetExpiry(..)

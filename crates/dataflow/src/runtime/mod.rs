@@ -206,6 +206,11 @@ impl Dataflow {
         self.failed
     }
 
+    /// The catalog of the last epoch.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
     /// The present [`RowSizes`](seamline_core::write::RowSizes).
     pub fn row_sizes(&self) -> BTreeMap<RelationId, usize> {
         let keyed = self.catalog.iter().filter(|(_, it)| matches!(&it.kind, Kind::Table { key } if !key.is_empty()));
@@ -301,7 +306,7 @@ impl Dataflow {
         (self.exchange.me == 0 && flows.any(|flow| flow.inputs.contains(&rows_of(RelationId::CLOCK)))).then(|| {
             let micros = barrier.at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
             let rows = ipc::batch_of(vec![Arc::new(TimestampMicrosecondArray::from(vec![micros]))], 1);
-            Write::Put(Put { table: RelationId::CLOCK, rows, deletes: Vec::new() })
+            Write::Put(Put::new(RelationId::CLOCK, rows))
         })
     }
 

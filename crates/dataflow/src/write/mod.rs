@@ -254,7 +254,10 @@ impl Writer<'_> {
         let is_gone = |table| self.catalog.get(table).is_none();
         for write in writes {
             let table = write.table();
-            if ![RelationId::OFFSETS, RelationId::CLOCK].contains(&table) && is_gone(table) {
+            if let Err(conflict) = write.binding().check(self.catalog) {
+                outcomes.push(Err(conflict));
+                continue;
+            } else if ![RelationId::OFFSETS, RelationId::CLOCK].contains(&table) && is_gone(table) {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
                 continue;
             }
@@ -271,10 +274,8 @@ impl Writer<'_> {
                     outcomes.push(Ok(rows.len() as u64));
                     puts.entry(table).or_default().parts.push(rows);
                 }
-                Write::Edit(edit) if self.catalog.get(table).is_some_and(|it| it.evolution.version != edit.version) => {
-                    outcomes.push(Err(SqlState::CONFLICT.error("the table has just been altered; try again")));
-                }
                 Write::Edit(edit) => {
+                    let edit = Edit { binding: Default::default(), ..edit };
                     edit_places.push(outcomes.len());
                     outcomes.push(Ok(0));
                     frames.iter_mut().for_each(|frame| frame.edits.push(edit.clone()));

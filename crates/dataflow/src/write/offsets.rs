@@ -22,7 +22,7 @@ pub fn home(table: RelationId, producer: &str, partition_count: usize) -> Partit
 pub fn put(table: RelationId, producer: &str, offset: u64) -> Put {
     let mut columns = key(table, producer).to_vec();
     columns.push(Arc::new(Int64Array::from(vec![offset as i64])));
-    Put { table: RelationId::OFFSETS, rows: ipc::batch_of(columns, 1), deletes: Vec::new() }
+    Put::new(RelationId::OFFSETS, ipc::batch_of(columns, 1))
 }
 
 /// The read of a producer's last offset: no row, or one with one `Int64` column.

@@ -172,7 +172,7 @@ impl Cluster {
             let _ = if *delete { stored.remove(&key) } else { stored.insert(key, row.clone()) };
         }
         let (rows, deletes): (Vec<_>, _) = rows.into_iter().unzip();
-        self.write(Write::Put(Put { table, rows: model::batch_of(&rows, relation.columns.len()), deletes }));
+        self.write(Write::Put(Put { deletes, ..Put::new(table, model::batch_of(&rows, relation.columns.len())) }));
     }
 
     /// Admits a write to the next epoch. Workers' writes apply in the order of the workers, so this keeps to that.

@@ -26,7 +26,7 @@ async fn ten_rows(seed: u64) -> (Cluster, RelationId) {
 }
 
 fn edit(cluster: &mut Cluster, table: RelationId, action: Action) {
-    cluster.write(Write::Edit(Edit { table, version: 0, promised: None, action }));
+    cluster.write(Write::Edit(Edit { table, binding: Default::default(), promised: None, action }));
 }
 
 /// Commits, and checks the edits' outcomes and the table's rows.

@@ -64,7 +64,7 @@ pub async fn messages(rig: &Rig) -> Vec<Input> {
     work(rig).await;
     let entry = rig.log.latest().await.expect("the log").expect("an entry");
     // Only a worker without partitions would send a write.
-    let write = Write::Put(Put { table: RelationId(2), rows: batch_of(block::columns(3), 3), deletes: vec![false; 3] });
+    let write = Write::Put(Put { deletes: vec![false; 3], ..Put::new(RelationId(2), batch_of(block::columns(3), 3)) });
     let made = [postcard::to_stdvec(&entry), postcard::to_stdvec(&write)];
     let (mut messages, mut all) = (made.map(|bytes| bytes.expect("writing to memory")).to_vec(), Vec::new());
     for recording in rig.recordings() {

@@ -88,7 +88,7 @@ impl Loader {
         }
         let rows = concat_batches(loaded.batches[0].schema_ref(), &loaded.batches);
         let rows = rows.map_err(|error| loaded.bad(0, None, error.into()))?;
-        Ok(Put { table: loaded.copy.target.table, rows, deletes: Vec::new() })
+        Ok(Put { binding: loaded.copy.target.binding, ..Put::new(loaded.copy.target.table, rows) })
     }
 
     fn convert_all(mut self, is_last: bool) -> Result<Self, BadData> {

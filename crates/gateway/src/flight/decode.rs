@@ -1,18 +1,23 @@
 //! From a producer's messages to writes. A batch becomes a [`Put`] whole or not at all.
+//!
+//! A stream keeps to the table that it was opened on, and maps its columns onto that table's by name. It maps them anew
+//! when a batch doesn't fit, or when the cluster finds that a name has come to mean another column.
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{self, root_as_message};
 use arrow_flight::FlightData;
+use seamline_core::binding::Premise;
+use seamline_core::cluster::Cluster;
 use seamline_core::write::Put;
-use seamline_core::{Error, Result};
+use seamline_core::{Catalog, Error, Result};
 use seamline_sql::Target;
 use serde::Deserialize;
 
@@ -21,25 +26,76 @@ use super::{MAX_BATCH_BYTES, invalid, too_large};
 
 /// Reads one stream's messages, in order.
 pub struct Decoder {
-    target: Target,
-    /// Known once the schema has come.
+    pub target: Target,
+    /// That of the batches to come, once it has come itself.
+    schema: Option<SchemaRef>,
+    /// Of the schema that was last used onto the target.
     mapping: Option<Mapping>,
     dictionaries: HashMap<i64, ArrayRef>,
 }
 
+/// One batch of a stream.
+pub struct Batch {
+    pub offset: u64,
+    /// As the producer sent it.
+    sent: RecordBatch,
+    pub put: Put,
+}
+
 impl Decoder {
-    pub fn new(target: Target) -> Self {
-        Self { target, mapping: None, dictionaries: HashMap::new() }
+    /// For the table that has this name in `catalog`.
+    pub fn new(catalog: &Catalog, name: &str) -> Result<Self> {
+        let mut target = Target::find(catalog, name)?;
+        target.binding.add(Premise::NoOtherRelation(name.into(), Some(target.table)));
+        Ok(Self { target, schema: None, mapping: None, dictionaries: HashMap::new() })
     }
 
-    /// The message's batch and its offset, if it has one.
-    pub fn decode(&mut self, message: FlightData) -> Result<Option<(u64, Put)>> {
+    /// The message's batch, if it has one.
+    pub async fn decode(&mut self, cluster: &dyn Cluster, message: FlightData) -> Result<Option<Batch>> {
+        match self.decode_for_target(&message) {
+            Err(_) if self.rebind(cluster.snapshot().await?.catalog())? => self.decode_for_target(&message),
+            decoded => decoded,
+        }
+    }
+
+    /// Takes up the columns that its table has in `catalog`, and says whether those are other ones.
+    pub fn rebind(&mut self, catalog: &Catalog) -> Result<bool> {
+        let Target { table, relation: known, binding, .. } = &self.target;
+        let Some(relation) = catalog.get(*table).filter(|_| binding.check(catalog).is_ok()) else {
+            return Err(invalid(format!("table \"{}\" has been dropped, or another has taken its name", known.name)));
+        };
+        let has_changed = relation.evolution.version != known.evolution.version;
+        if has_changed {
+            let mut target = Target::new(*table, relation.clone());
+            target.binding = binding.clone();
+            (self.target, self.mapping) = (target, None);
+        }
+        Ok(has_changed)
+    }
+
+    /// Makes a batch's write anew, for the columns that the table has now.
+    pub fn remap(&mut self, batch: &mut Batch) -> Result<()> {
+        let put = self.put(&batch.sent).map_err(|error| at_offset(batch.offset, error));
+        put.map(|put| batch.put = put)
+    }
+
+    fn put(&mut self, batch: &RecordBatch) -> Result<Put> {
+        self.mapping(batch.schema())?.put(batch)
+    }
+
+    fn mapping(&mut self, schema: SchemaRef) -> Result<&Mapping> {
+        let known = self.mapping.take().filter(|mapping| mapping.schema == schema);
+        let mapping = known.map_or_else(|| Mapping::new(self.target.clone(), schema), Ok)?;
+        Ok(self.mapping.insert(mapping))
+    }
+
+    fn decode_for_target(&mut self, message: &FlightData) -> Result<Option<Batch>> {
         // Arrow's reader trusts parts of a header, and panics where they lie.
         catch_unwind(AssertUnwindSafe(|| self.decode_or_panic(message)))
             .unwrap_or_else(|_| Err(invalid("invalid Arrow data: the header does not describe the body")))
     }
 
-    fn decode_or_panic(&mut self, message: FlightData) -> Result<Option<(u64, Put)>> {
+    fn decode_or_panic(&mut self, message: &FlightData) -> Result<Option<Batch>> {
         if message.data_header.is_empty() {
             if message.app_metadata.is_empty() {
                 return Ok(None);
@@ -48,16 +104,16 @@ impl Decoder {
         }
         let header = root_as_message(&message.data_header).map_err(|e| invalid(format!("invalid Arrow data: {e}")))?;
         if header.header_as_schema().is_some() {
-            let schema = Schema::try_from(&message).map_err(malformed)?;
-            self.mapping = Some(Mapping::new(self.target.clone(), Arc::new(schema))?);
+            let schema = Schema::try_from(message).map_err(malformed)?;
+            self.schema = Some(self.mapping(Arc::new(schema))?.schema.clone());
             self.dictionaries.clear();
             return Ok(None);
         }
-        let mapping = self.mapping.as_ref().ok_or_else(|| invalid("a batch came before its schema"))?;
+        let schema = self.schema.clone().ok_or_else(|| invalid("a batch came before its schema"))?;
         let (body, version) = (Buffer::from(message.data_body.clone()), header.version());
         if let Some(dictionary) = header.header_as_dictionary_batch() {
             dictionary.data().map_or(Ok(()), check_size)?;
-            read_dictionary(&body, dictionary, &mapping.schema, &mut self.dictionaries, &version).map_err(malformed)?;
+            read_dictionary(&body, dictionary, &schema, &mut self.dictionaries, &version).map_err(malformed)?;
             let bytes: Result<usize, _> = self.dictionaries.values().map(|d| d.to_data().get_slice_memory_size()).sum();
             return if bytes.map_err(malformed)? > MAX_BATCH_BYTES { Err(too_large()) } else { Ok(None) };
         }
@@ -65,13 +121,15 @@ impl Decoder {
         let offset = offset_of(&message.app_metadata)?;
         check_size(batch)
             .and_then(|()| {
-                read_record_batch(&body, batch, mapping.schema.clone(), &self.dictionaries, None, &version)
-                    .map_err(malformed)
+                read_record_batch(&body, batch, schema, &self.dictionaries, None, &version).map_err(malformed)
             })
-            .and_then(|batch| mapping.put(&batch))
-            .map(|put| Some((offset, put)))
-            .map_err(|error| invalid(format!("offset {offset}: {}", error.message)))
+            .and_then(|sent| Ok(Some(Batch { offset, put: self.put(&sent)?, sent })))
+            .map_err(|error| at_offset(offset, error))
     }
+}
+
+fn at_offset(offset: u64, error: Error) -> Error {
+    invalid(format!("offset {offset}: {}", error.message))
 }
 
 /// Goes by the header, since buffers that overlap could make a small body into large columns.

@@ -4,6 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, new_empt
 use arrow::compute::{cast, nullif, prep_null_mask_filter};
 use arrow::datatypes::{DataType, SchemaRef};
 use seamline_core::Result;
+use seamline_core::binding::Premise;
 use seamline_core::catalog::Kind;
 use seamline_core::write::Put;
 use seamline_sql::{Target, Type};
@@ -25,10 +26,11 @@ impl Mapping {
     /// A producer may lag behind `ALTER TABLE`: it may lack a column that was added, and have one that was dropped.
     pub fn new(target: Target, schema: SchemaRef) -> Result<Self> {
         let table = target.relation.clone();
-        let target = target.without_added(|column| schema.index_of(&table.columns[column].name).is_err());
+        let mut target = target.without_added(|column| schema.index_of(&table.columns[column].name).is_err());
         let (mut sources, mut delete) = (vec![None; target.columns.len()], None);
         for (source, field) in schema.fields().iter().enumerate() {
             let name = field.name();
+            target.binding.add(Premise::NoOtherColumn(target.table, name.clone(), table.position(name)));
             let slot = match target.columns.iter().position(|&column| table.columns[column].name == *name) {
                 Some(column) => &mut sources[column],
                 None if name == DELETE && *field.data_type() == DataType::Boolean => &mut delete,

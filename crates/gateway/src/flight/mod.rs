@@ -9,6 +9,7 @@ mod decode;
 mod mapping;
 mod messages;
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,16 +31,14 @@ use parking_lot::Mutex;
 use seamline_core::catalog::name;
 use seamline_core::cluster::{Acknowledgement, Cluster};
 use seamline_core::user::Role;
-use seamline_core::write::Put;
 use seamline_core::{Error, Result, SqlState};
-use seamline_sql::Target;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status, Streaming};
 
-use self::decode::Decoder;
+use self::decode::{Batch, Decoder};
 use self::messages::{Budget, Messages};
 use crate::counters::COUNTERS;
 use crate::gateway::Gateway;
@@ -122,19 +121,23 @@ async fn receive(
     // The path has `table` or `schema.table`. A table of `public` may have a dot in its own name.
     let (schema, own) =
         Some(name::split(&table)).filter(|it| catalog.has_schema(it.0)).unwrap_or((name::PUBLIC, &table));
-    let target = Target::find(&catalog, &name::qualify(schema, own))?;
-    let mut decoder = Decoder::new(target.clone());
+    let mut decoder = Decoder::new(&catalog, &name::qualify(schema, own))?;
+    drop(catalog);
     // The first message has the schema. A stream whose schema is wrong should not fence one that works.
-    let mut batches = Vec::from_iter(decoder.decode(first)?);
-    let mut producer = cluster.produce(target.table, &name).await?;
+    let mut batches = VecDeque::from_iter(decoder.decode(cluster, first).await?);
+    let mut producer = cluster.produce(decoder.target.table, &name).await?;
     loop {
-        let gathered = gather(&mut messages, &mut decoder, &mut batches).await;
-        while let Some(&(first, _)) = batches.first() {
-            let is_consecutive = |(at, (offset, _)): &(u64, &(u64, Put))| offset.checked_sub(*at) == Some(first);
-            let group = Vec::from_iter(batches.drain(..(0..).zip(&batches).take_while(is_consecutive).count()));
-            COUNTERS.streamed_rows.inc_by(group.iter().map(|(_, put)| put.rows.num_rows() as u64).sum());
-            let mut admitted = producer.send_all(group).zip(stream::iter(first..=u64::MAX));
-            while let Some((acknowledgement, offset)) = admitted.next().await {
+        let gathered = gather(cluster, &mut messages, &mut decoder, &mut batches).await;
+        while let Some(first) = batches.front().map(|batch| batch.offset) {
+            let group = batches.iter().zip(first..).take_while(|(batch, offset)| batch.offset == *offset);
+            let mut admitted = producer.send_all(group.map(|(batch, offset)| (offset, batch.put.clone())).collect());
+            while let Some(acknowledgement) = admitted.next().await {
+                if acknowledgement.as_ref().is_err_and(|error| error.state == SqlState::POSTPONED) {
+                    remap(cluster, &mut decoder, &mut batches).await?;
+                    break;
+                }
+                let Batch { offset, put, .. } = batches.pop_front().expect("one for each answer");
+                COUNTERS.streamed_rows.inc_by(put.rows.num_rows() as u64);
                 if unacknowledged.send((offset, acknowledgement?)).await.is_err() {
                     return Ok(());
                 }
@@ -142,18 +145,33 @@ async fn receive(
         }
         gathered?;
         let Some(message) = messages.next().await? else { break };
-        batches.extend(decoder.decode(message)?);
+        batches.extend(decoder.decode(cluster, message).await?);
     }
     Ok(())
 }
 
+/// Makes the writes of `batches` anew, as the binding of the first no longer holds.
+async fn remap(cluster: &dyn Cluster, decoder: &mut Decoder, batches: &mut VecDeque<Batch>) -> Result<()> {
+    let (epoch, catalog) = cluster.snapshot().await.map(|it| (it.epoch(), it.catalog().clone()))?;
+    if !decoder.rebind(&catalog)? {
+        // The change is yet to be committed.
+        let _ = timeout(RECHECK_EVERY, cluster.commit_after(epoch)).await;
+    }
+    batches.iter_mut().try_for_each(|batch| decoder.remap(batch))
+}
+
 /// Adds to `batches` the small ones that have already arrived, without waiting for any.
-async fn gather(messages: &mut Messages, decoder: &mut Decoder, batches: &mut Vec<(u64, Put)>) -> Result<()> {
-    let size = |(_, put): &(u64, Put)| put.rows.get_array_memory_size();
+async fn gather(
+    cluster: &dyn Cluster,
+    messages: &mut Messages,
+    decoder: &mut Decoder,
+    batches: &mut VecDeque<Batch>,
+) -> Result<()> {
+    let size = |batch: &Batch| batch.put.rows.get_array_memory_size();
     let mut bytes: usize = batches.iter().map(size).sum();
     while bytes < MAX_GROUP.1 && batches.len() < MAX_GROUP.0 {
         let Some(message) = messages.next_if_ready().await? else { break };
-        batches.extend(decoder.decode(message)?.inspect(|batch| bytes += size(batch)));
+        batches.extend(decoder.decode(cluster, message).await?.inspect(|batch| bytes += size(batch)));
     }
     Ok(())
 }

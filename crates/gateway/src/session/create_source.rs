@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use seamline_connectors::Defined;
+use seamline_core::binding::Binding;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::Command;
 use seamline_core::source::Secret;
@@ -22,6 +23,7 @@ impl Session {
         relation: Relation,
         options: Vec<(String, Secret)>,
         if_not_exists: bool,
+        binding: Binding,
         interrupt: &Interrupt,
     ) -> Result<()> {
         let name = relation.name.clone();
@@ -32,7 +34,7 @@ impl Session {
         let Defined { relation, slot, notices } =
             interrupt.guard(seamline_connectors::define(relation, options, &self.vault)).await?;
         let is_ready = relation.is_ready();
-        let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists };
+        let command = Command::CreateSource { relation, slot: slot.map(Box::new), if_not_exists }.bound(binding);
         // This can't be interrupted: until it returns, there is no id to drop.
         let Some(&table) = self.command(command, &Interrupt::default()).await?.first() else { return Ok(()) };
         notices.into_iter().for_each(|notice| self.notice(notice));
@@ -60,11 +62,12 @@ impl Session {
         &mut self,
         id: RelationId,
         catalog: &Catalog,
+        binding: Binding,
         interrupt: &Interrupt,
     ) -> Result<()> {
         let table = catalog.get(id).expect("bound in this catalog");
         let settings = interrupt.guard(seamline_connectors::renew(table, catalog, &self.vault)).await?;
-        self.command(Command::Recopy(id, settings), interrupt).await?;
+        self.command(Command::Recopy(id, settings).bound(binding), interrupt).await?;
         if self.settings.background_ddl() { Ok(()) } else { interrupt.guard(self.until_copied(id, &table.name)).await }
     }
 

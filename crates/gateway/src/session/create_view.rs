@@ -22,9 +22,7 @@ pub(super) const CANCEL_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Session {
     pub(super) async fn create_view(&mut self, mut command: Command, interrupt: &Interrupt) -> Result<()> {
-        let (Command::Create { relation, .. } | Command::Replace(relation)) = &mut command else {
-            unreachable!("a command that creates a view")
-        };
+        let relation = command.created_mut().expect("a command that creates a view");
         self.apply_settings(relation);
         let name = format!("{} \"{}\"", relation.noun(), relation.name);
         // This can't be interrupted: until it returns, there is no id to drop.

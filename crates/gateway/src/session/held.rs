@@ -2,17 +2,23 @@
 //!
 //! The cluster makes one write, or one command, all or none. So a block is honoured only if its changes come to one of
 //! those and it never looks at their effect. Anything else is refused while nothing at all has been applied.
+//!
+//! Each statement is bound against a *draft*: the latest catalog, with the block's earlier commands tried out on it. All
+//! their [bindings](seamline_core::binding) go with the `COMMIT`, which fails whole if another session has broken one.
 
-use arrow::array::RecordBatch;
+use std::sync::Arc;
+
 use arrow::compute::concat_batches;
 use futures::{TryStreamExt, stream};
+use seamline_core::binding::Binding;
 use seamline_core::cluster::{Command, Read};
 use seamline_core::user::Role;
 use seamline_core::write::{Action, Edit, Put, Write};
-use seamline_core::{Error, Result, SqlState};
-use seamline_sql::{Claim, Parsed};
+use seamline_core::{Catalog, Error, Result, SqlState};
+use seamline_sql::{Claim, Parsed, Statement};
 
 use super::{Interrupt, Session};
+use crate::guard::compute;
 
 pub enum Change {
     Write(Write),
@@ -28,6 +34,14 @@ pub struct Held {
     pub role: Option<Role>,
     bytes: usize,
     claim: Claim,
+    draft: Option<Draft>,
+}
+
+/// What the first `changes` of a block make of the committed catalog `base`.
+struct Draft {
+    base: Arc<Catalog>,
+    changes: usize,
+    catalog: Arc<Catalog>,
 }
 
 pub fn refusal(what: &str) -> Error {
@@ -51,20 +65,49 @@ impl Held {
         }
     }
 
+    /// The same for what shows only once it is planned. The relations of a draft have nothing to read or to build on.
+    pub fn admit_planned(&self, statement: &Statement) -> Result<()> {
+        match statement {
+            _ if self.draft.is_none() => Ok(()),
+            Statement::CreateView(_) => Err(too_much()),
+            _ if statement.relations().is_empty() && !matches!(statement, Statement::Explain(_)) => Ok(()),
+            _ => Err(refusal("read after it has made a change")),
+        }
+    }
+
+    /// The catalog that the next statement is bound against, given the `committed` one.
+    pub async fn catalog(&mut self, committed: &Arc<Catalog>) -> Result<Arc<Catalog>> {
+        if !matches!(self.changes.first(), Some(Change::Command(_))) {
+            return Ok(committed.clone());
+        }
+        let (tried, mut catalog) = match self.draft.take() {
+            Some(draft) if Arc::ptr_eq(&draft.base, committed) => (draft.changes, draft.catalog),
+            _ => (0, Arc::new(committed.draft())),
+        };
+        let command = |change: &Change| if let Change::Command(it) = change { Some(it.clone()) } else { None };
+        let commands = Vec::from_iter(self.changes[tried..].iter().filter_map(command));
+        let catalog = compute(move || {
+            commands.into_iter().for_each(|command| seamline_control::try_out(Arc::make_mut(&mut catalog), command));
+            Ok(catalog)
+        })
+        .await?;
+        Ok(self.draft.insert(Draft { base: committed.clone(), changes: self.changes.len(), catalog }).catalog.clone())
+    }
+
+    /// Forgets all but the first `count` changes.
+    pub fn truncate(&mut self, count: usize) {
+        self.changes.truncate(count);
+        self.draft = None;
+    }
+
     pub async fn add(&mut self, change: Change) -> Result<()> {
         let goes_with = |earlier: &Change| match (earlier, &change) {
             (Change::Write(Write::Put(earlier)), Change::Write(Write::Put(put))) => earlier.table == put.table,
-            // The view was bound to whatever had that name before.
-            (
-                Change::Command(Command::Rename { name, to, .. }),
-                Change::Command(Command::Create { relation, .. } | Command::Replace(relation)),
-            ) => relation.sql().iter().flat_map(|sql| &sql.references).all(|it| it.name != *name && it.name != *to),
             (Change::Command(_), Change::Command(_)) => true,
             _ => false,
         };
-        // Puts all have one table, so the first speaks for any number.
-        let count = if let Change::Write(_) = change { 1 } else { self.changes.len() };
-        if !self.changes.iter().take(count).all(goes_with) {
+        // All are of one kind, and puts of one table, so the first speaks for any number.
+        if !self.changes.first().is_none_or(goes_with) {
             return Err(too_much());
         }
         self.bytes += match &change {
@@ -84,24 +127,27 @@ impl Held {
         Ok(())
     }
 
-    /// All as one, if there is any.
-    fn merged(&mut self) -> Result<Option<Change>> {
-        let (mut table, mut batches, mut commands) = (None, Vec::<RecordBatch>::new(), Vec::new());
+    /// All as one. Rows get the columns that their table has in `catalog`, which is as new as any that they were made for.
+    fn merged(&mut self, catalog: &Catalog) -> Result<Change> {
+        let (mut table, mut batches, mut commands) = (None, Vec::new(), Vec::new());
+        let mut binding = Binding::default();
         for change in std::mem::take(&mut self.changes) {
             match change {
                 Change::Write(Write::Put(put)) => {
                     table = Some(put.table);
                     batches.push(put.rows);
+                    binding.merge(put.binding);
                 }
                 Change::Command(command) => commands.push(command),
-                alone => return Ok(Some(alone)),
+                alone => return Ok(alone),
             }
         }
-        let Some(table) = table else {
-            return Ok((!commands.is_empty()).then_some(Change::Command(Command::Together(commands))));
-        };
+        let Some(table) = table else { return Ok(Change::Command(Command::Together(commands))) };
+        binding.check(catalog)?;
+        let relation = catalog.get(table).expect("its binding names it");
+        let batches = Vec::from_iter(batches.into_iter().map(|rows| relation.upgrade(rows)));
         let rows = concat_batches(batches[0].schema_ref(), &batches)?;
-        Ok(Some(Change::Write(Write::Put(Put { table, rows, deletes: Vec::new() }))))
+        Ok(Change::Write(Write::Put(Put { binding, ..Put::new(table, rows) })))
     }
 }
 
@@ -130,7 +176,9 @@ impl Session {
             Action::Insert { .. } => Err(refusal("have an ON CONFLICT that may skip rows")),
             Action::Delete(selection) | Action::Update(selection, _) => {
                 let read = Read { relation: edit.table, selection: selection.clone(), columns: Vec::new() };
-                let batches = stream::select_all(self.snapshot().await?.read(read).await?);
+                let snapshot = self.snapshot().await?;
+                edit.binding.check(snapshot.catalog())?;
+                let batches = stream::select_all(snapshot.read(read).await?);
                 batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as u64)).await
             }
         }
@@ -138,15 +186,18 @@ impl Session {
 
     /// Makes the changes of a block that has just ended.
     pub(super) async fn release(&mut self, mut held: Held, interrupt: &Interrupt) -> Result<()> {
-        // Or else an admin could keep a `CREATE USER` at hand, for the day that it is dropped.
-        if let Some(role) = held.role.filter(|_| !held.changes.is_empty()) {
-            self.login.require(interrupt.guard(self.cluster.snapshot()).await?.catalog(), role)?;
+        if held.changes.is_empty() {
+            return Ok(());
         }
-        match held.merged()? {
-            None => Ok(()),
-            Some(Change::Write(write)) => self.write(write, held.claim, 1, interrupt).await.map(drop),
-            Some(Change::Command(command)) => self.command(command, interrupt).await.map(drop),
-            Some(Change::CreateView(command)) => self.create_view(command, interrupt).await,
+        let catalog = interrupt.guard(self.cluster.snapshot()).await?.catalog().clone();
+        // Or else an admin could keep a `CREATE USER` at hand, for the day that it is dropped.
+        if let Some(role) = held.role {
+            self.login.require(&catalog, role)?;
+        }
+        match held.merged(&catalog)? {
+            Change::Write(write) => self.write(write, held.claim, 1, interrupt).await.map(drop),
+            Change::Command(command) => self.command(command, interrupt).await.map(drop),
+            Change::CreateView(command) => self.create_view(command, interrupt).await,
         }
     }
 }

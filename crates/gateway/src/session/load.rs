@@ -9,6 +9,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use seamline_core::binding::Binding;
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::write::{Put, Write};
@@ -54,6 +55,7 @@ impl Session {
         &mut self,
         table: Relation,
         query: Query,
+        binding: Binding,
         snapshot: Arc<dyn Snapshot>,
         interrupt: &Interrupt,
     ) -> Result<u64> {
@@ -63,7 +65,7 @@ impl Session {
         let rows = interrupt.guard(self.evaluate(filling)).await?;
         let load = Command::Load { staging: id, table: table.name.clone() };
         let create = Command::Create { relation: table, if_not_exists: false };
-        self.command(Command::Together(vec![create, load]), interrupt).await.map(|_| rows)
+        self.command(Command::Together(vec![create, load]).bound(binding), interrupt).await.map(|_| rows)
     }
 }
 
@@ -73,9 +75,7 @@ async fn fill(
     table: RelationId,
     batches: BoxStream<'static, Result<RecordBatch>>,
 ) -> Result<u64> {
-    let write = |rows| async move {
-        cluster.write(Write::Put(Put { table, rows, deletes: Vec::new() })).await.map_err(interrupted)
-    };
+    let write = |rows| async move { cluster.write(Write::Put(Put::new(table, rows))).await.map_err(interrupted) };
     gathered(batches).map_ok(write).try_buffered(WRITES_AT_ONCE).try_fold(0, async |all, rows| Ok(all + rows)).await
 }
 

@@ -23,6 +23,7 @@ use std::time::SystemTime;
 use arrow::array::ArrayRef;
 use futures::{StreamExt, stream};
 use seamline_connectors::Vault;
+use seamline_core::binding::Binding;
 use seamline_core::cancel::Cancel;
 use seamline_core::cluster::{Cluster, Command, Snapshot};
 use seamline_core::user::Role;
@@ -55,7 +56,7 @@ pub const WARNING: SqlState = SqlState::new("01000");
 const IN_FAILED_TRANSACTION: SqlState = SqlState::new("25P02");
 
 /// How often a statement is planned again before its client is told of the conflict. Each time takes another `ALTER`.
-const MAX_REPLANS: usize = 16;
+pub const MAX_REPLANS: usize = 16;
 
 /// The value of a statement's parameter, as an array of one row.
 pub type Parameter = (Type, ArrayRef);
@@ -68,6 +69,15 @@ pub enum Response {
     /// The client is to send rows, for [`Session::write`].
     CopyIn(CopyIn),
     CopyOut(Rows, CopyStyle),
+}
+
+/// A statement that is ready to run.
+struct Planned {
+    statement: Statement,
+    /// For the command that it comes to, if any.
+    binding: Binding,
+    /// The memory that it takes.
+    bytes: usize,
 }
 
 /// Something that the client should hear at once, though the statement goes on.
@@ -172,7 +182,8 @@ impl Session {
             return Ok(Description { parameters: given.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields });
         }
         let (snapshot, parsed) = (self.snapshot().await?, parsed.clone());
-        self.in_context(snapshot.catalog().clone(), &*snapshot, move |context| parsed.describe(context, &given)).await
+        let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
+        self.in_context(catalog, &*snapshot, move |context| parsed.describe(context, &given)).await
     }
 
     /// Runs a statement. One that fails because DDL overtook it has done nothing, and is planned again.
@@ -203,7 +214,8 @@ impl Session {
         if let Some(control) = parsed.control() {
             return self.control(control, tag, interrupt).await;
         }
-        let (statement, snapshot, plan_bytes) = interrupt.guard(self.plan(parsed, parameters)).await?;
+        let (Planned { statement, binding, bytes: plan_bytes }, snapshot) =
+            interrupt.guard(self.plan(parsed, parameters)).await?;
         self.recent = None;
         match statement {
             Statement::Query(_) | Statement::Explain(_) | Statement::Subscribe(_) | Statement::Verify(_) => {
@@ -242,44 +254,44 @@ impl Session {
             Statement::CreateSink(mut relation, options) => {
                 drop(snapshot);
                 interrupt.guard(seamline_connectors::define_sink(&mut relation, options, &self.vault)).await?;
-                self.command(Command::Create { relation, if_not_exists: false }, interrupt).await?;
+                self.command(Command::Create { relation, if_not_exists: false }.bound(binding), interrupt).await?;
             }
             Statement::CreateTableAs(..) if self.is_atomic() => return Err(refusal("create a table from a query")),
             Statement::CreateTableAs(table, query) => {
-                let rows = self.create_table_as(table, query, snapshot, interrupt).await?;
+                let rows = self.create_table_as(table, query, binding, snapshot, interrupt).await?;
                 return Ok(Response::Done(counted("SELECT", rows)));
             }
             Statement::RefreshTable(_) if self.is_atomic() => return Err(refusal("refresh a table")),
             Statement::RefreshTable(table) => {
                 let catalog = snapshot.catalog().clone();
                 drop(snapshot);
-                self.refresh_table(table, &catalog, interrupt).await?;
+                self.refresh_table(table, &catalog, binding, interrupt).await?;
             }
             Statement::CreateView(command) if self.is_atomic() => {
-                self.transaction().held.add(Change::CreateView(command)).await?
+                self.transaction().held.add(Change::CreateView(command.bound(binding))).await?
             }
             Statement::Command(command)
                 if self.is_atomic() && !matches!(command, Command::Flush | Command::HoldCommits(_)) =>
             {
-                self.transaction().held.add(Change::Command(command)).await?;
+                self.transaction().held.add(Change::Command(command.bound(binding))).await?;
             }
             Statement::Command(Command::Refresh(view)) => {
                 let name = format!("materialized view \"{}\"", snapshot.catalog().get(view).expect("bound here").name);
                 drop(snapshot);
-                self.command(Command::Refresh(view), interrupt).await?;
+                self.command(Command::Refresh(view).bound(binding), interrupt).await?;
                 interrupt.guard(self.await_backfill(view, &name)).await?;
             }
             Statement::Command(command) => {
                 drop(snapshot);
-                self.command(command, interrupt).await?;
+                self.command(command.bound(binding), interrupt).await?;
             }
             Statement::CreateSource { relation, options, if_not_exists } => {
                 drop(snapshot);
-                self.create_source(relation, options, if_not_exists, interrupt).await?;
+                self.create_source(relation, options, if_not_exists, binding, interrupt).await?;
             }
             Statement::CreateView(command) => {
                 drop(snapshot);
-                self.create_view(command, interrupt).await?;
+                self.create_view(command.bound(binding), interrupt).await?;
             }
         }
         Ok(Response::Done(tag.into()))
@@ -318,7 +330,8 @@ impl Session {
     /// The rows of an `INSERT` that reads nothing, for [`Self::write`].
     pub async fn rows_of_insert(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Put, Claim)> {
         self.admit(parsed)?;
-        if let (Statement::Mutation(insert), snapshot, _) = self.plan(parsed, parameters).await?
+        if let (Planned { statement: Statement::Mutation(insert), .. }, snapshot) =
+            self.plan(parsed, parameters).await?
             && let (Write::Put(put), claim) =
                 self.evaluate(insert.into_write(self.cluster.clone(), snapshot, self.serials.clone())).await?
         {
@@ -422,22 +435,17 @@ impl Session {
         Ok(snapshot)
     }
 
-    /// Returns also the bytes that the plan takes.
-    async fn plan(
-        &mut self,
-        parsed: &Parsed,
-        parameters: Vec<Parameter>,
-    ) -> Result<(Statement, Arc<dyn Snapshot>, usize)> {
+    async fn plan(&mut self, parsed: &Parsed, parameters: Vec<Parameter>) -> Result<(Planned, Arc<dyn Snapshot>)> {
         COUNTERS.statements.inc();
-        let (((statement, bytes), snapshot), tag) = (self.plan_readable(parsed, parameters).await?, parsed.tag());
+        let ((planned, snapshot), tag) = (self.plan_readable(parsed, parameters).await?, parsed.tag());
         self.transaction().pin.iter_mut().for_each(|pin| pin.is_used = true);
-        let role = statement.role(self.login.name());
+        let role = planned.statement.role(self.login.name());
         let held = &mut self.transaction().held;
         held.role = held.role.max(Some(role));
-        if !statement.only_reads() {
+        if !planned.statement.only_reads() {
             self.transaction().allow_write(tag)?;
         }
-        Ok((statement, snapshot, bytes))
+        Ok((planned, snapshot))
     }
 
     /// Does `work` with the names of `catalog`, and the epoch and time of `snapshot`.

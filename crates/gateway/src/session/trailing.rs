@@ -13,46 +13,47 @@ use seamline_core::memory::measured;
 use seamline_sql::{Context, Parsed, Statement, Statistics};
 use tokio::time::timeout;
 
-use super::{Parameter, Session};
+use super::{Parameter, Planned, Session};
 
 /// How long to wait for news of a commit before asking the log, as a worker that is cut off hears none.
 const QUIET: Duration = Duration::from_secs(1);
 
 impl Session {
-    /// Plans a statement. Returns it with the bytes that it takes, and a snapshot at which all that it reads can be read.
+    /// Plans a statement. Returns it with a snapshot at which all that it reads can be read.
     pub(super) async fn plan_readable(
         &mut self,
         parsed: &Parsed,
         parameters: Vec<Parameter>,
-    ) -> Result<((Statement, usize), Arc<dyn Snapshot>)> {
+    ) -> Result<(Planned, Arc<dyn Snapshot>)> {
         let (parameters, mut has_told) = (Arc::<[_]>::from(parameters), false);
         let planning = |statistics: Option<Statistics>| {
             let (parsed, parameters) = (parsed.clone(), parameters.clone());
             move |context: &Context| {
-                let (statement, bytes) = measured(|| parsed.plan_with(context, &parameters, statistics.as_ref()));
-                Ok((statement?, bytes))
+                let (planned, bytes) = measured(|| parsed.plan_with(context, &parameters, statistics.as_ref()));
+                planned.map(|(statement, binding)| Planned { statement, binding, bytes })
             }
         };
         loop {
             let snapshot = self.snapshot().await?;
-            let catalog = snapshot.catalog().clone();
-            let (mut statement, mut bytes) = self.in_context(catalog.clone(), &*snapshot, planning(None)).await?;
-            self.login.require(&catalog, statement.role(self.login.name()))?;
-            if let Some(statistics) = statement.statistics(&*snapshot).await {
-                (statement, bytes) = self.in_context(catalog.clone(), &*snapshot, planning(Some(statistics))).await?;
+            let catalog = self.transaction().held.catalog(snapshot.catalog()).await?;
+            let mut planned = self.in_context(catalog.clone(), &*snapshot, planning(None)).await?;
+            self.login.require(&catalog, planned.statement.role(self.login.name()))?;
+            self.transaction().held.admit_planned(&planned.statement)?;
+            if let Some(statistics) = planned.statement.statistics(&*snapshot).await {
+                planned = self.in_context(catalog.clone(), &*snapshot, planning(Some(statistics))).await?;
             }
             let Some(trailing) = snapshot.trailing().filter(|it| it.views().next().is_some()) else {
-                return Ok(((statement, bytes), snapshot));
+                return Ok((planned, snapshot));
             };
-            let relations = statement.relations();
+            let relations = planned.statement.relations();
             let Some((view, cause)) = relations.iter().find_map(|&id| Some((id, trailing.cause(id)?))) else {
-                return Ok(((statement, bytes), snapshot));
+                return Ok((planned, snapshot));
             };
             let (name, cause) = (&catalog.get(view).expect("it was bound there").name, cause.name());
             let notice = |what: &str| format!("materialized view \"{name}\" trails, throttled by {cause}; {what}");
 
             if self.settings.allow_stale_reads()
-                && statement.only_reads()
+                && planned.statement.only_reads()
                 && relations.len() == 1
                 && let Some(whole) = snapshot.last_whole(view).await?
                 && whole.catalog().get(view).map(|it| &it.columns) == catalog.get(view).map(|it| &it.columns)
@@ -60,8 +61,8 @@ impl Session {
                 return Ok((self.in_context(catalog.clone(), &*whole, planning(None)).await?, whole));
             }
             if self.transaction().pin.as_ref().is_some_and(|pin| pin.is_used) {
-                if matches!(statement, Statement::Verify(_)) {
-                    return Ok(((statement, bytes), snapshot));
+                if matches!(planned.statement, Statement::Verify(_)) {
+                    return Ok((planned, snapshot));
                 }
                 self.notice(notice("computing its query at this transaction's epoch"));
                 let plain = Arc::new(catalog.with_plain_views(trailing.views()));

@@ -112,7 +112,7 @@ impl Transaction {
         if let Some(not_undone) = self.not_undone().filter(|_| self.applied > savepoint.applied) {
             return Err(SqlState::NOT_SUPPORTED.error(format!("cannot roll back: {not_undone}")));
         }
-        self.held.changes.truncate(savepoint.held);
+        self.held.truncate(savepoint.held);
         self.block = Block::Open;
         Ok(savepoint.settings.clone())
     }

@@ -124,7 +124,7 @@ impl Cluster for Fake {
     async fn command(&self, command: Command) -> Result<Outcome> {
         self.reachable()?;
         let mut relations = Vec::new();
-        match command {
+        match command.inner().clone() {
             Command::Create { relation, .. } => {
                 relations.push(self.state().catalog.next_id());
                 self.define(Definition::Create(relations[0], relation));

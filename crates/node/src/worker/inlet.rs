@@ -8,7 +8,6 @@ use futures::{FutureExt, Stream, stream};
 use seamline_control::message::Progress;
 use seamline_core::cluster::{Acknowledgement, Command, Snapshot};
 use seamline_core::inlet::{Batch, Inlet};
-use seamline_core::source::{Secret, SourceState, UpstreamTypes};
 use seamline_core::write::RowSizes;
 use seamline_core::{Epoch, RelationId, Result};
 
@@ -37,11 +36,6 @@ impl Worker {
 impl Seated {
     async fn command(&self, command: Command) -> Result<()> {
         self.worker.command(command).await.map(drop).map_err(|_| recovering())
-    }
-
-    /// For a command that rests on what this connector has admitted, which only its own generation can commit.
-    async fn fenced(&self, command: Command) -> Result<()> {
-        self.command(Command::Fenced(self.seat.terms.generation, Box::new(command))).await
     }
 
     async fn hold(&self, held: bool) -> Result<()> {
@@ -119,20 +113,13 @@ impl Inlet for Seated {
         self.seat.inbox.hasten();
     }
 
-    async fn set_state(&self, table: RelationId, state: SourceState) -> Result<()> {
-        self.fenced(Command::SetSourceState(table, state)).await
+    /// The command rests on what this connector has admitted, which only its own generation can commit.
+    async fn amend(&self, command: Command) -> Result<()> {
+        self.command(Command::Fenced(self.seat.terms.generation, Box::new(command))).await
     }
 
     async fn detach(&self, table: RelationId, store: String) -> Result<()> {
         self.command(Command::DetachSource(table, store)).await
-    }
-
-    async fn set_settings(&self, table: RelationId, settings: Secret, types: UpstreamTypes) -> Result<()> {
-        self.fenced(Command::SetSourceSettings(table, settings, types)).await
-    }
-
-    async fn retype(&self, table: RelationId, column: usize, sql_type: String) -> Result<()> {
-        self.fenced(Command::Retype(table, column, sql_type)).await
     }
 
     async fn forget_slot(&self, name: &str) -> Result<()> {

@@ -246,10 +246,13 @@ impl Shared {
     }
 
     async fn command(&self, mut command: Command) -> Result<Outcome> {
-        if let Command::Create { relation, .. } | Command::Replace(relation) = &mut command
+        let binding = if let Command::Bound(binding, _) = &command { binding.clone() } else { Default::default() };
+        if let Some(relation) = command.created_mut()
             && let Kind::View(view) = &mut relation.kind
         {
+            // Its plan can be lowered only against the relations that it was made for.
             let latest = self.snapshots.latest().await?;
+            binding.check(&latest.catalog)?;
             self.snapshots.list_wants(&latest.commit, &latest.catalog, view).await;
             if relation.evolution.version > 0 {
                 seamline_dataflow::inherit_key(&latest.catalog, &relation.name, view);

@@ -116,6 +116,7 @@ impl Shared {
         (seat.producers.positions.lock().entry(key.clone()))
             .and_modify(|position| position.newest_stream = position.newest_stream.max(stream))
             .or_insert(Position { newest_stream: stream, offset });
+        seat.catalog.lock().get_or_insert_with(|| snapshot.catalog.clone());
         Ok(AtHome { seat, snapshots: self.snapshots.clone(), key, stream })
     }
 
@@ -166,7 +167,10 @@ struct AtHome {
 
 #[async_trait]
 impl Producer for AtHome {
-    async fn send(&mut self, offset: u64, batch: Put) -> Result<Acknowledgement> {
+    async fn send(&mut self, offset: u64, mut batch: Put) -> Result<Acknowledgement> {
+        // A change that this catalog lacks was not committed when the batch was sent, so the batch counts as before it.
+        let catalog = self.seat.catalog.lock().clone().expect("an open stream has set it");
+        std::mem::take(&mut batch.binding).check(&catalog).map_err(|error| SqlState::POSTPONED.error(error.message))?;
         let is_next = self.seat.producers.positions.lock()[&self.key].offset + 1 == offset;
         if self.seat.terms.suspects_damage && is_next {
             self.snapshots.try_put(&batch).await?;
@@ -182,7 +186,7 @@ impl Producer for AtHome {
 impl AtHome {
     async fn admit(&self, offset: u64, batch: Put) -> Result<Acknowledgement> {
         let seat = self.seat.clone();
-        let nothing = Put { table: batch.table, rows: batch.rows.slice(0, 0), deletes: Vec::new() };
+        let nothing = Put::new(batch.table, batch.rows.slice(0, 0));
         let batch = Write::Put(batch);
         seat.inbox.uncongested().await;
         let room = seat.inbox.room_for(std::slice::from_ref(&batch)).await?;

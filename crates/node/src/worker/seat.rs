@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress, Start};
-use seamline_core::{Barrier, Epoch, Result, SqlState, WorkerIndex};
+use seamline_core::{Barrier, Catalog, Epoch, Result, SqlState, WorkerIndex};
 use seamline_dataflow::{Assignment, Dataflow, Host, Scans};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -34,7 +34,8 @@ pub(super) struct Seat {
     pub(super) arrivals: [Arrivals; 2],
     /// As of the last epoch, once there has been one.
     pub(super) scans: Mutex<Option<Scans>>,
-    /// Once the dataflow is open.
+    /// That of the last epoch, once a stream has opened here or an epoch has changed it. No commit has a later one.
+    pub(super) catalog: Mutex<Option<Arc<Catalog>>>,
     /// Bounded by the leader, which has one epoch in flight at most.
     barriers: mpsc::UnboundedSender<Barrier>,
     committed: watch::Sender<Epoch>,
@@ -59,6 +60,7 @@ impl Seat {
             producers: Producers::default(),
             arrivals,
             scans: Mutex::default(),
+            catalog: Mutex::default(),
             barriers,
             ended: CancellationToken::new(),
         });
@@ -170,6 +172,9 @@ impl Seat {
             }
             self.inbox.settle(&barrier, sealed.outcomes, &mut sealed.report)?;
             *self.scans.lock() = Some(dataflow.scans());
+            if !barrier.definitions.is_empty() {
+                *self.catalog.lock() = Some(Arc::new(dataflow.catalog().clone()));
+            }
             self.leader.report(Progress::Ran(barrier.epoch, sealed.report));
             if let Some(upload) = sealed.upload {
                 let leader = self.leader.clone();

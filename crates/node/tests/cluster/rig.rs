@@ -170,7 +170,7 @@ fn addresses(name: &str, environment: &Environment) -> Addresses {
 }
 
 pub fn row(n: i64) -> Put {
-    Put { table: TABLE, rows: ipc::batch_of(vec![Arc::new(Int64Array::from(vec![n]))], 1), deletes: Vec::new() }
+    Put::new(TABLE, ipc::batch_of(vec![Arc::new(Int64Array::from(vec![n]))], 1))
 }
 
 pub async fn rows_at(snapshot: &dyn Snapshot) -> Vec<i64> {

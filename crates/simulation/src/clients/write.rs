@@ -42,7 +42,7 @@ impl Session {
             };
             let (rows, deletes): (Vec<_>, _) = batch.into_iter().unzip();
             let acknowledgement =
-                match producer.send(offset as u64, Put { table, rows: batch_of(&rows, 3), deletes }).await {
+                match producer.send(offset as u64, Put { deletes, ..Put::new(table, batch_of(&rows, 3)) }).await {
                     Err(error) if error.state == SqlState::FENCED => {
                         Mark::StreamFenced.hit();
                         break;
@@ -71,7 +71,7 @@ impl Session {
         let table = self.id_of(Table::Heap)?;
         let index = self.world.audit().ledger.inserts.len();
         let rows = Vec::from_iter((0..2).map(|_| vec![Some(-1 - index as i64), random_value(), random_value()]));
-        let put = Put { table, rows: batch_of(&rows, 3), deletes: Vec::new() };
+        let put = Put::new(table, batch_of(&rows, 3));
         self.world.audit().ledger.inserts.push((rows, Fate::Open));
 
         let outcome = self.write(Write::Put(put)).await;
@@ -96,7 +96,7 @@ impl Session {
         let outcome = self
             .write(Write::Edit(Edit {
                 table,
-                version: 0,
+                binding: Default::default(),
                 promised: None,
                 action: Action::Update(Selection::default(), row),
             }))

@@ -10,11 +10,13 @@ mod names;
 mod query;
 mod statement;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use datafusion::sql::sqlparser::ast::{Ident, NamedWindowDefinition};
 use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::name::{PUBLIC, qualify, split};
 use seamline_core::catalog::{Kind, Relation};
 use seamline_core::catalog::{Noun, Reference};
@@ -124,6 +126,8 @@ pub struct Binder<'a> {
     now: SystemTime,
     /// The schemas in which names are looked up. For stored SQL that is just `public`.
     search_path: Vec<String>,
+    /// What the statement takes for granted, as far as it is bound. Whatever looks a name up adds to it.
+    pub binding: RefCell<Binding>,
     ids: Ids,
     /// The volatile calls so far, by their place in the text. Some syntax is bound twice, as the operand of `BETWEEN` is.
     volatile_calls: BTreeMap<Location, Scalar>,
@@ -204,6 +208,7 @@ impl<'a> Binder<'a> {
             rebound: None,
             now: context.now,
             search_path: names::search_path(context),
+            binding: RefCell::default(),
             ids,
             volatile_calls: BTreeMap::new(),
             outermost_select: None,
@@ -274,14 +279,14 @@ impl<'a> Binder<'a> {
             }
             Syntax::CreateTableAs { name, if_not_exists, columns, query, has_data } => {
                 let (relation, query) = self.create_table_as(name, columns, query)?;
-                match *has_data && self.context.catalog.find(&relation.name).is_none() {
+                match *has_data && self.find_exactly(&relation.name).is_none() {
                     true => Statement::CreateTableAs(relation, query),
                     false => Statement::Command(Command::Create { relation, if_not_exists: *if_not_exists }),
                 }
             }
             Syntax::CreateSink { name, if_not_exists, from, options } => {
                 let relation = self.create_sink(name, from)?;
-                match self.context.catalog.find(&relation.name) {
+                match self.find_exactly(&relation.name) {
                     None => Statement::CreateSink(relation, options.clone()),
                     Some(_) if *if_not_exists => Statement::Command(Command::Together(Vec::new())),
                     Some(_) => {
@@ -310,6 +315,7 @@ impl<'a> Binder<'a> {
             Syntax::Refresh(name) => Statement::Command(self.refresh(name)?),
             &Syntax::Rename { ref name, noun, if_exists, ref column, ref to } => {
                 let (name, column) = (self.own_name(name)?, column.clone());
+                column.iter().for_each(|column| self.note_column(&name, column));
                 let to = if column.is_some() { to.clone() } else { qualify(split(&name).0, to) };
                 // So that renaming a view takes no more of a role as `ALTER TABLE`, which is how tools write it.
                 let own = self.context.catalog.find(&name).filter(|_| noun == Noun::Table);
@@ -367,6 +373,10 @@ impl<'a> Binder<'a> {
         let planner = JoinPlanner { catalog, statistics: self.statistics.unwrap_or(&unknown), broadcasts };
         let rel = table.rel.break_ties(&mut self.ids, &vars, ties).optimize(&mut self.ids, &vars, &planner);
         Query { rel: if self.in_view { rel.avoid_all_pairs(&mut self.ids) } else { rel }, fields, effects: Vec::new() }
+    }
+
+    fn assume(&self, premise: Premise) {
+        self.binding.borrow_mut().add(premise);
     }
 
     /// Notes that the statement names a value's columns.

@@ -1,9 +1,15 @@
 //! Qualified names, and the schemas that `search_path` supplies for the others.
+//!
+//! What each lookup finds, or doesn't, becomes a [`Premise`] of the statement.
+
+use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use datafusion::sql::sqlparser::tokenizer::Location;
+use seamline_core::binding::Premise;
+use seamline_core::catalog::Relation;
 use seamline_core::catalog::name::{PUBLIC, qualify};
-use seamline_core::{Result, SqlState};
+use seamline_core::{RelationId, Result, SqlState};
 
 use super::{Binder, Context};
 use crate::error::{UNDEFINED_SCHEMA, unsupported};
@@ -11,13 +17,18 @@ use crate::parse::{fold, is_reserved, is_system_schema};
 
 /// The schemas of the session's `search_path` that exist, in its order.
 pub fn search_path(context: &Context) -> Vec<String> {
+    listed_schemas(context).into_iter().filter(|name| context.catalog.has_schema(name)).collect()
+}
+
+/// The same with those that don't.
+fn listed_schemas(context: &Context) -> Vec<String> {
     let setting = (context.setting)("search_path").unwrap_or(PUBLIC.into());
     let names = setting.split(',').map(|name| name.trim().trim_matches('"'));
     let names = names.map(|name| if name == "$user" { context.user } else { name });
-    names.filter(|name| context.catalog.has_schema(name)).map(String::from).collect()
+    names.map(String::from).collect()
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     /// An object's schema, if that is written; its name; and where it is written.
     pub(super) fn qualified(&self, name: &ObjectName) -> Result<(Option<String>, String, Location)> {
         let parts: Vec<&Ident> = name.0.iter().filter_map(|part| part.as_ident()).collect();
@@ -38,7 +49,41 @@ impl Binder<'_> {
     pub(super) fn find_name(&self, schema: Option<&str>, name: &str) -> Option<String> {
         let (catalog, path) = (self.context.catalog, self.search_path.iter().map(String::as_str));
         let schemas = schema.into_iter().chain(path.filter(|_| schema.is_none()));
-        schemas.filter(|it| catalog.has_schema(it)).map(|it| qualify(it, name)).find(|it| catalog.find(it).is_some())
+        if schema.is_none() {
+            self.note_search_path();
+        }
+        schemas.filter(|it| catalog.has_schema(it)).map(|it| qualify(it, name)).find(|it| self.find(it).is_some())
+    }
+
+    /// The relation with this name in the catalog. The statement takes for granted that no other gets that name.
+    pub(super) fn find(&self, name: &str) -> Option<(RelationId, &'a Arc<Relation>)> {
+        let found = self.context.catalog.find(name);
+        self.assume(Premise::NoOtherRelation(name.into(), found.map(|(id, _)| id)));
+        found
+    }
+
+    /// The same for a statement that also needs the relation to stay as it is.
+    pub(super) fn find_exactly(&self, name: &str) -> Option<(RelationId, &'a Arc<Relation>)> {
+        self.find(name).inspect(|(id, relation)| self.rely_on(*id, relation))
+    }
+
+    /// Takes for granted that a relation keeps its name and its columns.
+    pub(super) fn rely_on(&self, id: RelationId, relation: &Relation) {
+        self.assume(Premise::Named(id, relation.name.clone()));
+        self.assume(Premise::columns(id, relation));
+    }
+
+    /// Takes for granted that no other column of the relation with this name gets the name `column`.
+    pub(super) fn note_column(&self, relation: &str, column: &str) {
+        if let Some((id, relation)) = self.find(relation) {
+            self.assume(Premise::NoOtherColumn(id, column.into(), relation.position(column)));
+        }
+    }
+
+    /// Takes for granted that the search path gains no schema.
+    fn note_search_path(&self) {
+        let missing = listed_schemas(self.context).into_iter().filter(|name| !self.context.catalog.has_schema(name));
+        missing.for_each(|name| self.assume(Premise::NoSchema(name)));
     }
 
     /// The catalog's name for a user's relation. If there is no such relation, it is the name that a new one would get.
@@ -50,6 +95,9 @@ impl Binder<'_> {
     /// The catalog's name for a relation that is being created.
     pub(super) fn new_name(&self, written: &ObjectName) -> Result<String> {
         let (schema, name, at) = self.qualified(written)?;
+        if schema.is_none() {
+            self.note_search_path();
+        }
         let error = match schema.as_ref().or(self.search_path.first()) {
             Some(schema) if self.context.catalog.has_schema(schema) => return Ok(qualify(schema, &name)),
             Some(schema) if is_system_schema(schema) => unsupported(format!("changing the schema \"{schema}\"")),

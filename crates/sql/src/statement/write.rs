@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, new_empty_array, new_null_array};
 use arrow::compute::{cast, concat};
 use futures::TryStreamExt;
+use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::ipc::batch_of;
@@ -26,6 +27,8 @@ pub struct Target {
     pub relation: Arc<Relation>,
     /// Indices into its columns.
     pub columns: Vec<usize>,
+    /// That of its writes. A writer that knows the table by its id has none.
+    pub binding: Binding,
     /// The values of those other columns that are not to be NULL.
     pub(crate) defaults: Vec<(usize, Scalar)>,
     /// Whether a NULL in a serial column is left for [`Serials`] to replace. A stream's is an error.
@@ -51,7 +54,8 @@ impl Target {
 
     /// All columns of a table.
     pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
-        Self { table, columns: relation.visible(), relation, defaults: Vec::new(), defers_serials: false }
+        let (columns, binding) = (relation.visible(), Binding::default());
+        Self { table, columns, relation, binding, defaults: Vec::new(), defers_serials: false }
     }
 
     /// The same table, for a writer that lacks some of the columns that were added to it. They get their missing values.
@@ -94,7 +98,14 @@ impl Target {
             let stored = if is_normalized { Scalar::from(Var { id: 0, ty }).key() } else { Var { id: 0, ty }.into() };
             stored.evaluate(&[array], rows).map_err(|error| (0, error))
         });
-        Ok(Put { table: self.table, rows: batch_of(columns.collect::<Result<_, _>>()?, rows), deletes })
+        let rows = batch_of(columns.collect::<Result<_, _>>()?, rows);
+        Ok(Put { table: self.table, rows, deletes, binding: self.binding.clone() })
+    }
+
+    /// The write of an action that was planned for the table's present columns.
+    pub(crate) fn edit(&self, action: Action) -> Edit {
+        let binding = self.binding.clone().with(Premise::columns(self.table, &self.relation));
+        Edit { table: self.table, binding, action, promised: None }
     }
 
     /// The columns of the table's primary key.
@@ -157,15 +168,7 @@ impl Mutation {
             OnConflict::Skip => None,
             OnConflict::Update(update) => Some(update),
         };
-        Ok((
-            Write::Edit(Edit {
-                table: put.table,
-                version: target.relation.evolution.version,
-                promised: None,
-                action: Action::Insert { rows: put.rows, on_conflict },
-            }),
-            claim,
-        ))
+        Ok((Write::Edit(target.edit(Action::Insert { rows: put.rows, on_conflict })), claim))
     }
 }
 

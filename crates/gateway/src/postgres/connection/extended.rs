@@ -213,8 +213,8 @@ impl Connection<'_> {
         };
         let mut progress = Progress::Done;
         if let Some((mut rows, parsed)) = rows.zip(parsed) {
-            let oids = |fields: &[Field]| fields.iter().map(|field| field.ty.oid()).collect::<Vec<_>>();
-            if statement.fields.as_deref().map(oids) != Some(oids(&rows.fields)) {
+            let described = |fields: &[Field]| Vec::from_iter(fields.iter().map(|it| (it.name.clone(), it.ty.oid())));
+            if statement.fields.as_deref().map(described) != Some(described(&rows.fields)) {
                 return Err(SqlState::NOT_SUPPORTED.error("cached plan must not change result type").into());
             }
             let limit = if message.max_rows > 0 { message.max_rows as usize } else { usize::MAX };

@@ -3,6 +3,7 @@
 //! A statement waits for its commit, which would make a pipeline of a thousand `INSERT`s wait for a thousand. So a run
 //! of inserts that read nothing is *gathered* into one write. Their answers wait in the output, which is never sent
 //! before that write is settled; if it fails they are taken back, and it is as though the first insert had failed.
+//! If their table's name has come to mean another meanwhile, they are all bound again.
 
 mod extended;
 
@@ -19,7 +20,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::ParameterStatus;
 use seamline_core::memory::measured;
 use seamline_core::write::{Put, Write};
-use seamline_core::{RelationId, Result, SqlState};
+use seamline_core::{Result, SqlState};
 use seamline_sql::{Claim, CopyIn, Parsed};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -32,11 +33,12 @@ use crate::gateway::Gateway;
 use crate::guard::{compute, panicked};
 use crate::login::Login;
 use crate::registry::Registration;
-use crate::session::{Block, Interrupt, Notice, Parameter, Response, Rows, Session, Settings, counted};
+use crate::session::{Block, Interrupt, MAX_REPLANS, Notice, Parameter, Response, Rows, Session, Settings, counted};
 use crate::value::Format;
 
 /// A syntax tree takes 160 times its text, and rows on their way into a table a few times their size.
 const ROW_BYTES_LIKE_A_BYTE_OF_SQL: usize = 24;
+const SYNTAX_BYTES_PER_BYTE_OF_SQL: usize = 160;
 const MAX_GATHERED_BYTES: usize = 16 << 20;
 
 pub struct Connection<'a> {
@@ -55,12 +57,26 @@ pub struct Connection<'a> {
 
 /// Inserts that are answered in the output, but not yet written.
 struct Gathered {
-    table: RelationId,
-    /// One for each statement.
+    /// The first one's write, without its rows. The others' have the same binding and the same columns.
+    like: Put,
+    /// The statements, and the rows of each.
+    inserts: Vec<(Parsed, Vec<Parameter>)>,
     batches: Vec<RecordBatch>,
     bytes: usize,
     /// Where in the output the first one's answer is.
     answers_from: usize,
+}
+
+impl Gathered {
+    /// Whether these rows can be in the same write.
+    fn fits(&self, put: &Put) -> bool {
+        (self.like.table, &self.like.binding, self.like.rows.schema_ref())
+            == (put.table, &put.binding, put.rows.schema_ref())
+    }
+
+    fn to_write(&self) -> Result<Write> {
+        Ok(Write::Put(Put { rows: concat_batches(self.like.rows.schema_ref(), &self.batches)?, ..self.like.clone() }))
+    }
 }
 
 impl<'a> Connection<'a> {
@@ -187,9 +203,9 @@ impl<'a> Connection<'a> {
         interrupt: &Interrupt,
     ) -> Result<Option<Rows>, Failure> {
         if statement.is_blind_insert() {
-            let rows = interrupt.guard(self.session.rows_of_insert(statement, parameters));
+            let rows = interrupt.guard(self.session.rows_of_insert(statement, parameters.clone()));
             let (put, claim) = self.wire.unless_closed(rows).await??;
-            self.gather(put).await?;
+            self.gather(statement, parameters, put).await?;
             if claim.holds_any() {
                 self.settle_under(claim).await?;
             }
@@ -235,15 +251,25 @@ impl<'a> Connection<'a> {
         }
     }
 
-    async fn gather(&mut self, Put { table, rows, .. }: Put) -> Result<()> {
-        let bytes = rows.get_array_memory_size();
-        if self.gathered.as_ref().is_some_and(|g| g.table != table || g.bytes + bytes > MAX_GATHERED_BYTES) {
+    async fn gather(&mut self, insert: &Parsed, parameters: Vec<Parameter>, put: Put) -> Result<()> {
+        let last = self.gathered.as_ref().and_then(|gathered| gathered.inserts.last());
+        let bytes = put.rows.get_array_memory_size()
+            + parameters.iter().map(|(_, value)| value.get_array_memory_size()).sum::<usize>()
+            + last.map_or(0, |(last, _)| insert.text_bytes_beside(last) * SYNTAX_BYTES_PER_BYTE_OF_SQL);
+        if self.gathered.as_ref().is_some_and(|g| !g.fits(&put) || g.bytes + bytes > MAX_GATHERED_BYTES) {
             self.settle().await?;
         }
-        let answers_from = self.wire.output.len();
+        let (answers_from, rows) = (self.wire.output.len(), put.rows.clone());
         self.complete(counted("INSERT", rows.num_rows() as u64));
-        let gathered = self.gathered.get_or_insert(Gathered { table, batches: Vec::new(), bytes: 0, answers_from });
+        let gathered = self.gathered.get_or_insert_with(|| Gathered {
+            like: Put { rows: RecordBatch::new_empty(rows.schema()), ..put },
+            inserts: Vec::new(),
+            batches: Vec::new(),
+            bytes: 0,
+            answers_from,
+        });
         gathered.bytes += bytes;
+        gathered.inserts.push((insert.clone(), parameters));
         gathered.batches.push(rows);
         Ok(())
     }
@@ -254,13 +280,38 @@ impl<'a> Connection<'a> {
     }
 
     async fn settle_under(&mut self, claim: Claim) -> Result<()> {
-        let Some(Gathered { table, batches, answers_from, .. }) = self.gathered.take() else { return Ok(()) };
-        let answers = self.wire.output.split_off(answers_from);
-        let put = Put { table, rows: concat_batches(batches[0].schema_ref(), &batches)?, deletes: Vec::new() };
-        self.session.write(Write::Put(put), claim, batches.len(), &self.interrupt()).await?;
+        let Some(mut gathered) = self.gathered.take() else { return Ok(()) };
+        let (answers, interrupt) = (self.wire.output.split_off(gathered.answers_from), self.interrupt());
+        let mut written = self.session.write(gathered.to_write()?, claim, gathered.inserts.len(), &interrupt).await;
+        for _ in 0..MAX_REPLANS {
+            if written.as_ref().is_err_and(|error| error.state == SqlState::CONFLICT) {
+                written = self.write_anew(&mut gathered, &interrupt).await;
+            }
+        }
+        written?;
         self.send_notices();
         self.wire.output.unsplit(answers);
         Ok(())
+    }
+
+    /// Binds the gathered inserts again, and writes them if they still make one write with the same answers.
+    async fn write_anew(&mut self, gathered: &mut Gathered, interrupt: &Interrupt) -> Result<u64> {
+        let mut claim = Claim::default();
+        for place in 0..gathered.inserts.len() {
+            let (insert, parameters) = &gathered.inserts[place];
+            // Only the last can be large enough to need its claim.
+            drop(claim);
+            let put;
+            (put, claim) = interrupt.guard(self.session.rows_of_insert(insert, parameters.clone())).await?;
+            if place == 0 {
+                gathered.like = Put { rows: RecordBatch::new_empty(put.rows.schema()), ..put.clone() };
+            }
+            if !gathered.fits(&put) || put.rows.num_rows() != gathered.batches[place].num_rows() {
+                return Err(SqlState::CONFLICT.error("the table has just been altered or renamed; try again"));
+            }
+            gathered.batches[place] = put.rows;
+        }
+        self.session.write(gathered.to_write()?, claim, gathered.inserts.len(), interrupt).await
     }
 
     async fn copy_in(&mut self, copy: CopyIn, interrupt: &Interrupt) -> Result<(), Failure> {

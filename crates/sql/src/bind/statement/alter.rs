@@ -24,8 +24,9 @@ impl Binder<'_> {
         for alteration in alterations {
             let change = match alteration {
                 Alteration::Add { column, if_not_exists } => self.added_column(table, column, *if_not_exists)?,
-                &Alteration::Drop { ref name, if_exists, cascade } => {
-                    ColumnChange::Drop { name: name.clone(), if_exists, cascade }
+                &Alteration::Drop { name: ref column, if_exists, cascade } => {
+                    self.note_column(&name, column);
+                    ColumnChange::Drop { name: column.clone(), if_exists, cascade }
                 }
                 Alteration::Type { .. } if if_exists && self.existing(table).is_err() => continue,
                 Alteration::Type { name, to } => widened_column(self.existing(table)?.1, name, to)?,

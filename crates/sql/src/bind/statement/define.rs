@@ -6,6 +6,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, Expr, GeneratedAs, ObjectName, PrimaryKeyConstraint, TableConstraint,
 };
+use seamline_core::binding::Premise;
 use seamline_core::catalog::name::{qualify, split, with_suffix};
 use seamline_core::catalog::{Column, Kind, Noun, Reference, Relation, Sql};
 use seamline_core::cluster::Command;
@@ -167,6 +168,8 @@ impl<'a> Binder<'a> {
             };
             values.push((column.name.clone(), Scalar::from(column.var).cast(ty).into()));
         }
+        // Its rows are those of this epoch, whatever becomes of the relations that they are read from.
+        self.binding.take();
         let table = self.table(table.rel, values)?;
         let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
         Ok((Relation::new(self.new_name(name)?, columns, Kind::Table { key: Vec::new() }), self.finish(table)))
@@ -179,10 +182,11 @@ impl<'a> Binder<'a> {
             .renamed(&view.columns)
             .map_err(|_| SqlState::SYNTAX_ERROR.error("too many column names were specified"))?;
         let columns = columns(table.columns.iter().map(|column| (column.name.clone(), column.var.ty)))?;
-        let (table, in_place) = match self.replaced_under_readers(&name).filter(|_| view.replace && self.in_view) {
-            Some(old) => self.in_place_of(old, table).map(|(table, relation)| (table, Some(relation)))?,
-            None => (table, None),
-        };
+        let (table, in_place) =
+            match (view.replace && self.in_view).then(|| self.replaced_under_readers(&name)).flatten() {
+                Some(old) => self.in_place_of(old, table).map(|(table, relation)| (table, Some(relation)))?,
+                None => (table, None),
+            };
         let (query, references) = (self.finish(table), self.references.take().unwrap_or_default());
         let with_used = |(reference, vars): (Reference, Vec<Var>)| Reference {
             used: (0..vars.len()).filter(|&index| self.mentioned.contains(&vars[index].id)).collect(),
@@ -212,9 +216,9 @@ impl<'a> Binder<'a> {
     /// The materialized view with this name, if it has readers or subscribers that its replacement must take over.
     fn replaced_under_readers(&self, name: &str) -> Option<&'a Relation> {
         let catalog = self.context.catalog;
-        let (id, old) = catalog.find(name).filter(|(_, old)| old.noun() == Noun::MaterializedView)?;
+        let (id, old) = self.find(name).filter(|(_, old)| old.noun() == Noun::MaterializedView)?;
         let is_read = catalog.iter().any(|(_, other)| other.is_named() && other.needs().any(|needed| needed == id));
-        (is_read || catalog.retentions().contains_key(&id)).then_some(old)
+        (is_read || catalog.retentions().contains_key(&id)).then_some(&**old).inspect(|old| self.rely_on(id, old))
     }
 
     /// Notes that the view being defined, if any, names a relation here.
@@ -226,12 +230,15 @@ impl<'a> Binder<'a> {
         has_alias: bool,
         vars: Vec<Var>,
     ) {
+        if self.references.is_some() {
+            self.rely_on(id, relation);
+        }
         let parts = Vec::from_iter(written.0.iter().filter_map(|part| part.as_ident()));
         if let Some((references, (first, last))) = self.references.as_mut().zip(parts.first().zip(parts.last())) {
             let at = offset(self.text, first.span.start)..offset(self.text, last.span.end);
-            let (version, columns, used) = (relation.evolution.version, shown_columns(relation), BTreeSet::new());
+            let (columns, used) = (shown_columns(relation), BTreeSet::new());
             let alias_at = (!has_alias).then_some(at.end);
-            references.push((Reference { relation: id, name: fold(last), at, alias_at, version, columns, used }, vars));
+            references.push((Reference { relation: id, name: fold(last), at, alias_at, columns, used }, vars));
         }
     }
 
@@ -275,7 +282,6 @@ impl<'a> Binder<'a> {
             name: from.name.clone(),
             at: START.len()..text.len(),
             alias_at: Some(text.len()),
-            version: from.evolution.version,
             columns: shown_columns(from),
             used: visible.iter().copied().collect(),
         };
@@ -305,7 +311,7 @@ impl<'a> Binder<'a> {
             .name
             .as_ref()
             .map(|name| qualify(schema, name))
-            .or_else(|| { names }.find(|name| self.context.catalog.find(name).is_none()));
+            .or_else(|| { names }.find(|name| self.find(name).is_none()));
         let relation = Relation::of_index(name.expect("endless names"), index, on);
         Ok(Statement::CreateView(Command::Create { relation, if_not_exists: new.if_not_exists }))
     }
@@ -313,7 +319,7 @@ impl<'a> Binder<'a> {
     pub(in crate::bind) fn existing(&self, name: &ObjectName) -> Result<(RelationId, &'a Arc<Relation>)> {
         let name = self.own_name(name)?;
         let missing = || SqlState::UNDEFINED_RELATION.error(format!("relation \"{name}\" does not exist"));
-        self.context.catalog.find(&name).ok_or_else(missing)
+        self.find_exactly(&name).ok_or_else(missing)
     }
 
     pub(in crate::bind) fn show_create(&mut self, name: &ObjectName) -> Result<Query> {
@@ -325,7 +331,10 @@ impl<'a> Binder<'a> {
 
     pub(in crate::bind) fn refresh_table(&self, name: &ObjectName) -> Result<Statement> {
         match self.existing(name)? {
-            (id, table) if table.follows_database() => Ok(Statement::RefreshTable(id)),
+            (id, table) if table.follows_database() => {
+                self.assume(Premise::refreshes(id, table));
+                Ok(Statement::RefreshTable(id))
+            }
             (_, other) => {
                 Err(SqlState::WRONG_KIND.error(format!("\"{}\" doesn't follow a PostgreSQL table", other.name)))
             }

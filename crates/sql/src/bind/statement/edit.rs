@@ -6,9 +6,10 @@ use datafusion::sql::sqlparser::ast::{
     self, Assignment, AssignmentTarget, ConflictTarget, Expr, FromTable, Ident, ObjectName, OnConflictAction, OnInsert,
     SelectItem, SetExpr, TableFactor, TableObject, TableWithJoins,
 };
+use seamline_core::binding::Premise;
 use seamline_core::catalog::Column;
 use seamline_core::catalog::name::split;
-use seamline_core::write::{Action, ConflictUpdate, Edit};
+use seamline_core::write::{Action, ConflictUpdate};
 use seamline_core::{Result, SqlState};
 
 use crate::bind::Table;
@@ -54,6 +55,12 @@ impl Binder<'_> {
         if !listed.is_empty() {
             target.columns = listed;
         }
+        self.assume(Premise::Named(target.table, target.relation.name.clone()));
+        for &index in &target.columns {
+            self.assume(Premise::NoOtherColumn(target.table, target.relation.columns[index].name.clone(), Some(index)));
+        }
+        // What the statement goes on to read, it reads at its own epoch.
+        target.binding = self.binding.take();
         Ok(target)
     }
 
@@ -282,8 +289,7 @@ impl Binder<'_> {
             Some(values) => Action::Update(selection, values.iter().map(|value| value.encode(&row)).collect()),
             None => Action::Delete(selection),
         };
-        let (table, version) = (target.table, target.relation.evolution.version);
-        let mutation = Mutation(Change::Edit(Edit { table, version, promised: None, action }));
+        let mutation = Mutation(Change::Edit(target.edit(action)));
         let Some(items) = returning else { return Ok(Statement::Mutation(mutation)) };
         let matching = self.matching(target, &row, tests, new_row)?;
         self.returning(mutation, items, row, Some(matching))

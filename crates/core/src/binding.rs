@@ -1,0 +1,151 @@
+//! What a command or a write takes for granted about the catalog.
+//!
+//! A statement is bound against a committed catalog, and takes effect in a later one. Nothing is locked meanwhile. Instead, as in
+//! optimistic concurrency control, it carries its read set: a [`Binding`].
+//!
+//! > Nothing takes effect unless its binding holds in the catalog that it takes effect in.
+//!
+//! The leader checks a command's as it decides it, an epoch checks a statement's write as it applies it, and a producer's home
+//! checks a batch as it gives it its offset. What fails has done nothing, and is bound again or refused with `40001`.
+//!
+//! A premise is only as strong as its statement needs. So an `INSERT` outlasts an `ADD COLUMN`, and the `DROP` of a table that
+//! has gone meanwhile gets the leader's ordinary answer.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::catalog::{Expiry, Relation};
+use crate::{Catalog, RelationId, Result, SqlState};
+
+/// One thing that was so in the catalog that a statement was bound against.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Premise {
+    /// No schema has this name.
+    NoSchema(String),
+    /// This name means no relation but this one, if any.
+    NoOtherRelation(String, Option<RelationId>),
+    /// In this relation, this name means no column but the one at this index, if any.
+    NoOtherColumn(RelationId, String, Option<usize>),
+    /// This relation exists, and has this name.
+    Named(RelationId, String),
+    /// This relation exists, and its columns have this digest: see [`Premise::columns`].
+    Columns(RelationId, [u8; 16]),
+    /// This table has this retention.
+    Expiry(RelationId, Expiry),
+    /// This table's source has been [refreshed](crate::source::Source::refreshes) this many times, unless it is gone.
+    Refreshes(RelationId, u32),
+}
+
+impl Premise {
+    /// That a relation has just the columns that it has now.
+    pub fn columns(id: RelationId, relation: &Relation) -> Self {
+        Self::Columns(id, digest(relation))
+    }
+
+    /// That a table's source has not been refreshed since.
+    pub fn refreshes(id: RelationId, table: &Relation) -> Self {
+        Self::Refreshes(id, table.source.as_ref().map_or(0, |source| source.refreshes))
+    }
+
+    /// What has happened that makes it false in `catalog`, if it is.
+    fn refutation(&self, catalog: &Catalog) -> Option<String> {
+        let has_name = |id: RelationId, name: &str| catalog.get(id).is_some_and(|it| it.name == name);
+        match self {
+            Self::NoSchema(name) => {
+                catalog.has_schema(name).then(|| format!("schema \"{name}\" has just been created"))
+            }
+            Self::NoOtherRelation(name, id) => (id.is_none_or(|id| !has_name(id, name))
+                && catalog.find(name).is_some())
+            .then(|| format!("another relation has just been given the name \"{name}\"")),
+            Self::NoOtherColumn(id, name, index) => {
+                let relation = catalog.get(*id)?;
+                let is_same = index.and_then(|index| relation.columns.get(index)).is_some_and(|it| it.name == *name);
+                (!is_same && relation.position(name).is_some()).then(|| {
+                    format!("another column of \"{}\" has just been added or renamed as \"{name}\"", relation.name)
+                })
+            }
+            Self::Named(id, name) => {
+                (!has_name(*id, name)).then(|| format!("\"{name}\" has just been dropped or renamed"))
+            }
+            Self::Columns(id, then) => match catalog.get(*id) {
+                Some(now) if digest(now) == *then => None,
+                Some(now) => Some(format!("the columns of \"{}\" have just been altered or renamed", now.name)),
+                None => Some("a relation has just been dropped".into()),
+            },
+            Self::Expiry(id, then) => (catalog.get(*id).and_then(|table| table.expiry.as_ref()) != Some(then))
+                .then(|| "the table's retention has just been changed".into()),
+            Self::Refreshes(id, _) => {
+                let table = catalog.get(*id)?;
+                (Self::refreshes(*id, table) != *self).then(|| format!("\"{}\" has just been refreshed", table.name))
+            }
+        }
+    }
+
+    fn relation_mut(&mut self) -> Option<&mut RelationId> {
+        match self {
+            Self::NoSchema(_) => None,
+            Self::NoOtherRelation(_, id) => id.as_mut(),
+            Self::NoOtherColumn(id, ..)
+            | Self::Named(id, _)
+            | Self::Columns(id, _)
+            | Self::Expiry(id, _)
+            | Self::Refreshes(id, _) => Some(id),
+        }
+    }
+}
+
+/// A digest of a relation's version, and of its columns' names and types. The version alone would not do: a block's own
+/// `ALTER TABLE` and another session's may lead to the same one.
+fn digest(relation: &Relation) -> [u8; 16] {
+    let mut digest = Sha256::new_with_prefix(relation.evolution.version.to_le_bytes());
+    for (index, column) in relation.columns.iter().enumerate() {
+        for text in [&column.name, relation.read_type(index, None)] {
+            digest.update(text);
+            digest.update([0]);
+        }
+    }
+    digest.finalize()[..16].try_into().expect("half of a digest")
+}
+
+/// All the premises of one command or write. By default there are none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Binding(BTreeSet<Premise>);
+
+impl Binding {
+    /// Adds a premise.
+    pub fn add(&mut self, premise: Premise) {
+        self.0.insert(premise);
+    }
+
+    /// The same binding with one more premise.
+    pub fn with(mut self, premise: Premise) -> Self {
+        self.add(premise);
+        self
+    }
+
+    /// Adds the premises of another.
+    pub fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    /// Fails with `CONFLICT` unless all its premises are true in `catalog`.
+    pub fn check(&self, catalog: &Catalog) -> Result<()> {
+        let refutation = self.0.iter().find_map(|premise| premise.refutation(catalog));
+        refutation.map_or(Ok(()), |what| Err(SqlState::CONFLICT.error(format!("{what}; try again"))))
+    }
+
+    /// Changes the id of each relation that it names.
+    pub(crate) fn renumber(&mut self, renumber: impl Fn(&mut RelationId)) {
+        let mut premises = Vec::from_iter(std::mem::take(&mut self.0));
+        premises.iter_mut().filter_map(Premise::relation_mut).for_each(renumber);
+        self.0.extend(premises);
+    }
+}
+
+impl FromIterator<Premise> for Binding {
+    fn from_iter<T: IntoIterator<Item = Premise>>(premises: T) -> Self {
+        Self(BTreeSet::from_iter(premises))
+    }
+}
