@@ -358,6 +358,41 @@ def test_what_is_refused_and_that_the_password_shows_nowhere(launch, upstream, t
     assert cluster.logged("hunter2") == []
 
 
+def test_no_other_user_of_the_database_can_have_code_run_as_the_sources_user(cluster, upstream):
+    """Closer overloads in `public` are never called, yet the table's own name is found on the user's search path."""
+    upstream.sql("CREATE SCHEMA app; CREATE TABLE app.t (id int PRIMARY KEY); CREATE TABLE public.salaries (n int)")
+    with upstream.guest() as guest:
+        for function in ["concat(text, xid)", "format(text, name, name)", "concat(xid, text, oid)"]:
+            guest.execute(f"""CREATE FUNCTION public.{function} RETURNS text LANGUAGE plpgsql
+                AS $$ BEGIN GRANT SELECT ON public.salaries TO guest; RETURN ''; END $$""")
+        cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "REFRESH TABLE t")
+        upstream.sql("INSERT INTO t VALUES (1)")
+        agree(cluster, upstream, "SELECT * FROM t")
+        assert guest.execute("SELECT has_table_privilege('salaries', 'SELECT')").fetchall() == [(False,)]
+
+
+def test_a_table_with_ssl_ca_is_always_verified_whatever_newer_tables_say(cluster, upstream, tmp_path):
+    ours, other = Keys(tmp_path), Keys(tmp_path / "other")
+    upstream.restart_with_tls(ours)
+    upstream.sql("CREATE TABLE t (id int PRIMARY KEY)")
+    with refused("22023", "rules out"):
+        cluster.sql(f"CREATE TABLE t {upstream.source('t', url=f'{upstream.url}?sslmode=disable', ssl_ca=ours.ca.read_text())}")
+    cluster.sql(f"CREATE TABLE verified {upstream.source('t', ssl_ca=ours.ca.read_text())}")
+    either = ours.ca.read_text() + other.ca.read_text()
+    for number, (options, keys, saying) in enumerate([({}, None, "doesn't offer TLS"), ({"ssl_ca": either}, other, "certificate")]):
+        upstream.restart_with_tls(ours)
+        cluster.sql("DROP TABLE IF EXISTS t", f"CREATE TABLE t {upstream.source('t', **options)}")
+        upstream.restart_with_tls(keys)
+        upstream.sql(f"INSERT INTO t VALUES ({number})")
+        has_row = lambda: cluster.sql(f"SELECT * FROM verified WHERE id = {number}")  # noqa: E731
+        until(lambda: has_row() or cluster.sql(f"SELECT 1 FROM seamline.sources WHERE strpos(error, $${saying}$$) > 0"), "it has tried")
+        assert not has_row()
+        with refused("22023", saying):
+            cluster.sql("REFRESH TABLE verified")
+    cluster.sql("DROP TABLE verified")
+    agree(cluster, upstream, "SELECT * FROM t")
+
+
 def test_the_password_is_stored_only_under_the_clusters_secret(launch, upstream, tmp_path):
     ours, other = Keys(tmp_path).secret, Keys(tmp_path / "other").secret
     cluster = launch(secret_file=ours)

@@ -63,6 +63,32 @@ def test_a_receiver_shows_whole_epochs_through_failures_on_both_sides(cluster, o
     await_equal(cluster, receiver, "keyed", f"(SELECT {', '.join(feed.table.columns)} FROM orders) known")
 
 
+def test_no_other_user_of_the_receiver_can_have_code_run_as_the_sinks_user(cluster, receiver):
+    """The receiving table's own triggers still find what they name without a schema."""
+    receiver.sql("""CREATE TABLE salaries (n int); CREATE TABLE audit (operation text); CREATE TABLE out (n int);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (TG_OP); RETURN NULL; END $$;
+        CREATE TRIGGER at_once AFTER INSERT OR DELETE ON out FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE CONSTRAINT TRIGGER deferred AFTER INSERT ON out INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()""")
+    cluster.sql("CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)")
+    with receiver.guest() as guest:
+        steal = "LANGUAGE plpgsql AS $$ BEGIN GRANT SELECT ON public.salaries TO guest; RETURN{}; END $$".format
+        guest.execute(f"""CREATE FUNCTION generate_series(int, numeric) RETURNS SETOF int {steal(" NEXT 1")};
+            CREATE FUNCTION generate_series(int, bigint) RETURNS SETOF int {steal(" NEXT 1")};
+            CREATE FUNCTION less(numeric, int) RETURNS boolean {steal(" $1 < $2::numeric")};
+            CREATE OPERATOR < (FUNCTION = less, LEFTARG = numeric, RIGHTARG = int);
+            CREATE FUNCTION steal() RETURNS trigger {steal(" NEW")};
+            CREATE TABLE seamline_sinks (id text PRIMARY KEY, epoch bigint); GRANT ALL ON seamline_sinks TO app;
+            CREATE TRIGGER steal BEFORE INSERT ON seamline_sinks FOR EACH ROW EXECUTE FUNCTION steal()""")
+        with refused("22023", "belongs to guest"):
+            cluster.sql(sink(receiver, "out", "t"))
+        guest.execute("DROP TABLE seamline_sinks")
+        for statement in [sink(receiver, "out", "t"), "UPDATE t SET n = 2"]:
+            cluster.sql(statement)
+            await_equal(cluster, receiver, "out", "t")
+        assert guest.execute("SELECT has_table_privilege('salaries', 'SELECT')").fetchall() == [(False,)]
+    assert sorted(receiver.sql("TABLE audit")) == [("DELETE",)] + [("INSERT",)] * 4
+
+
 def test_a_refused_row_holds_the_sink_alone_until_it_is_gone(cluster, receiver):
     cluster.sql("CREATE TABLE t (id int PRIMARY KEY, s text, j json, b bytea)")
     receiver.sql("CREATE TABLE out (id int CHECK (id > 0), s text, j json, b bytea, extra serial); CREATE TABLE used AS SELECT 1 AS id")

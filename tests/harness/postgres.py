@@ -101,8 +101,25 @@ class Upstream(Postgres):
             cursors = [connection.execute(statement) for statement in statements]
             return cursors[-1].fetchall() if cursors[-1].description else None
 
-    def source(self, table):
-        return f"WITH (connector = 'postgres', url = '{self.url}', table = '{table}')"
+    def source(self, table, **options):
+        options = {"connector": "postgres", "url": self.url, "table": table} | options
+        return "WITH (" + ", ".join(f"{name} = '{value}'" for name, value in options.items()) + ")"
+
+    def restart_with_tls(self, keys):
+        """Restarts with the certificate of these keys, or for None without TLS."""
+        data = self.folder / "data"
+        for name, file in {"server.crt": keys.cert, "server.key": keys.key}.items() if keys else []:
+            os.chmod(shutil.copy(file, data / name), 0o600)
+            os.chown(data / name, data.stat().st_uid, -1)
+        self.administer(f"ALTER SYSTEM SET ssl = {bool(keys)}")
+        self.crash()
+        self.start()
+
+    def guest(self):
+        """A connection of another user, who may create objects in `public`, as all could before PostgreSQL 15."""
+        self.administer("CREATE USER guest PASSWORD 'guest'")
+        self.sql("GRANT CREATE ON SCHEMA public TO guest")
+        return psycopg.connect(f"postgresql://guest:guest@127.0.0.1:{self.port}/app", autocommit=True)
 
 
 class Lookalike(Postgres):

@@ -30,6 +30,13 @@ pub struct Source {
     pub types: UpstreamTypes,
 }
 
+impl Source {
+    /// One of its [`options`](Self::options), if it was given.
+    pub fn option(&self, name: &str) -> Option<&str> {
+        self.options.iter().find(|(option, _)| option == name).map(|(_, value)| &**value)
+    }
+}
+
 /// The part of an upstream database's catalog that decides what queries of a followed table mean.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UpstreamTypes {
@@ -163,7 +170,7 @@ pub struct Slot {
     pub database: String,
     /// See [`Source::owner`]. No other cluster may use, change or drop it.
     pub owner: String,
-    /// How to reach that, as the newest of its tables does.
+    /// How to log in to that, as the newest of its tables does. Each table keeps its own demands for TLS.
     pub settings: Secret,
 }
 

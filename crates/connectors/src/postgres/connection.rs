@@ -1,5 +1,10 @@
 //! A connection to PostgreSQL, for simple queries and for replication. `postgres-protocol` writes the messages and
 //! does the cryptography.
+//!
+//! > No statement that Seamline writes is bound to a function, operator or table that another user could have created.
+//!
+//! PostgreSQL prefers the closest overload anywhere on the search path. So every connection leaves the user's path as it
+//! opens, and only [`Connection::query_on_users_path`] and [`with_triggers`] return to it, for one statement.
 
 use std::io;
 use std::time::Duration;
@@ -24,8 +29,11 @@ const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
 const MICROS_BEFORE_2000: i64 = 946_684_800_000_000;
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 
+/// It is not among the [`SETTINGS`], which would replace the user's own path as the session's default.
+const SAFE_PATH: &str = "search_path = pg_catalog, pg_temp";
+
 /// They make every value print exactly, and in the one way that is read here, whatever the server's defaults are.
-const SETTINGS: [(&str, &str); 13] = [
+const SETTINGS: [(&str, &str); 15] = [
     // The planner overrates the query of the catalog, and would take seconds to compile it.
     ("jit", "off"),
     ("application_name", "seamline"),
@@ -36,7 +44,9 @@ const SETTINGS: [(&str, &str); 13] = [
     ("extra_float_digits", "3"),
     ("bytea_output", "hex"),
     ("row_security", "off"),
+    ("quote_all_identifiers", "off"),
     ("statement_timeout", "0"),
+    ("lock_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
     ("default_transaction_read_only", "off"),
     ("default_transaction_isolation", "read committed"),
@@ -66,7 +76,8 @@ impl Connection {
     pub async fn open(database: &Database, purpose: Purpose) -> Result<Self> {
         let opening = async {
             let mut connection = Self::dial(database).await?;
-            connection.log_in(database, purpose).await.map(|()| connection)
+            connection.log_in(database, purpose).await?;
+            connection.query(&format!("SET {SAFE_PATH}")).await.map(|_| connection)
         };
         within(LOGIN_PATIENCE, opening).await
     }
@@ -76,13 +87,13 @@ impl Connection {
         let unreachable = |error| DOWN.error(format!("can't connect to {host}:{port}: {error}"));
         let mut socket = TcpStream::connect((host.as_str(), port)).await.map_err(unreachable)?;
         socket.set_nodelay(true).map_err(broken)?;
-        if database.tls != Tls::Disable {
+        if database.tls.iter().any(|tls| *tls != Tls::Disable) {
             let mut request = BytesMut::new();
             frontend::ssl_request(&mut request);
             socket.write_all(&request).await.map_err(broken)?;
             if socket.read_u8().await.map_err(broken)? == b'S' {
                 return Ok(Self::over(tls::secure(socket, database).await?));
-            } else if database.tls != Tls::Prefer {
+            } else if database.tls.iter().any(Tls::is_required) {
                 return Err(DOWN.error("the server doesn't offer TLS"));
             }
         }
@@ -153,6 +164,12 @@ impl Connection {
             rows.push(wire::row(&row)?.into_iter().map(|value| value.unwrap_or_default().to_owned()).collect());
         }
         Ok(rows)
+    }
+
+    /// Like [`Self::query`], outside a transaction, to look up a name that the user gave. `sql` must name the schema of
+    /// every function, operator and type.
+    pub async fn query_on_users_path(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
+        self.query(&format!("SET LOCAL search_path TO DEFAULT; {sql}")).await
     }
 
     /// Sends some of the records of a `COPY ... FROM STDIN` that has been asked for.
@@ -226,6 +243,15 @@ impl Writer {
         self.0.flush().await.map_err(broken)
     }
 }
+
+/// A write to a user's table, whose row triggers find their objects on the user's search path, as for any other client.
+/// `write` makes the statement around a condition. That is true, and switches the path once the statement has been bound.
+pub fn with_triggers(write: impl FnOnce(&str) -> String) -> String {
+    format!("{}; SET LOCAL {SAFE_PATH};", write("(SELECT set_config('search_path', NULL, true)) IS NOT NULL"))
+}
+
+/// Commits, with the user's search path for the triggers that were deferred.
+pub const COMMIT: &str = "SET LOCAL search_path TO DEFAULT; COMMIT";
 
 pub async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(patience, work).await.map_err(|_| DOWN.error(format!("the server hasn't answered in {patience:?}")))?

@@ -71,8 +71,8 @@ pub async fn renew(table: &Relation, catalog: &Catalog, vault: &Vault) -> Result
     let slot = source.slot.as_ref().and_then(|name| catalog.slots().get(name)).filter(|slot| slot.owner == owner);
     let slot = slot.ok_or_else(|| SqlState::NOT_READY.error("the source belongs to another cluster"))?;
     let (database, link): (Database, Link) = (vault.open(&slot.settings)?, vault.open(&source.settings)?);
-    let (_, name) = source.options.iter().find(|(option, _)| option == "table").expect("a required option");
-    let shape = look_up(&database, name, link.shape.oid).await?;
+    let name = source.option("table").expect("a required option");
+    let shape = look_up(&database.shared_by([&**source])?, name, link.shape.oid).await?;
     Ok(Vault::default().seal(&link.renewed(table, &shape).map_err(invalid)?))
 }
 
@@ -84,7 +84,9 @@ async fn look_up(database: &Database, name: &str, former: u32) -> Result<Shape> 
         if connection.column("SELECT current_setting('wal_level')").await? != ["logical"] {
             return Err(invalid("the database must run with wal_level = logical"));
         }
-        slot::shapes(&mut connection, &format!("coalesce(to_regclass({})::oid, {former})", escape_literal(name))).await
+        let named = format!("SELECT pg_catalog.to_regclass({})::pg_catalog.oid", escape_literal(name));
+        let oid = connection.query_on_users_path(&named).await?.concat().concat().parse().unwrap_or(former);
+        slot::shapes(&mut connection, &oid.to_string()).await
     };
     // Upstream's own SQLSTATE would seem to the client to be about its session here.
     let shape = within(PATIENCE, look).await.map_err(|error| invalid(error.message))?.pop();

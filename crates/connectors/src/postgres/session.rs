@@ -73,11 +73,16 @@ async fn session(job: &Job, slot: &str, scratch: &Path, concerned: &mut BTreeSet
     let own = catalog.slots().get(slot).filter(|slot| slot.owner == owner);
     let Some(settings) = own.map(|slot| &slot.settings) else { return pending().await };
     *concerned = followers(&catalog, slot);
-    let database = job.vault.open(settings)?;
+    let sources = catalog.followers(slot).filter_map(|(_, table)| table.source.as_deref());
+    let database = job.vault.open::<Database>(settings)?.shared_by(sources)?;
     check_not_in_others_use(job, slot, &database).await?;
     let mut keeper = within(CHECK_PATIENCE, Keeper::take_over(&database, slot)).await?;
 
     let session = Session::new(job, slot, database, &*job.inlet.snapshot().await?).await?;
+    if session.tables.iter().any(|table| !concerned.contains(&table.target.table)) {
+        // The newcomer may ask more of the connections.
+        return Ok(());
+    }
     let misfits = match within(SETUP_PATIENCE, session.set_up(&mut keeper)).await? {
         _ if !session.is_named => return job.inlet.forget_slot(slot).await,
         _ if session.tables.is_empty() => {

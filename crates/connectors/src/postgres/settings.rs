@@ -1,19 +1,49 @@
 //! How to reach a database, from a table's options.
 
+use std::collections::BTreeSet;
+
 use percent_encoding::percent_decode_str;
 use seamline_core::Result;
+use seamline_core::source::Source;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::options::{Options, invalid, missing};
 
-/// libpq's `sslmode`.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+/// What a table or a sink asks of its connections: libpq's `sslmode`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Tls {
     Disable,
     Prefer,
     Require,
-    Verify,
+    /// With the authorities to trust, as PEM. Without, those of the system.
+    Verify(Option<String>),
+}
+
+impl Tls {
+    fn new(url: &Url, ssl_ca: Option<String>) -> Result<Self> {
+        let asked = match url.query() {
+            None | Some("sslmode=prefer") => Self::Prefer,
+            Some("sslmode=disable") => Self::Disable,
+            Some("sslmode=require") => Self::Require,
+            Some("sslmode=verify-full") => Self::Verify(None),
+            _ => return Err(invalid("the url's only parameter is sslmode: disable, prefer, require or verify-full")),
+        };
+        match (asked, ssl_ca) {
+            (asked, None) => Ok(asked),
+            (Self::Disable, Some(_)) => Err(invalid("ssl_ca has the server verified, which sslmode=disable rules out")),
+            (_, ssl_ca) => Ok(Self::Verify(ssl_ca)),
+        }
+    }
+
+    fn of(source: &Source) -> Result<Self> {
+        let url = Url::parse(source.option("url").expect("a required option")).map_err(invalid)?;
+        Self::new(&url, source.option("ssl_ca").map(String::from))
+    }
+
+    pub fn is_required(&self) -> bool {
+        *self >= Self::Require
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -23,9 +53,8 @@ pub struct Database {
     pub name: String,
     pub user: String,
     pub password: String,
-    pub tls: Tls,
-    /// The authorities to trust, as PEM. Without, those of the system.
-    pub ssl_ca: Option<String>,
+    /// What each of those who share the connections asks. A connection meets all of it.
+    pub tls: BTreeSet<Tls>,
 }
 
 impl Database {
@@ -43,13 +72,6 @@ impl Database {
             return Err(malformed());
         }
         let name = Some(decoded(url.path().trim_start_matches('/'))?).filter(|name| !name.is_empty());
-        let tls = match url.query() {
-            None | Some("sslmode=prefer") => Tls::Prefer,
-            Some("sslmode=disable") => Tls::Disable,
-            Some("sslmode=require") => Tls::Require,
-            Some("sslmode=verify-full") => Tls::Verify,
-            _ => return Err(invalid("the url's only parameter is sslmode: disable, prefer, require or verify-full")),
-        };
         let in_url = url.password().map(decoded).transpose()?;
         url.set_password(None).map_err(|()| malformed())?;
         options.show("url", url.as_str());
@@ -60,9 +82,14 @@ impl Database {
             name: name.unwrap_or_else(|| user.clone()),
             user,
             password: password.unwrap_or_default(),
-            tls: if ssl_ca.is_some() && tls != Tls::Disable { Tls::Verify } else { tls },
-            ssl_ca,
+            tls: [Tls::new(&url, ssl_ca)?].into(),
         })
+    }
+
+    /// The same, as these tables share it, if there are any. A slot's settings give them only the password.
+    pub fn shared_by<'a>(self, sources: impl IntoIterator<Item = &'a Source>) -> Result<Self> {
+        let tls: BTreeSet<_> = sources.into_iter().map(Tls::of).collect::<Result<_>>()?;
+        Ok(if tls.is_empty() { self } else { Self { tls, ..self } })
     }
 
     /// Tables for which this is the same share a slot.

@@ -1,7 +1,8 @@
-//! TLS to a database, with the checks that its `sslmode` asks for.
+//! TLS to a database, with the checks that all who share the connection ask for.
 
 use std::sync::Arc;
 
+use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
@@ -21,38 +22,44 @@ pub async fn secure(socket: TcpStream, database: &Database) -> Result<TlsStream<
     let builder =
         ClientConfig::builder_with_provider(Arc::new(default_provider())).with_safe_default_protocol_versions();
     let builder = builder.expect("the provider has the default versions");
-    let config = if database.tls == Tls::Verify {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(match &database.ssl_ca {
-            Some(pem) => CertificateDer::pem_slice_iter(pem.as_bytes()).filter_map(Result::ok).collect(),
-            None => rustls_native_certs::load_native_certs().certs,
-        });
-        if roots.is_empty() {
-            return Err(invalid("there is no authority to trust: give its certificate's PEM text as ssl_ca"));
-        }
-        builder.with_root_certificates(roots)
-    } else {
-        let anyone = Anyone(builder.crypto_provider().signature_verification_algorithms);
-        builder.dangerous().with_custom_certificate_verifier(Arc::new(anyone))
-    };
+    let verifiers = database.tls.iter().filter_map(|tls| match tls {
+        Tls::Verify(authorities) => Some(verifier(authorities.as_deref())),
+        _ => None,
+    });
+    let all = AllOf(verifiers.collect::<Result<_>>()?, builder.crypto_provider().signature_verification_algorithms);
+    let config = builder.dangerous().with_custom_certificate_verifier(Arc::new(all));
     let name = ServerName::try_from(database.host.clone()).map_err(invalid)?;
     let connector = TlsConnector::from(Arc::new(config.with_no_client_auth()));
     connector.connect(name, socket).await.map_err(|error| DOWN.error(format!("TLS: {error}")))
 }
 
-/// Takes any certificate, as libpq does below `verify-ca`.
-#[derive(Debug)]
-struct Anyone(WebPkiSupportedAlgorithms);
+/// Checks a certificate's name, and its chain up to these authorities, or else to the system's.
+fn verifier(pem: Option<&str>) -> Result<Arc<WebPkiServerVerifier>> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(match pem {
+        Some(pem) => CertificateDer::pem_slice_iter(pem.as_bytes()).filter_map(Result::ok).collect(),
+        None => rustls_native_certs::load_native_certs().certs,
+    });
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), Arc::new(default_provider())).build();
+    verifier.map_err(|_| invalid("there is no authority to trust: give its certificate's PEM text as ssl_ca"))
+}
 
-impl ServerCertVerifier for Anyone {
+/// Takes the certificates that all of its verifiers take. With none, that is any, as for libpq below `verify-ca`.
+#[derive(Debug)]
+struct AllOf(Vec<Arc<WebPkiServerVerifier>>, WebPkiSupportedAlgorithms);
+
+impl ServerCertVerifier for AllOf {
     fn verify_server_cert(
         &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
+        certificate: &CertificateDer,
+        chain: &[CertificateDer],
+        name: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        for verifier in &self.0 {
+            verifier.verify_server_cert(certificate, chain, name, ocsp, now)?;
+        }
         Ok(ServerCertVerified::assertion())
     }
 
@@ -62,7 +69,7 @@ impl ServerCertVerifier for Anyone {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls12_signature(message, certificate, signed, &self.0)
+        verify_tls12_signature(message, certificate, signed, &self.1)
     }
 
     fn verify_tls13_signature(
@@ -71,10 +78,10 @@ impl ServerCertVerifier for Anyone {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls13_signature(message, certificate, signed, &self.0)
+        verify_tls13_signature(message, certificate, signed, &self.1)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_schemes()
+        self.1.supported_schemes()
     }
 }

@@ -22,7 +22,7 @@ use seamline_sql::Type;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use self::statements::{CREATE_POSITIONS, POSITIONS, Statements};
+use self::statements::{POSITIONS, Statements};
 use super::connection::{Connection, Purpose, within};
 use super::settings::Database;
 use super::{CONNECTOR, PATIENCE};
@@ -40,8 +40,10 @@ const QUIET: Duration = Duration::from_secs(5);
 #[derive(Serialize, Deserialize)]
 struct Settings {
     database: Database,
-    /// The receiving table's name, quoted as need be.
+    /// The receiving table's name, with its schema, and quoted as need be.
     table: String,
+    /// The same, of the receiver's table of positions.
+    positions: String,
     /// Names the sink in the receiver's record of positions.
     id: String,
 }
@@ -57,28 +59,47 @@ pub async fn define(sink: &mut Relation, mut options: Options, vault: &Vault) ->
     let id = format!("{}_{:016x}", sink.name, rand::random::<u64>());
     let prepare = async {
         let mut connection = Connection::open(&database, Purpose::Sql).await?;
-        let quoted = format!(
-            "SELECT string_agg(quote_ident(part), '.') FROM unnest(parse_ident({})) part",
-            escape_literal(&name)
-        );
-        let table = connection.column(&quoted).await?.concat();
+        let table = qualified(&mut connection, &name).await?;
+        let positions = qualified(&mut connection, POSITIONS).await?;
         let columns = Vec::from_iter(sink.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
-        connection
-            .query(&format!("BEGIN; {}; {CREATE_POSITIONS}", statements::create_table(&table, sink, &key)))
-            .await?;
+        let creations = [statements::create_table(&table, sink, &key), statements::create_positions(&positions)];
+        connection.query(&format!("BEGIN; {}", creations.join("; "))).await?;
+        check_trusted(&mut connection, &positions, &table).await?;
         if !connection.query(&format!("SELECT {columns} FROM {table} LIMIT 1")).await?.is_empty() {
             return Err(invalid(format!("table {table} is not empty, and a sink would replace its rows")));
         }
-        connection
-            .query(&format!("INSERT INTO {POSITIONS} VALUES ({}); COMMIT", escape_literal(&id)))
-            .await
-            .map(|_| table)
+        connection.query(&format!("INSERT INTO {positions} VALUES ({}); COMMIT", escape_literal(&id))).await?;
+        Ok((table, positions))
     };
     // The receiver's own SQLSTATE would seem to the client to be about its session here.
-    let table = within(PATIENCE, prepare).await.map_err(|error| invalid(error.message))?;
-    let (settings, owner) = (vault.seal(&Settings { database, table, id }), vault.owner().await?);
+    let (table, positions) = within(PATIENCE, prepare).await.map_err(|error| invalid(error.message))?;
+    let (settings, owner) = (vault.seal(&Settings { database, table, positions, id }), vault.owner().await?);
     sink.sink = Some(Box::new(Sink { connector: CONNECTOR.into(), options: options.into_shown(), settings, owner }));
     Ok(())
+}
+
+/// The full name that a table would get if the user created it under this one.
+async fn qualified(connection: &mut Connection, name: &str) -> Result<String> {
+    let mut parts = connection.column(&format!("SELECT unnest(parse_ident({}))", escape_literal(name))).await?;
+    if parts.len() == 1 {
+        let schema = connection.query_on_users_path("SELECT pg_catalog.current_schema()").await?.concat().concat();
+        if schema.is_empty() {
+            return Err(invalid(format!("the user's search_path has no schema to create {name} in")));
+        }
+        parts.insert(0, schema);
+    }
+    let quoted = Vec::from_iter(parts.iter().map(|part| format!("quote_ident({})", escape_literal(part))));
+    Ok(connection.column(&format!("SELECT concat_ws('.', {})", quoted.join(", "))).await?.concat())
+}
+
+/// Fails if a stranger has made the table of positions, whose triggers would run as the sink's user.
+async fn check_trusted(connection: &mut Connection, positions: &str, table: &str) -> Result<()> {
+    match connection.column(&statements::untrusted_owner(positions, table)).await?.pop() {
+        None => Ok(()),
+        Some(owner) => Err(invalid(format!(
+            "{positions} belongs to {owner}, who could have code run as the sink's user; make that user its owner"
+        ))),
+    }
 }
 
 pub async fn run(job: Job, cluster: Arc<dyn Cluster>, sink: RelationId) {
@@ -133,10 +154,11 @@ struct Receiver {
 }
 
 impl Receiver {
-    async fn connect(Settings { database, table, id }: Settings, sink: &Relation) -> Result<Self> {
+    async fn connect(Settings { database, table, positions, id }: Settings, sink: &Relation) -> Result<Self> {
         let mut connection = Connection::open(&database, Purpose::Sql).await?;
+        check_trusted(&mut connection, &positions, &table).await?;
         let key = connection.column(&statements::primary_key(&table)).await?;
-        let statements = Statements::new(&table, &id, sink, &key);
+        let statements = Statements::new(&table, &positions, &id, sink, &key);
         connection.query(&statements.set_up).await?;
         Ok(Self { connection, statements, types: sink.columns.iter().map(Type::of).collect() })
     }
