@@ -13,6 +13,7 @@ import psycopg
 import pytest
 
 from harness import LAGGING_COMMITS, PATIENCE_S, in_background, patiently, refused, until
+from harness.memory import resident_mib
 from harness.postgres import program
 
 TABLE = "CREATE TABLE t (id int PRIMARY KEY, g int, n bigint)"
@@ -170,6 +171,23 @@ def test_a_long_history_is_kept_whole_and_costs_later_commits_little(cluster):
     for subscriber, first in [(early, 0), (late, 301)]:
         patiently(subscriber.catch_up, cluster)
         assert [state[0][2] for state in subscriber.course()[1:]] == list(range(100 + first, 100 + count))
+
+
+def test_rolling_restarts_with_a_subscriber_stay_within_memory(launch):
+    """What the manifests hold is bounded by the retained changes, and not by how often partitions have moved."""
+    cluster, sizes_kb = launch(workers=6, partitions=1024, memory="256MiB"), []
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t SELECT n, n FROM generate_series(1, 1000) AS n")
+    cluster.sql("DECLARE changes CURSOR WITH HOLD FOR SUBSCRIBE t", "FETCH 1001 changes")
+    for node in cluster.workers * 5:
+        patiently(cluster.sql, "UPDATE t SET v = v + 1")
+        cluster.stop(node, signal.SIGTERM)
+        patiently(cluster.sql, "FLUSH")
+        cluster.revive(node)
+        until(lambda: len(cluster.shares()) == 6, "all workers have partitions")
+        patiently(cluster.sql, "FLUSH")
+        sizes_kb.append(cluster.value("SELECT manifest_bytes / 1000 FROM seamline.commits ORDER BY epoch DESC LIMIT 1"))
+        assert max(map(resident_mib, cluster.workers)) <= 256 * 1.25, sizes_kb
+        assert max(sizes_kb) < 500, sizes_kb
 
 
 def test_what_cannot_be_subscribed_to(cluster):

@@ -529,6 +529,37 @@ async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapt
 }
 
 #[tokio::test(start_paused = true)]
+async fn manifests_do_not_grow_with_how_often_partitions_have_moved() {
+    let (store, rng) =
+        (Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap(), &mut StdRng::seed_from_u64(0));
+    let (rows, all) = (Vec::from_iter((0..40).map(|key| ((key, 0), 1))), BTreeSet::from_iter(0..PARTITIONS as Partition));
+    let mut first = worker_in(&store, Generation(0), 0);
+    first.keep_backlogs(&[(ID, Epoch(0))].into());
+    first.append(ID, Epoch(1), Block::pack(&sorted(&rows)));
+    let whole = checkpoint(&mut first).await.manifest;
+    let mut before = vec![(all.clone(), whole)];
+    for (generation, workers) in (1..).zip([3; 30].into_iter().chain([1])) {
+        let mut shares = vec![BTreeSet::new(); workers];
+        all.iter().for_each(|&partition| _ = shares.choose_mut(rng).unwrap().insert(partition));
+        let (mut after, mut stored, mut changed) = (Vec::new(), Model::new(), Model::new());
+        for (worker, own) in shares.into_iter().filter(|own| !own.is_empty()).enumerate() {
+            let mut state = worker_in(&store, Generation(generation), worker);
+            for (had, manifest) in before.iter().filter(|(had, _)| !had.is_disjoint(&own)) {
+                state.adopt(&store.manifest(*manifest).await.unwrap(), &(had & &own), had);
+            }
+            state.keep_backlogs(&[(ID, Epoch(0))].into());
+            stored.extend(scan(&store, &state.trace(ID), 100).await.unwrap());
+            changed.extend(scan(&store, &state.changes_since(ID, Epoch(0)), 100).await.unwrap());
+            let manifest = checkpoint(&mut state).await.manifest;
+            assert!(manifest.len < 2 * whole.len, "{} bytes became {} after {generation} moves", whole.len, manifest.len);
+            after.push((own, manifest));
+        }
+        assert_eq!([stored, changed], [(); 2].map(|()| Model::from_iter(rows.clone())));
+        before = after;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_heir_merges_hundreds_of_small_runs_without_a_round_trip_for_each() {
     let bucket = Bucket::new(Arc::new(InMemory::new())).slowed();
     let ids = Vec::from_iter((1..200).map(|index| ArrangementId { index, ..ID }));

@@ -16,7 +16,7 @@ impl Trace {
         let (partition, mut range) = (range.start.partition(), range.clone());
         for run in &self.runs {
             let mut lacking = count.max(1);
-            for entry in run.entries_within(&range).iter().rev().filter(|entry| !entry.gone.contains(&partition)) {
+            for entry in run.entries_within(&range).iter().rev().filter(|entry| entry.keeps(partition)) {
                 self.count_back_in_segment(store, entry, &mut range, &mut lacking).await?;
                 if lacking == 0 {
                     break;

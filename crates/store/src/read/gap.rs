@@ -53,7 +53,7 @@ impl Gaps {
             None => (&entry.bounds.start..&entry.bounds.end, entry.size, segment.root()),
         };
         let is_within = bounds.start.begins_with(prefix) && bounds.end.begins_with(prefix);
-        if is_within && !entry.gone.contains(&prefix.partition()) {
+        if is_within && entry.keeps(prefix.partition()) {
             self.store.get_or_insert_with(|| store.clone());
             let bounds = bounds.start.clone()..bounds.end.clone();
             self.list.push(Gap { key, prefix: prefix.clone(), bounds, size, address });

@@ -117,7 +117,7 @@ impl<'a> Search<'a> {
         match part {
             Part::Block(block) => {
                 let block = entry.view(&self.located.layout, block);
-                let stretches = self.probes.stretches(&block, wanted, |partition| entry.gone.contains(&partition));
+                let stretches = self.probes.stretches(&block, wanted, |partition| !entry.keeps(partition));
                 self.queued.extend((!stretches.is_empty()).then_some((block, stretches)));
                 if self.queued.len() >= BLOCKS_AT_ONCE {
                     self.search_queued();

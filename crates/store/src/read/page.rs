@@ -3,7 +3,7 @@
 
 use std::cell::LazyCell;
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -267,7 +267,7 @@ impl Page {
 
     fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
         let mut page = Self::new(layout, range, Cut::Anywhere);
-        page.add(block.clone().padded(layout), &BTreeSet::new(), &mut { usize::MAX });
+        page.add(block.clone().padded(layout), |_| true, &mut { usize::MAX });
         page
     }
 
@@ -292,7 +292,7 @@ impl Page {
         let (index, segment) = match root {
             Part::Index(index) => (index, entry.segment().expect("only a stored segment has an index")),
             Part::Block(block) => {
-                self.add(entry.view(&self.layout, block), &entry.gone, allowed);
+                self.add(entry.view(&self.layout, block), |it| entry.keeps(it), allowed);
                 return Ok(());
             }
         };
@@ -305,9 +305,8 @@ impl Page {
                 && let bounds = index.bounds(&entry.bounds, block)
                 && *bounds.start < self.end
             {
-                let is_gone = !entry.gone.is_empty()
-                    && (bounds.start.partition()..=bounds.end.partition()).all(|it| entry.gone.contains(&it));
-                if !is_gone && !self.skip(store, entry, Some((&index, block))) {
+                let is_kept = (bounds.start.partition()..=bounds.end.partition()).any(|it| entry.keeps(it));
+                if is_kept && !self.skip(store, entry, Some((&index, block))) {
                     batch.push(index.address(segment, block));
                     rows += index.size(block).rows as usize;
                 }
@@ -317,7 +316,7 @@ impl Page {
             }
             for part in store.parts(&batch, access).await? {
                 let Part::Block(block) = part else { unreachable!("an index leads only to blocks") };
-                self.add(entry.view(&self.layout, block), &entry.gone, allowed);
+                self.add(entry.view(&self.layout, block), |it| entry.keeps(it), allowed);
             }
         }
     }
@@ -328,7 +327,7 @@ impl Page {
     }
 
     /// Picks a block's rows. If they are more than `allowed`, the page ends there.
-    fn add(&mut self, block: Block, gone: &BTreeSet<Partition>, allowed: &mut usize) {
+    fn add(&mut self, block: Block, is_kept: impl Fn(Partition) -> bool, allowed: &mut usize) {
         let order = if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() };
         let columns = LazyCell::new(|| block.columns(order));
         let first_from = |partition, rows: Range<usize>, bound: &Key| match bound.partition().cmp(&partition) {
@@ -338,7 +337,7 @@ impl Page {
         };
         let (mut ranges, mut is_full) = (Vec::new(), false);
         for (partition, rows) in
-            block.partitions_from(self.start.partition()).filter(|(partition, _)| !gone.contains(partition))
+            block.partitions_from(self.start.partition()).filter(|(partition, _)| is_kept(*partition))
         {
             if is_full || partition > self.end.partition() {
                 break;

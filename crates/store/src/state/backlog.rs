@@ -53,12 +53,17 @@ impl Backlog {
     }
 
     pub fn push(&mut self, epoch: Epoch, run: Arc<Run>) {
-        let blank = || Arc::new(Mutex::new(Trace::new(self.layout.clone(), Vec::new())));
-        self.epochs.entry(epoch).or_insert_with(blank).lock().runs.push(run);
+        self.slot(epoch).lock().runs.push(run);
     }
 
-    pub fn push_stored(&mut self, epoch: Epoch, run: Arc<Run>) {
-        self.push(epoch, run);
+    fn slot(&mut self, epoch: Epoch) -> &Slot {
+        let blank = || Arc::new(Mutex::new(Trace::new(self.layout.clone(), Vec::new())));
+        self.epochs.entry(epoch).or_insert_with(blank)
+    }
+
+    /// Adds a stored run of an earlier owner.
+    pub fn inherit(&mut self, epoch: Epoch, run: Run) {
+        run.inherit(&mut self.slot(epoch).lock().runs);
         self.flushed = self.flushed.max(epoch);
     }
 

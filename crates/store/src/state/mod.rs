@@ -207,13 +207,13 @@ impl State {
             let (kept, had) = if trace.layout.is_replicated() { (&replica, &replica) } else { (kept, had) };
             Vec::from_iter(trace.runs.iter().filter_map(|run| run.restricted_to(kept, had)).map(|mut run| {
                 run.holds = run.objects.iter().map(|&(name, _)| objects.hold(name)).collect();
-                Arc::new(run)
+                run
             }))
         };
         for (&id, trace) in manifest.traces.iter().filter(|(_, trace)| is_first || !trace.layout.is_replicated()) {
             let arrangement = self.arrangement(id);
             assert_eq!(arrangement.layout, trace.layout, "{id:?} was stored in another layout");
-            arrangement.runs.lock().stored.extend(runs(trace));
+            runs(trace).into_iter().for_each(|run| run.inherit(&mut arrangement.runs.lock().stored));
         }
         for (id, merge) in &manifest.merges {
             compaction::merge::resume(&mut self.arrangement(*id).runs.lock(), merge);
@@ -225,7 +225,7 @@ impl State {
             for (epoch, trace) in epochs {
                 let backlog = self.backlogs.entry(id).or_insert_with(|| Backlog::new(trace.layout.clone()));
                 if !trace.layout.is_replicated() || backlog.last_through(*epoch) != Some(*epoch) {
-                    runs(trace).into_iter().for_each(|run| backlog.push_stored(*epoch, run));
+                    runs(trace).into_iter().for_each(|run| backlog.inherit(*epoch, run));
                 }
             }
         }

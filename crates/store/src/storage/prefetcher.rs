@@ -42,7 +42,7 @@ impl Prefetcher {
                 BTreeSet::from_iter(partitions.iter().copied().filter(|&it| commit.ownership.owner(it) == owner));
             let traces = manifest.traces.iter().filter(|(id, _)| is_wanted(id.relation));
             for run in traces.flat_map(|(_, trace)| &trace.runs) {
-                let needed = run.entries.iter().filter(|entry| entry.reaches(&kept));
+                let needed = run.entries.iter().filter(|entry| entry.reached(&kept).next().is_some());
                 runs.push(Vec::from_iter(needed.filter_map(|entry| Some((entry.extent()?, entry)))));
             }
         }

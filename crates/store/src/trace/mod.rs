@@ -66,7 +66,7 @@ impl Trace {
     /// in the range is one of them, and comes with its place in the bucket: a name for rows that never change.
     pub fn split(&self, range: &Range<Key>) -> impl Iterator<Item = (Option<Extent>, Self)> {
         let entries = self.runs.iter().flat_map(|run| run.entries_within(range));
-        entries.filter(|entry| !entry.gone.contains(&range.start.partition())).map(|entry| {
+        entries.filter(|entry| entry.keeps(range.start.partition())).map(|entry| {
             let is_within = range.start <= entry.bounds.start && entry.bounds.end <= range.end;
             let run = Run { entries: vec![entry.clone()], size: entry.size, ..Run::default() };
             (

@@ -91,10 +91,11 @@ pub(crate) struct Entry {
     /// Its rows lie within, and those of the run's other segments outside.
     pub bounds: Range<Key>,
     pub place: Place,
-    /// The size of all its rows, even if some are `gone`.
+    /// The size of all its rows, even if only some are `kept`.
     pub size: Size,
-    /// Its rows in these partitions have gone to other workers, and are no part of this run.
-    pub gone: BTreeSet<Partition>,
+    /// Once the segment has been split between workers: the partitions whose rows are part of this run. Each partition is
+    /// in just one of the entries that it was split into, so their number has a bound, however often partitions move.
+    pub kept: Option<BTreeSet<Partition>>,
     /// Whether its rows count with the opposite of their stored weights. Only a backlog has such segments.
     pub is_negated: bool,
 }
@@ -123,10 +124,21 @@ impl Entry {
         self.segment().map(|segment| segment.extent)
     }
 
-    /// Whether it may have rows in any of `partitions`.
-    pub fn reaches(&self, partitions: &BTreeSet<Partition>) -> bool {
+    /// Whether its rows in this partition, if there are any, are part of its run.
+    pub fn keeps(&self, partition: Partition) -> bool {
+        self.kept.as_ref().is_none_or(|kept| kept.contains(&partition))
+    }
+
+    /// Those of `partitions` that it may have rows in.
+    pub fn reached(&self, partitions: &BTreeSet<Partition>) -> impl Iterator<Item = Partition> {
         let span = self.bounds.start.partition()..=self.bounds.end.partition();
-        partitions.range(span).any(|partition| !self.gone.contains(partition))
+        partitions.range(span).copied().filter(|&partition| self.keeps(partition))
+    }
+
+    /// Whether the two were split from one entry.
+    fn complements(&self, other: &Self) -> bool {
+        let are_disjoint = self.kept.as_ref().zip(other.kept.as_ref()).is_some_and(|(a, b)| a.is_disjoint(b));
+        are_disjoint && (self.extent(), self.is_negated) == (other.extent(), other.is_negated)
     }
 }
 
@@ -134,7 +146,7 @@ impl Run {
     pub fn in_memory(block: Block) -> Self {
         let (size, partitions) = (block.size(), block.span());
         let bounds = Key::start_of(partitions.start)..Key::start_of(partitions.end);
-        let entry = Entry { bounds, place: Place::Memory(block), size, gone: BTreeSet::new(), is_negated: false };
+        let entry = Entry { bounds, place: Place::Memory(block), size, kept: None, is_negated: false };
         Self { entries: vec![entry], size, ..Self::default() }
     }
 
@@ -151,7 +163,7 @@ impl Run {
             bounds,
             place: Place::Stored(stored),
             size,
-            gone: BTreeSet::new(),
+            kept: None,
             is_negated: false,
         });
         self.size += size;
@@ -236,15 +248,53 @@ impl Run {
     /// What a new owner of the partitions `kept` takes over of a stored run, whose old owner `had` those and maybe
     /// others. No rows are read.
     pub fn restricted_to(&self, kept: &BTreeSet<Partition>, had: &BTreeSet<Partition>) -> Option<Self> {
-        let restrict = |entry: &Entry| {
-            let span = entry.bounds.start.partition()..=entry.bounds.end.partition();
-            let lost = had.range(span).filter(|partition| !kept.contains(partition));
-            entry
-                .reaches(kept)
-                .then(|| Entry { gone: entry.gone.iter().chain(lost).copied().collect(), ..entry.clone() })
-        };
-        let entries = self.entries.iter().filter_map(restrict).collect();
-        self.with_entries(entries, self.size, kept.len() as f64 / had.len() as f64)
+        let (mut entries, mut kept_count, mut had_count) = (Vec::new(), 0, 0);
+        for entry in &self.entries {
+            let (ours, all) = (BTreeSet::from_iter(entry.reached(kept)), entry.reached(had).count());
+            (kept_count, had_count) = (kept_count + ours.len(), had_count + all);
+            if !ours.is_empty() {
+                let kept = if ours.len() < all { Some(ours) } else { entry.kept.clone() };
+                entries.push(Entry { kept, ..entry.clone() });
+            }
+        }
+        self.with_entries(entries, self.size, kept_count as f64 / had_count as f64)
+    }
+
+    /// Adds an inherited run to a worker's others, joined with those that were split from the same run. So a worker lists
+    /// each segment once, through however many owners its parts have come.
+    pub fn inherit(mut self, runs: &mut Vec<Arc<Self>>) {
+        while let Some((at, joined)) = runs.iter().enumerate().find_map(|(at, it)| Some((at, self.joined(it)?))) {
+            runs.remove(at);
+            self = joined;
+        }
+        runs.push(Arc::new(self));
+    }
+
+    /// The sum of two stored runs, if they share segments and were split from one run.
+    fn joined(&self, other: &Self) -> Option<Self> {
+        let in_other = |entry: &Entry| other.entries_within(&entry.bounds);
+        let mut overlaps = self.entries.iter().flat_map(|it| in_other(it).iter().map(move |theirs| (it, theirs))).peekable();
+        if self.layer() != other.layer() || overlaps.peek().is_none() || !overlaps.all(|(a, b)| a.complements(b)) {
+            return None;
+        }
+        let mut entries = [&self.entries[..], &other.entries].concat();
+        entries.sort_by(|a, b| a.bounds.start.cmp(&b.bounds.start));
+        entries.dedup_by(|later, first| {
+            let is_same = later.extent() == first.extent();
+            first.kept.iter_mut().filter(|_| is_same).for_each(|kept| kept.extend(later.kept.iter().flatten()));
+            is_same
+        });
+        let mut size = self.size;
+        size += other.size;
+        Some(Self {
+            entries,
+            size,
+            highest: self.highest.clone().max(other.highest.clone()),
+            layer: self.layer.and(other.layer),
+            objects: Vec::from_iter(BTreeSet::from_iter(self.objects.iter().chain(&other.objects).copied())),
+            holds: Vec::from_iter(BTreeSet::from_iter(self.holds.iter().chain(&other.holds).cloned())),
+            ..Self::default()
+        })
     }
 
     /// A run of the same layer with only some of the segments, if there are any, and about this `share` of `size`.
