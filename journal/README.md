@@ -40,6 +40,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [commit-log](commit-log.md) | where commits are decided |
 | [recovery](recovery.md) | generations, and how long a failure takes |
 | [failover](failover.md) | noticing a lost node sooner, and a warm second home for each partition |
+| [clocks](clocks.md) | which clock may decide what |
 | [rebalancing](rebalancing.md) | workers that join and leave |
 
 | size | |

@@ -1,7 +1,11 @@
-"""Rows expire with no write at all, and at each epoch a view agrees with that epoch's `now()`."""
+"""Rows expire with no write at all, at each epoch a view agrees with that epoch's `now()`, and a wrong clock deletes nothing."""
 
+import glob
 import signal
-from datetime import timedelta
+import time
+from datetime import datetime, timedelta, timezone
+
+import pytest
 
 from harness import patiently, until
 
@@ -27,3 +31,83 @@ def test_rows_expire_by_themselves_through_a_backfill_and_a_crash(cluster):
     until(lambda: check() < ROWS, "the first row has expired")
     cluster.stop(cluster.workers[-1], signal.SIGKILL)
     until(lambda: check() == 0, "the last row has expired")
+
+
+def faked(**settings):
+    """The variables that give a process a wrong wall clock."""
+    [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    return {"LD_PRELOAD": library, "FAKETIME_DONT_FAKE_MONOTONIC": "1"} | settings
+
+
+def create_events(cluster):
+    cluster.sql(
+        "CREATE TABLE events (id int PRIMARY KEY, at timestamptz) WITH (retention = '90 days', retention_column = 'at')",
+        "INSERT INTO events SELECT n, now() FROM generate_series(1, 1000) AS n",
+    )
+
+
+def await_expiry(cluster):
+    """Waits until two passes of the retention have run, one after the other."""
+    for _ in range(2):
+        patiently(cluster.sql, "INSERT INTO events VALUES (0, now() - interval '10 years')")
+        until(lambda: not patiently(cluster.sql, "SELECT FROM events WHERE id = 0"), "an old row has expired")
+
+
+def years_ahead(cluster):
+    return round((patiently(cluster.value, "SELECT now()") - datetime.now(timezone.utc)) / timedelta(days=365))
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_leader_with_a_wrong_clock_deletes_no_rows_that_have_not_expired(launch, workers):
+    cluster = launch(workers=workers)
+    create_events(cluster)
+    leader = cluster.leader()
+    for environment, years in (faked(FAKETIME="+365d"), 1), ({}, 0):
+        cluster.stop(leader, signal.SIGKILL)
+        cluster.revive(leader, environment)
+        time.sleep(6)
+        await_expiry(cluster)
+        assert years_ahead(cluster) == years
+    assert patiently(cluster.value, "SELECT count(*) FROM events") == 1000
+
+
+def test_a_clock_that_all_nodes_share_deletes_nothing_by_jumping_ahead(launch, tmp_path):
+    (setting := tmp_path / "clock").write_text("+0d")
+    cluster = launch(workers=2, environment=faked(FAKETIME_TIMESTAMP_FILE=str(setting), FAKETIME_CACHE_DURATION="1"))
+    create_events(cluster)
+    (later := tmp_path / "later").write_text("+365d")
+    later.rename(setting)
+    until(lambda: years_ahead(cluster) == 1, "the clock has jumped")
+    await_expiry(cluster)
+    assert patiently(cluster.value, "SELECT count(*) FROM events") == 1000
+
+
+@pytest.mark.parametrize("offset", ["-365d", "+365d"])
+def test_a_worker_with_a_wrong_clock_neither_stops_a_retention_nor_loses_rows_to_it(launch, offset):
+    cluster = launch(workers=2)
+    create_events(cluster)
+    cluster.restart("worker-1", faked(FAKETIME=offset))
+    patiently(lambda: cluster.sql("INSERT INTO events VALUES (1001, now())", worker=1))
+    await_expiry(cluster)
+    assert patiently(cluster.value, "SELECT count(*) FROM events") == 1001
+
+
+def test_rows_that_have_expired_during_a_long_outage_are_deleted(launch):
+    cluster = launch(workers=2)
+    create_events(cluster)
+    cluster.kill()
+    cluster.environment |= faked(FAKETIME="+100d")
+    cluster.start()
+    until(lambda: patiently(cluster.value, "SELECT count(*) FROM events") == 0, "they have expired")
+
+
+def test_a_leader_whose_clock_is_a_little_ahead_forgets_no_subscribers_changes_too_soon(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (n int)")
+    subscribe = "DECLARE changes CURSOR WITH HOLD FOR SUBSCRIBE t"
+    [[epoch, *_]] = cluster.sql("SET subscribe_retention = '25s'", subscribe, "FETCH 1 changes")
+    cluster.sql("INSERT INTO t VALUES (1)")
+    cluster.stop(leader := cluster.leader(), signal.SIGKILL)
+    cluster.revive(leader, faked(FAKETIME="+26"))
+    patiently(cluster.pass_commits, 3)
+    assert cluster.sql(f"{subscribe} SINCE {epoch}", "FETCH 1 changes")[0][1:] == (1, 1)

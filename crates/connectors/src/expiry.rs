@@ -40,7 +40,7 @@ pub async fn run(cluster: Arc<dyn Cluster>, table: RelationId) {
 async fn pass(cluster: &dyn Cluster, id: RelationId, rows_at_once: usize, reading: &mut Duration) -> Result<()> {
     let snapshot = cluster.snapshot().await?;
     let Some(table) = snapshot.catalog().get(id).filter(|table| table.expiry.is_some()).cloned() else { return Ok(()) };
-    let selection = seamline_sql::expired_rows(&table, snapshot.time())?;
+    let selection = seamline_sql::expired_rows(&table, snapshot.confirmed_time())?;
     let retention = table.expiry.iter().map(|expiry| Premise::Expiry(id, expiry.clone()));
     let binding = Binding::from_iter(retention).with(Premise::columns(id, &table));
     // A table without a primary key has a hidden one after its columns.

@@ -149,6 +149,8 @@ mod tests {
             ownership: Ownership::default(),
             members: Vec::new(),
             barrier_at: SystemTime::UNIX_EPOCH,
+            uptime: Default::default(),
+            confirmed_time: SystemTime::UNIX_EPOCH,
             scanned: BTreeMap::new(),
             trailing: Default::default(),
         };

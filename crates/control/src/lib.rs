@@ -16,6 +16,7 @@ mod scenarios;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use seamline_core::clock::Uptime;
 use seamline_core::{
     Catalog, Commit, Epoch, Extent, Generation, Lineage, Member, ObjectName, Ownership, RelationId, RowsScanned,
     Trailing,
@@ -140,6 +141,8 @@ pub struct Proposal {
     ownership: Ownership,
     members: Vec<Member>,
     barrier_at: SystemTime,
+    uptime: Uptime,
+    confirmed_time: SystemTime,
     scanned: BTreeMap<RelationId, RowsScanned>,
     trailing: Trailing,
     holdings: Holdings,
@@ -153,7 +156,21 @@ impl Proposal {
 
     /// The commit whose catalog is stored at `catalog`, and the objects that its workers hold.
     pub fn complete(self, catalog: Vec<Extent>, lineage: Lineage) -> (Commit, Holdings) {
-        let Self { generation, epoch, ownership, members, barrier_at, scanned, trailing, holdings, .. } = self;
-        (Commit { generation, epoch, lineage, catalog, ownership, members, barrier_at, scanned, trailing }, holdings)
+        let Self { generation, epoch, ownership, members, scanned, trailing, holdings, .. } = self;
+        let Self { barrier_at, uptime, confirmed_time, .. } = self;
+        let commit = Commit {
+            generation,
+            epoch,
+            lineage,
+            catalog,
+            ownership,
+            members,
+            barrier_at,
+            uptime,
+            confirmed_time,
+            scanned,
+            trailing,
+        };
+        (commit, holdings)
     }
 }

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Definition;
+use crate::clock::Uptime;
 use crate::{Epoch, Error, PeerAddress, RelationId};
 
 /// The order to run one epoch. Every worker gets the same barriers, in the same order.
@@ -14,6 +15,8 @@ pub struct Barrier {
     pub epoch: Epoch,
     /// The coordinator's clock. It paces rate limits, and is the epoch's `now()`. It may go back when the leader changes.
     pub at: SystemTime,
+    /// The cluster's uptime, by which subscribers' changes age.
+    pub uptime: Uptime,
     /// Whether this epoch is to be committed. There is one such epoch in flight at most.
     pub commit: bool,
     /// Whether it takes in the batches that streams have waiting. If not, they may wait for a later one.
@@ -72,6 +75,8 @@ pub struct EpochReport {
     pub pushed_back: bool,
     /// Its rows that only memory holds, as a share of what makes it push back.
     pub memory_used: f64,
+    /// What its [steady clock](crate::clock::SteadyClock) says.
+    pub time: Option<SystemTime>,
 }
 
 impl EpochReport {

@@ -10,6 +10,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Uptime;
 use crate::{Catalog, Epoch, Generation, Lineage, Overrun, Ownership, PeerAddress, RelationId};
 
 /// The name of an immutable object in the bucket. No name is ever used twice.
@@ -124,8 +125,12 @@ pub struct Commit {
     pub ownership: Ownership,
     /// The workers of that generation.
     pub members: Vec<Member>,
-    /// When the epoch's barrier was sent.
+    /// When the epoch's barrier was sent, by the leader's wall clock.
     pub barrier_at: SystemTime,
+    /// The cluster's uptime then.
+    pub uptime: Uptime,
+    /// The [confirmed time](crate::clock::confirmed_time) once all had run the epoch.
+    pub confirmed_time: SystemTime,
     /// For each view that is backfilling, what the scan positions in the manifests add up to. It is only for show.
     pub scanned: BTreeMap<RelationId, RowsScanned>,
     /// The ready views that it has no whole result of.

@@ -10,6 +10,7 @@ pub mod batches;
 pub mod binding;
 pub mod cancel;
 pub mod catalog;
+pub mod clock;
 pub mod cluster;
 pub mod dictionary;
 pub mod expr;

@@ -3,10 +3,11 @@
 //! A relation's changes are kept apart only under a [`Retention`], which its subscribers renew. So one that has none
 //! costs nothing, and nobody has to notice that the last of them has gone.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Uptime;
 use crate::{Changes, Epoch};
 
 /// The least by which a renewal extends a retention, as each takes a commit.
@@ -18,9 +19,9 @@ pub struct Retention {
     /// For how long each commit's changes are kept.
     pub span: Duration,
     /// When it was last renewed.
-    pub renewed_at: SystemTime,
+    pub renewed_at: Uptime,
     /// From then on, none are kept.
-    pub until: SystemTime,
+    pub until: Uptime,
     /// The last epoch that a subscriber may have been told with other columns than a new one gets. One that resumes says
     /// only its epoch, so none may resume from this one or an earlier.
     pub outdated_through: Epoch,
@@ -28,7 +29,7 @@ pub struct Retention {
 
 impl Retention {
     /// The renewal that a subscriber needs at `now`, to be able to stay away for `span`; unless `held` will do.
-    pub fn renewal(held: Option<&Self>, span: Duration, now: SystemTime) -> Option<Self> {
+    pub fn renewal(held: Option<&Self>, span: Duration, now: Uptime) -> Option<Self> {
         let will_do = held.is_some_and(|held| held.span >= span && held.until > now + span);
         let until = now + span + (span / 4).max(LEAST_RENEWAL);
         (!will_do).then(|| Self { span, renewed_at: now, until, outdated_through: Epoch::default() })

@@ -31,7 +31,7 @@ pub struct Environment {
     pub network: Arc<dyn Network>,
     /// The cluster's commit log.
     pub log: CommitLog,
-    /// The wall clock. No promise rests on it.
+    /// The wall clock, which may be wrong: see [`seamline_core::clock`].
     pub clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     /// Moves bytes, heartbeats and barriers. If queries or dataflows ran here too, a busy node would seem dead.
     pub runtime: Handle,

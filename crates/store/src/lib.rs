@@ -50,5 +50,5 @@ pub use storage::prefetcher::Prefetcher;
 pub use storage::store::Store;
 pub use task::{joined, persevere};
 pub use trace::Trace;
-pub use trace::history::{Chapter, Clock, History, Milestone};
+pub use trace::history::{Chapter, History, Milestone};
 pub use trace::manifest::{ArrangementId, Manifest};

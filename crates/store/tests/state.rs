@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use object_store::memory::InMemory;
 use rand::prelude::*;
+use seamline_core::clock::Uptime;
 use seamline_core::subscription::Retention;
 use seamline_core::{Changes, Epoch, Generation, Partition, RelationId, Result, SqlState, Upload};
 use seamline_store::{
@@ -493,7 +494,7 @@ async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapt
                     add(added.entry(epoch).or_default(), rows.changes());
                     state.append(ID, epoch, Block::pack(&rows));
                 }
-                let at = SystemTime::UNIX_EPOCH + Duration::from_secs(epoch.0);
+                let at = Uptime(Duration::from_secs(epoch.0));
                 let kept = (Milestone { at, is_doubtful: false }, retention(at));
                 state.keep_histories(epoch, &[(ID, kept)].into());
                 let seen = Epoch(epoch.0.saturating_sub(trail).max(start));
@@ -532,7 +533,8 @@ async fn each_retained_change_is_in_the_history_once_however_it_falls_into_chapt
 async fn manifests_do_not_grow_with_how_often_partitions_have_moved() {
     let (store, rng) =
         (Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap(), &mut StdRng::seed_from_u64(0));
-    let (rows, all) = (Vec::from_iter((0..40).map(|key| ((key, 0), 1))), BTreeSet::from_iter(0..PARTITIONS as Partition));
+    let (rows, all) =
+        (Vec::from_iter((0..40).map(|key| ((key, 0), 1))), BTreeSet::from_iter(0..PARTITIONS as Partition));
     let mut first = worker_in(&store, Generation(0), 0);
     first.keep_backlogs(&[(ID, Epoch(0))].into());
     first.append(ID, Epoch(1), Block::pack(&sorted(&rows)));
@@ -551,7 +553,12 @@ async fn manifests_do_not_grow_with_how_often_partitions_have_moved() {
             stored.extend(scan(&store, &state.trace(ID), 100).await.unwrap());
             changed.extend(scan(&store, &state.changes_since(ID, Epoch(0)), 100).await.unwrap());
             let manifest = checkpoint(&mut state).await.manifest;
-            assert!(manifest.len < 2 * whole.len, "{} bytes became {} after {generation} moves", whole.len, manifest.len);
+            assert!(
+                manifest.len < 2 * whole.len,
+                "{} bytes became {} after {generation} moves",
+                whole.len,
+                manifest.len
+            );
             after.push((own, manifest));
         }
         assert_eq!([stored, changed], [(); 2].map(|()| Model::from_iter(rows.clone())));
@@ -584,19 +591,6 @@ async fn an_heir_merges_hundreds_of_small_runs_without_a_round_trip_for_each() {
 }
 
 /// For a minute, as renewed `at`.
-fn retention(at: SystemTime) -> Retention {
+fn retention(at: Uptime) -> Retention {
     Retention::renewal(None, Duration::from_secs(60), at).unwrap()
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_history_outlives_a_jump_of_the_clock_but_not_its_lease() {
-    let store = Store::new(Bucket::new(Arc::new(InMemory::new())), None).unwrap();
-    let mut state = State::new(store, (Generation(1), 0), Sizes::default(), &Handle::current(), &Handle::current());
-    state.create(ID, Arc::new(layout()));
-    let is_kept = [0, 10, 3620, 30, 50, 70, 100].map(|seconds| {
-        let milestone = Milestone { at: SystemTime::UNIX_EPOCH + Duration::from_secs(seconds), is_doubtful: false };
-        state.keep_histories(Epoch(1), &[(ID, (milestone, retention(SystemTime::UNIX_EPOCH)))].into());
-        state.has_history(ID)
-    });
-    assert_eq!(is_kept, [true, true, true, true, true, true, false]);
 }

@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use seamline_core::catalog::{Definition, ViewState};
+use seamline_core::clock::{Uptime, confirmed_time};
 use seamline_core::cluster::{Command, CommitStatus, Outcome};
 use seamline_core::{
     Allowance, Barrier, Catalog, Commit, Epoch, EpochReport, Error, Member, Overrun, RelationId, Result, RowsScanned,
@@ -56,6 +57,9 @@ struct Uncommitted {
 struct Committing {
     epoch: Epoch,
     barrier_at: Now,
+    uptime: Uptime,
+    /// What the steady clocks of the leader, and of those who have run the epoch, said.
+    times: Vec<SystemTime>,
     catalog: Catalog,
     contents: Uncommitted,
     scanned: BTreeMap<RelationId, RowsScanned>,
@@ -76,6 +80,7 @@ enum Course {
 
 pub(crate) struct LiveGeneration {
     pub(crate) terms: Start,
+    started_at: Duration,
     /// The members' links, in the order of `terms.workers`.
     pub(crate) links: Vec<LinkId>,
     /// The catalog of the next barrier, and the definitions that lead to it from that of the last.
@@ -112,6 +117,7 @@ impl LiveGeneration {
         let is_building = catalog.iter().any(|(id, _)| builds::backfilling(&catalog, id).is_some());
         let mut generation = Self {
             governor: Governor::new(&settings, now),
+            started_at: now,
             last_ran_at: now,
             is_building,
             protection: settings.protection,
@@ -302,6 +308,7 @@ impl LiveGeneration {
         builds: &mut Builds,
     ) {
         if let Some(committing) = self.committing.as_mut().filter(|committing| epoch == committing.epoch) {
+            committing.times.extend(report.time);
             committing.trailing.extend(report.builds.iter().filter_map(|part| Some((part.view, part.overrun?))));
             for part in report.builds.iter().filter(|part| part.overrun.is_none()) {
                 let scanned = committing.scanned.entry(part.view).or_default();
@@ -380,6 +387,8 @@ impl LiveGeneration {
             ownership: self.terms.ownership.clone(),
             members: self.terms.workers.iter().cloned().zip(&uploads).map(member).collect(),
             barrier_at: committing.barrier_at.wall,
+            uptime: committing.uptime,
+            confirmed_time: confirmed_time(take(&mut committing.times)),
             scanned: take(&mut committing.scanned),
             trailing: Trailing::after(last, its_catalog, take(&mut committing.trailing)),
             holdings: Holdings(uploads),
@@ -411,12 +420,14 @@ impl LiveGeneration {
         )
     }
 
-    /// The barrier that is due, if one is.
-    pub(crate) fn barrier(&mut self, now: Now, roster: &Roster) -> Option<Action> {
+    /// The barrier that is due, if one is. `time` is by the leader's steady clock.
+    pub(crate) fn barrier(&mut self, now: Now, time: SystemTime, roster: &Roster) -> Option<Action> {
         if !self.goes_on() {
             return None;
         }
         let DueBarrier { epoch, commit, intake } = self.cadence.next(now.elapsed)?;
+        let uptime =
+            self.terms.commit.as_ref().map_or(Uptime::default(), |it| it.uptime) + (now.elapsed - self.started_at);
         self.define(seeds::release(&self.catalog, &self.trailing, &self.definitions));
         // The leader's own steps can't be refused as a command is, but a new generation undoes them.
         if commit
@@ -431,6 +442,8 @@ impl LiveGeneration {
             self.committing = Some(Committing {
                 epoch,
                 barrier_at: now,
+                uptime,
+                times: vec![time],
                 catalog: self.catalog.clone(),
                 contents: take(&mut self.uncommitted),
                 scanned: BTreeMap::new(),
@@ -452,7 +465,8 @@ impl LiveGeneration {
         let (congested, definitions) = (self.congested, take(&mut self.definitions));
         let rejoining = take(&mut self.rejoining);
         self.may_settle = !definitions.is_empty() || !rejoining.is_empty() || epoch == self.terms.epoch().next();
-        let barrier = Barrier { epoch, at: now.wall, commit, intake, congested, definitions, rejoining, allowance };
+        let barrier =
+            Barrier { epoch, at: now.wall, uptime, commit, intake, congested, definitions, rejoining, allowance };
         Some(Action::Send(self.links.clone(), FromLeader::Barrier(self.terms.generation, barrier)))
     }
 }

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::time::Duration;
 
+use seamline_core::clock::SteadyClock;
 use seamline_core::cluster::{Command, CommitStatus, NodeStatus, Status};
 use seamline_core::{Catalog, Commit, Error, Generation, Ownership, RelationId, SqlState};
 
@@ -86,6 +87,7 @@ pub struct Leader {
     /// The views that the next generation is to mend, with what they met.
     stuck: BTreeMap<RelationId, Error>,
     has_reserve: bool,
+    clock: SteadyClock,
     next_tick: Duration,
 }
 
@@ -118,6 +120,7 @@ impl Leader {
             damage_met_at: None,
             stuck: BTreeMap::new(),
             has_reserve: false,
+            clock: SteadyClock::default(),
             next_tick: Duration::ZERO,
         }
     }
@@ -422,7 +425,7 @@ impl Leader {
         match &mut self.phase {
             Phase::Running(live) if live.goes_on() => {
                 take(&mut self.commands).into_iter().for_each(|(_, asker, command)| live.command(asker, command, out));
-                out.extend(live.barrier(now, &self.roster));
+                out.extend(live.barrier(now, self.clock.read(now.elapsed, now.wall), &self.roster));
             }
             Phase::Running(_) | Phase::Raising { .. } => {}
             Phase::Gathering { since, wait } => {

@@ -23,6 +23,7 @@ pub use self::status::{
     CacheStats, CommitStatus, Cost, Costs, NodeStatus, PartitionScan, Spent, Status, Stored, ViewStatus,
 };
 use crate::catalog::Relation;
+use crate::clock::Uptime;
 use crate::expr::Selection;
 use crate::subscription::News;
 use crate::write::{Put, Write};
@@ -87,8 +88,14 @@ pub trait Snapshot: Send + Sync {
         Lineage::default()
     }
 
-    /// When its barrier was sent.
+    /// When its barrier was sent, by the leader's wall clock.
     fn time(&self) -> SystemTime;
+
+    /// The cluster's uptime then.
+    fn uptime(&self) -> Uptime;
+
+    /// A time that has passed, even if a clock is wrong.
+    fn confirmed_time(&self) -> SystemTime;
 
     /// The catalog as of then.
     fn catalog(&self) -> &Arc<Catalog>;

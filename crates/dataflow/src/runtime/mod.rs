@@ -297,7 +297,14 @@ impl Dataflow {
         let builds: Vec<_> =
             self.views.iter_mut().filter_map(|(id, view)| view.report(*id, &self.state, lags)).collect();
         let store_free_bytes = builds.first().and_then(|_| self.host.store.bucket().free_bytes());
-        EpochReport { row_count, builds, threads: self.host.threads, store_free_bytes, memory_used, pushed_back: false }
+        EpochReport {
+            row_count,
+            builds,
+            threads: self.host.threads,
+            store_free_bytes,
+            memory_used,
+            ..EpochReport::default()
+        }
     }
 
     /// The write that sets the clock, if it is this worker's to make and any view reads it.
@@ -314,12 +321,12 @@ impl Dataflow {
     fn keep_histories(&mut self, barrier: &Barrier) {
         let mut kept = BTreeMap::new();
         for (&id, retention) in self.catalog.retentions() {
-            let is_wanted = barrier.at < retention.until || self.state.has_history(rows_of(id));
+            let is_wanted = barrier.uptime < retention.until;
             if is_wanted && self.catalog.get(id).is_some_and(|it| it.is_ready() || it.is_recopying() || it.is_stopped())
             {
                 let is_doubtful = self.views.get(&id).is_some_and(|view| view.overrun().is_some())
                     || with_all_upstream(&self.catalog, id).into_iter().any(|view| self.may_fail(view));
-                kept.insert(rows_of(id), (Milestone { at: barrier.at, is_doubtful }, *retention));
+                kept.insert(rows_of(id), (Milestone { at: barrier.uptime, is_doubtful }, *retention));
             }
         }
         self.state.keep_histories(barrier.epoch, &kept);

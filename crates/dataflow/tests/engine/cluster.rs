@@ -233,6 +233,8 @@ impl Cluster {
             ownership: self.ownership.clone(),
             members: uploads.await.unwrap().into_iter().enumerate().map(member).collect(),
             barrier_at: SystemTime::UNIX_EPOCH,
+            uptime: Default::default(),
+            confirmed_time: SystemTime::UNIX_EPOCH,
             scanned: BTreeMap::new(),
             trailing,
         };
@@ -335,7 +337,17 @@ impl Cluster {
         let (definitions, allowance) = (std::mem::take(&mut self.definitions), self.allowance.clone());
         self.tables.insert(RelationId::CLOCK, [(Vec::new(), model::clock_at(at).remove(0))].into());
         let rejoining = std::mem::take(&mut self.rejoining);
-        Barrier { epoch: self.epoch, at, commit, intake: true, congested: false, definitions, rejoining, allowance }
+        Barrier {
+            epoch: self.epoch,
+            at,
+            uptime: Default::default(),
+            commit,
+            intake: true,
+            congested: false,
+            definitions,
+            rejoining,
+            allowance,
+        }
     }
 
     async fn run_epoch(&mut self, commit: bool) -> Vec<Result<u64>> {

@@ -457,7 +457,7 @@ impl Session {
     ) -> Result<T> {
         self.login.require(&catalog, Role::Reader)?;
         let (epoch, epoch_time) = (snapshot.epoch(), snapshot.time());
-        let (settings, now) = (self.settings.clone(), self.transaction().started_at);
+        let (settings, now) = (self.settings.clone(), self.transaction().now(snapshot));
         let setting = move |name: &str| settings.get(name).ok().map(String::from);
         let (user, pid) = (self.login.name().to_owned(), self.registration.pid);
         compute(move || {

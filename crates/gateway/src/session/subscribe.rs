@@ -160,7 +160,7 @@ impl Subscriber {
             self.cluster.command(Command::Retain(self.relation, renewal)).await?;
             snapshot = self.cluster.snapshot().await?;
             // One that went by the last commit before an outage may have lapsed already, and a successor needs its own.
-            let is_lacking = renewal.until <= snapshot.time() || snapshot.catalog().get(self.relation).is_none();
+            let is_lacking = renewal.until <= snapshot.uptime() || snapshot.catalog().get(self.relation).is_none();
             due = self.check(&*snapshot)?.filter(|_| is_lacking);
         }
         Ok(snapshot)
@@ -184,7 +184,7 @@ impl Subscriber {
             let message = format!("the columns of \"{}\" have changed, which ends its subscriptions", relation.name);
             return Err(SqlState::UNDEFINED_RELATION.error(message));
         }
-        let renewal = Retention::renewal(catalog.retentions().get(&self.relation), self.retention, snapshot.time());
+        let renewal = Retention::renewal(catalog.retentions().get(&self.relation), self.retention, snapshot.uptime());
         Ok(renewal.filter(|_| relation.is_ready()))
     }
 }

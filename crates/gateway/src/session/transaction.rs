@@ -38,6 +38,8 @@ pub enum Block {
 pub struct Transaction {
     pub block: Block,
     pub started_at: SystemTime,
+    began: Instant,
+    now: Option<SystemTime>,
     pub read_only: bool,
     /// Whether `REPEATABLE READ` or `SERIALIZABLE` was asked for.
     pub repeatable: bool,
@@ -63,6 +65,8 @@ impl Transaction {
         Self {
             block: Block::Outside,
             started_at: SystemTime::now(),
+            began: Instant::now(),
+            now: None,
             read_only: settings.default_read_only(),
             repeatable: settings.default_repeatable(),
             applied: 0,
@@ -71,6 +75,12 @@ impl Transaction {
             held: Held::default(),
             savepoints: Vec::new(),
         }
+    }
+
+    /// What `now()` gives in its writes: when it began, unless a commit shows that this worker's clock is behind. Rows
+    /// that were stamped by such a clock would expire too soon.
+    pub fn now(&mut self, snapshot: &dyn Snapshot) -> SystemTime {
+        *self.now.get_or_insert_with(|| self.started_at.max(snapshot.confirmed_time() - self.began.elapsed()))
     }
 
     /// Whether all its statements read one commit.

@@ -13,6 +13,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use seamline_core::catalog::{Definition, ViewState};
+use seamline_core::clock::Uptime;
 use seamline_core::cluster::{
     Acknowledgement, Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, Subject,
     ViewStatus,
@@ -187,6 +188,14 @@ impl Snapshot for FakeSnapshot {
 
     fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    fn uptime(&self) -> Uptime {
+        Uptime::default()
+    }
+
+    fn confirmed_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH
     }
 
     fn time(&self) -> SystemTime {

@@ -6,6 +6,7 @@
 //! come from the log. A worker that is only for backfills never has a seat, and passes writes on to those that do.
 
 mod calls;
+mod clock;
 mod costs;
 mod exchange;
 mod follow;
@@ -44,6 +45,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Environment;
 use crate::network::{Link, Purpose, unavailable};
 use calls::Calls;
+use clock::WorkerClock;
 use costs::LatestCosts;
 use follow::LeaderLink;
 use seat::Seat;
@@ -64,6 +66,7 @@ struct Shared {
     me: Introduction,
     host: Host,
     environment: Environment,
+    clock: Arc<WorkerClock>,
     /// Where peers' requests are decoded and answered.
     serving: Handle,
     leader: watch::Sender<Option<Arc<LeaderLink>>>,
@@ -105,6 +108,7 @@ impl Worker {
             me,
             snapshots: Snapshots::start(environment.log.clone(), host.clone(), calls.clone()),
             host,
+            clock: Arc::new(WorkerClock::start(environment.clock.clone())),
             environment,
             serving: Handle::current(),
             leader: watch::Sender::new(None),

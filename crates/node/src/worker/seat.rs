@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::clock::WorkerClock;
 use super::exchange::{Arrivals, Arriving, Mesh};
 use super::inbox::Inbox;
 use super::producers::Producers;
@@ -28,6 +29,7 @@ pub(super) struct Seat {
     pub(super) terms: Start,
     pub(super) me: WorkerIndex,
     pub(super) leader: Reporter,
+    clock: Arc<WorkerClock>,
     pub(super) inbox: Inbox,
     pub(super) producers: Producers,
     /// For each [`Lane`].
@@ -57,6 +59,7 @@ impl Seat {
             terms,
             me,
             leader,
+            clock: worker.clock.clone(),
             producers: Producers::default(),
             arrivals,
             scans: Mutex::default(),
@@ -171,6 +174,7 @@ impl Seat {
                 observer(self.terms.generation, &barrier, &dataflow, &sealed.report);
             }
             self.inbox.settle(&barrier, sealed.outcomes, &mut sealed.report)?;
+            sealed.report.time = Some(self.clock.read());
             *self.scans.lock() = Some(dataflow.scans());
             if !barrier.definitions.is_empty() {
                 *self.catalog.lock() = Some(Arc::new(dataflow.catalog().clone()));

@@ -20,6 +20,7 @@ use seamline_control::indexes;
 use seamline_control::{Horizon, Reads};
 use seamline_core::catalog::Kind;
 use seamline_core::catalog::View;
+use seamline_core::clock::Uptime;
 use seamline_core::cluster::{Read, Sample, Snapshot, Stored, Subject};
 use seamline_core::index::Want;
 use seamline_core::statistics::SAMPLE_ROWS;
@@ -222,6 +223,14 @@ impl Snapshot for Pinned {
 
     fn time(&self) -> SystemTime {
         self.commit.barrier_at
+    }
+
+    fn uptime(&self) -> Uptime {
+        self.commit.uptime
+    }
+
+    fn confirmed_time(&self) -> SystemTime {
+        self.commit.confirmed_time
     }
 
     fn catalog(&self) -> &Arc<Catalog> {

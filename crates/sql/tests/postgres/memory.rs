@@ -14,6 +14,7 @@ use arrow::row::{RowConverter, SortField};
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
 use seamline_core::catalog::{Definition, Kind, Relation};
+use seamline_core::clock::Uptime;
 use seamline_core::cluster::{
     Cluster, Command, Outcome, PartitionScan, Producer, Read, Snapshot, Status, Stored, Subject,
 };
@@ -334,6 +335,14 @@ impl Snapshot for Memory {
 
     fn epoch(&self) -> Epoch {
         Epoch(7)
+    }
+
+    fn uptime(&self) -> Uptime {
+        Uptime::default()
+    }
+
+    fn confirmed_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH
     }
 
     fn time(&self) -> SystemTime {

@@ -136,7 +136,20 @@ fn committing(number: u64, epoch: u64) -> Entry {
     let (generation, epoch, barrier_at) = (Generation(1), Epoch(epoch), SystemTime::UNIX_EPOCH);
     let lineage = Lineage::default().then(Position { timeline: Timeline(0), epoch: Epoch(1) });
     let lineage = lineage.then(Position { timeline: Timeline(0), epoch });
-    let commit = Commit { generation, epoch, lineage, catalog, ownership, members, barrier_at, scanned, trailing };
+    let (uptime, confirmed_time) = (Default::default(), barrier_at);
+    let commit = Commit {
+        generation,
+        epoch,
+        lineage,
+        catalog,
+        ownership,
+        members,
+        barrier_at,
+        uptime,
+        confirmed_time,
+        scanned,
+        trailing,
+    };
     Entry { commit: Some(commit), generation, ..entry(number, "leader") }
 }
 

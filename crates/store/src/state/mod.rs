@@ -277,26 +277,14 @@ impl State {
     /// says. One that is new starts here. [`Self::keep_backlogs`] must follow.
     pub fn keep_histories(&mut self, commit: Epoch, kept: &BTreeMap<ArrangementId, (Milestone, Retention)>) {
         self.histories.retain(|id, _| kept.contains_key(id));
-        for (&id, &(milestone, Retention { span, until, .. })) in kept {
+        for (&id, &(milestone, Retention { span, .. })) in kept {
             let history = self.histories.entry(id).or_insert(History { floor: commit, ..History::default() });
-            let is_steady = history.clock.is_steady(milestone.at, span);
-            if is_steady && milestone.at >= until {
-                self.histories.remove(&id);
-                continue;
-            }
             let last_change = self.backlogs.get(&id).and_then(|backlog| backlog.last_through(commit));
             if commit > history.floor && (milestone.is_doubtful || last_change > Some(history.last_through(commit))) {
                 history.commits.insert(commit, milestone);
             }
-            if is_steady {
-                history.trim(milestone.at, span);
-            }
+            history.trim(milestone.at, span);
         }
-    }
-
-    /// Whether an arrangement has a history.
-    pub fn has_history(&self, id: ArrangementId) -> bool {
-        self.histories.contains_key(&id)
     }
 
     /// Forgets an arrangement's history, if it has one.

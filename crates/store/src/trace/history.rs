@@ -7,13 +7,11 @@
 //! changes, to a [`Chapter`], which is written once. A change is in the backlog or in one chapter, and never in both.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
+use seamline_core::clock::Uptime;
 use seamline_core::{Epoch, Extent};
 use serde::{Deserialize, Serialize};
-
-/// The time from one commit to the next may be this much more than twice the last, or the clock has jumped.
-const JUMP: Duration = Duration::from_secs(30);
 
 /// What one worker can tell of an arrangement's past.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,31 +22,6 @@ pub struct History {
     pub commits: BTreeMap<Epoch, Milestone>,
     /// They are only ever read whole, so they aren't split when partitions move: one of the new owners takes each.
     pub chapters: Vec<Chapter>,
-    /// It is the same on all workers.
-    pub clock: Clock,
-}
-
-/// How the barriers' clock has gone. Forgetting can't be undone, so after a jump nothing is forgotten until the clock
-/// has run for a whole span: whatever looks older than that then really is.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Clock {
-    /// At the last commit, and the time from the one before.
-    last: Option<(SystemTime, Duration)>,
-    jumped_at: Option<SystemTime>,
-}
-
-impl Clock {
-    /// Takes the time of a commit, and says whether ages of `span` can be told by it.
-    pub(crate) fn is_steady(&mut self, now: SystemTime, span: Duration) -> bool {
-        let (last, last_gap) = self.last.unwrap_or((now, Duration::ZERO));
-        let gap = now.duration_since(last).unwrap_or_else(|back| back.duration());
-        self.last = Some((now, if now < last { Duration::ZERO } else { gap }));
-        if gap > JUMP + if now < last { Duration::ZERO } else { 2 * last_gap } {
-            self.jumped_at = Some(now);
-        }
-        self.jumped_at.take_if(|at| *at + span < now);
-        self.jumped_at.is_none()
-    }
 }
 
 /// Some commits of one worker's history, stored as a manifest that has only those and their backlog.
@@ -59,14 +32,14 @@ pub struct Chapter {
     pub(crate) first: Epoch,
     pub(crate) last: Epoch,
     /// When the last one's barrier was sent.
-    pub(crate) at: SystemTime,
+    pub(crate) at: Uptime,
 }
 
 /// A commit in a [`History`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Milestone {
     /// When its barrier was sent.
-    pub at: SystemTime,
+    pub at: Uptime,
     /// Whether a read may have failed then, so that the rows are not to be shown as they were.
     pub is_doubtful: bool,
 }
@@ -91,14 +64,13 @@ impl History {
 
     /// Adds that of other partitions, and its chapters if this is their `heir`.
     pub(crate) fn join(&mut self, other: &Self, is_heir: bool) {
-        self.clock = other.clock;
         self.add_commits(other, other.floor);
         self.chapters.extend(other.chapters.iter().filter(|_| is_heir).cloned());
         self.raise_floor(other.floor);
     }
 
     /// Forgets what is older than `span`. A chapter stays until all of it is.
-    pub(crate) fn trim(&mut self, now: SystemTime, span: Duration) {
+    pub(crate) fn trim(&mut self, now: Uptime, span: Duration) {
         let commits = self.commits.iter().take_while(|(_, it)| it.at + span < now).map(|(&epoch, _)| epoch);
         let chapters = self.chapters.iter().filter(|it| it.at + span < now).map(|it| it.last);
         self.raise_floor(commits.chain(chapters).max().unwrap_or_default());
@@ -121,8 +93,8 @@ impl History {
 mod tests {
     use super::*;
 
-    fn at(seconds: u64) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+    fn at(seconds: u64) -> Uptime {
+        Uptime(Duration::from_secs(seconds))
     }
 
     fn history(floor: u64, commits: impl IntoIterator<Item = u64>, is_doubtful: bool) -> History {
@@ -145,18 +117,5 @@ mod tests {
         assert_eq!(kept.floor, Epoch(0));
         kept.trim(at(5000), Duration::from_secs(10));
         assert_eq!((kept.floor, kept.commits.len()), (Epoch(4989), 11));
-    }
-
-    #[test]
-    fn a_clock_that_jumps_is_believed_again_after_a_whole_span() {
-        let steady = |times: &[u64]| {
-            let mut clock = Clock::default();
-            String::from_iter(
-                times.iter().map(|&it| if clock.is_steady(at(it), Duration::from_secs(50)) { '+' } else { '-' }),
-            )
-        };
-        assert_eq!(steady(&[0, 20, 3620, 3640, 3660, 3680]), "++---+");
-        assert_eq!(steady(&[0, 3600, 20, 3640, 60, 80, 100, 120]), "+------+");
-        assert_eq!(steady(&[0, 60, 120, 180]), "+-++", "commits may simply be far apart");
     }
 }

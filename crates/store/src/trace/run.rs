@@ -159,13 +159,7 @@ impl Run {
             let len = its_last.bytes_to_tell_from(&first).max(MIN_BOUND_BYTES);
             (before.bounds.end, bounds.start) = (its_last.upper_bound(len), first.lower_bound(len));
         }
-        self.entries.push(Entry {
-            bounds,
-            place: Place::Stored(stored),
-            size,
-            kept: None,
-            is_negated: false,
-        });
+        self.entries.push(Entry { bounds, place: Place::Stored(stored), size, kept: None, is_negated: false });
         self.size += size;
         self.highest = self.highest.take().max(highest);
         self.last_row = Some(last);
@@ -273,7 +267,8 @@ impl Run {
     /// The sum of two stored runs, if they share segments and were split from one run.
     fn joined(&self, other: &Self) -> Option<Self> {
         let in_other = |entry: &Entry| other.entries_within(&entry.bounds);
-        let mut overlaps = self.entries.iter().flat_map(|it| in_other(it).iter().map(move |theirs| (it, theirs))).peekable();
+        let mut overlaps =
+            self.entries.iter().flat_map(|it| in_other(it).iter().map(move |theirs| (it, theirs))).peekable();
         if self.layer() != other.layer() || overlaps.peek().is_none() || !overlaps.all(|(a, b)| a.complements(b)) {
             return None;
         }

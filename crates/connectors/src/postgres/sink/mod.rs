@@ -141,7 +141,7 @@ async fn session(job: &Job, cluster: &dyn Cluster, id: RelationId) -> Result<()>
 async fn retained(cluster: &dyn Cluster, relation: RelationId) -> Result<Arc<dyn Snapshot>> {
     let snapshot = cluster.snapshot().await?;
     let held = snapshot.catalog().retentions().get(&relation);
-    let Some(renewal) = Retention::renewal(held, RETENTION, snapshot.time()) else { return Ok(snapshot) };
+    let Some(renewal) = Retention::renewal(held, RETENTION, snapshot.uptime()) else { return Ok(snapshot) };
     cluster.command(Command::Retain(relation, renewal)).await?;
     cluster.snapshot().await
 }
