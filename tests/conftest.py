@@ -1,12 +1,20 @@
 """Fixtures: clusters that leave nothing behind, and a PostgreSQL database for each test to compare with."""
 
 import contextlib
+import os
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster, Oracle, Postgres  # noqa: E402
+
+
+def pytest_configure():
+    """With SEAMLINE_OWN_CORES, each of pytest's processes keeps to its share of the cores, with all that it starts."""
+    if "SEAMLINE_OWN_CORES" in os.environ and (name := os.environ.get("PYTEST_XDIST_WORKER")):
+        cores, index, count = sorted(os.sched_getaffinity(0)), int(name[2:]), int(os.environ["PYTEST_XDIST_WORKER_COUNT"])
+        os.sched_setaffinity(0, cores[index * len(cores) // count : (index + 1) * len(cores) // count])
 
 
 @pytest.fixture(scope="session")

@@ -2,16 +2,21 @@
 
 import contextlib
 import os
+import re
 import shutil
+import signal
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 from pyarrow import flight
 
-from harness import PATIENCE_S, Oracle, Stream, churn, in_background, outcome, patiently, recover, refused, until
+from harness import PATIENCE_S, Oracle, Stream, Upstream, churn, in_background, known_issue, outcome, patiently, recover
+from harness import refused, seamline, seconds_until, until
+from harness.following import catch_up
 from shop import CUSTOMERS, ORDERS, WITNESSES, orders
 
 REGIONS = {"regions": "SELECT region, count(*) FROM customers GROUP BY region"}
@@ -194,6 +199,109 @@ def test_views_recover_by_themselves_from_objects_that_were_missing_for_a_while(
     assert cluster.value("SELECT * FROM counted") == 100
 
 
+#: So far into a value that no manifest has it, and only the object with the rows does.
+MARKED = "x" * 100 + "MARKER"
+
+
+def harm_marked_rows(cluster, harm):
+    """Harms the objects that have MARKED rows, and starts the cluster again with empty caches."""
+    cluster.kill()
+    objects = [path for path in (cluster.folder / "store/objects").iterdir() if b"MARKER" in path.read_bytes()]
+    assert objects
+    for path in objects:
+        harm(path)
+    cluster.wipe_node_folders()
+    cluster.start()
+
+
+def assert_goes_through(seconds, cluster, statement):
+    assert seconds_until(lambda: cluster.sql(statement), seconds) is not None, f"{statement}: {cluster.states()}"
+
+
+@known_issue("any error of the store but a missing object counts as an outage")
+def test_an_object_that_cannot_be_read_stops_only_what_needs_it(launch):
+    """It gives an I/O error, as on a bad sector or for an archived object."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE other (id int PRIMARY KEY)", "CREATE TABLE harmed (id int PRIMARY KEY, word text)")
+    cluster.sql(f"INSERT INTO harmed SELECT n, '{MARKED}' FROM generate_series(1, 100) AS numbers (n)")
+    harm_marked_rows(cluster, lambda path: (path.unlink(), path.symlink_to(path.name)))
+    cluster.sql("INSERT INTO other VALUES (1)")
+
+    in_background(cluster.sql, "INSERT INTO harmed VALUES (7, '')")
+    time.sleep(2)
+    assert_goes_through(45, cluster, "DROP TABLE IF EXISTS harmed")
+    assert_goes_through(15, cluster, "INSERT INTO other VALUES (2)")
+
+
+@known_issue("the engine's own rows can't be made again once they are lost", strict=False)
+def test_a_lost_object_does_not_stop_a_cluster_that_has_a_view_on_now(launch):
+    """The built-in clock's row shares an object with the latest rows of a table."""
+    cluster = launch(workers=1, barrier_interval="250ms", freshness="30s", commit_every=40)
+    cluster.sql("CREATE TABLE other (id int PRIMARY KEY, at timestamptz)", "CREATE TABLE harmed (id int PRIMARY KEY, word text)")
+    cluster.sql("CREATE MATERIALIZED VIEW recent AS SELECT * FROM other WHERE at > now() - interval '1 hour'")
+    cluster.sql(f"INSERT INTO harmed VALUES (1, '{MARKED}')")
+    harm_marked_rows(cluster, Path.unlink)
+
+    assert_goes_through(25, cluster, "DROP TABLE IF EXISTS harmed")
+    assert_goes_through(25, cluster, "INSERT INTO other VALUES (1, now())")
+
+
+@known_issue("the engine's own rows can't be made again once they are lost")
+def test_a_cluster_that_has_lost_its_first_object_can_still_count(launch):
+    """That object has the one row from which an aggregate without GROUP BY starts."""
+    cluster = launch(workers=1)
+    # With rows elsewhere, the first object can't be a manifest that is still in use.
+    cluster.sql("CREATE TABLE t (id int)", "CREATE TABLE other (id int)", "INSERT INTO other VALUES (1)")
+    cluster.pass_commits(3)
+    cluster.kill()
+    for first in (cluster.folder / "store/objects").glob("*-0-0"):
+        first.unlink()
+    cluster.wipe_node_folders()
+    cluster.start()
+    assert_goes_through(30, cluster, "CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t")
+    assert cluster.sql("SELECT * FROM counted") == [(0,)]
+
+
+@known_issue("the engine's own rows can't be made again once they are lost")
+def test_dropping_a_harmed_table_leaves_no_damage_behind(launch, tmp_path):
+    """Its stream's offsets shared the lost object."""
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE harmed (id int PRIMARY KEY, word text)")
+    stream = Stream(cluster, "harmed", pa.schema({"id": pa.int32(), "word": pa.utf8()}))
+    stream.send(1, [(1, MARKED)])
+    stream.acknowledgement()
+    harm_marked_rows(cluster, Path.unlink)
+
+    patiently(cluster.sql, "DROP TABLE harmed")
+    cluster.pass_commits(10)
+    assert cluster.sql("SELECT * FROM seamline.source_offsets") == []
+    backup = seamline("backup", "--dir", cluster.folder, "--to", tmp_path / "backups")
+    assert backup.returncode == 0, backup.stderr
+
+
+@known_issue("a source's batches aren't tried for damage before they are admitted", strict=False)
+def test_a_source_that_writes_over_damaged_rows_costs_one_recovery(launch):
+    with Upstream() as upstream:
+        cluster = launch(workers=1)
+        upstream.sql("CREATE TABLE t (id int PRIMARY KEY, word text)")
+        upstream.sql(f"INSERT INTO t SELECT n, '{MARKED}' FROM generate_series(1, 3000) n")
+        cluster.sql(f"CREATE TABLE t {upstream.source('t')}", "CREATE TABLE other (id int)")
+        # The offsets move on, and are merged into other objects.
+        for key in range(12):
+            upstream.sql(f"INSERT INTO t VALUES ({-key}, '')")
+            catch_up(cluster, upstream)
+        time.sleep(2)
+        harm_marked_rows(cluster, lambda path: path.write_bytes(path.read_bytes().replace(b"MARKER", b"MARKET")))
+
+        upstream.sql("UPDATE t SET word = '' WHERE id = 7")
+        time.sleep(15)
+        assert recoveries(cluster) <= 3, patiently(cluster.sql, "SELECT state, error FROM seamline.sources")
+        stream = Stream(cluster, "other", pa.schema({"id": pa.int32()}))
+        for offset in range(1, 21):
+            stream.send(offset, [(offset,)])
+            stream.await_offset(offset)
+
+
 @pytest.fixture
 def small_disk():
     """A folder with room for 32 MiB."""
@@ -253,6 +361,67 @@ def test_a_drop_gets_through_on_a_full_store_and_makes_room(small_disk, launch, 
             return shutil.disk_usage(small_disk).free + sum(file.stat().st_size for file in small_disk.glob("reserve"))
 
         until(lambda: room() > 10 << 20, "the table's room is free too")
+
+
+@known_issue("only a running generation frees a full store's reserve", strict=False)
+@pytest.mark.parametrize("name", ["worker-1", "coordinator-0"])
+def test_a_drop_gets_through_on_a_full_store_after_a_node_has_restarted(small_disk, launch, name):
+    """The disk goes on being filled, so room that is freed before it is needed is lost."""
+    cluster = launch(store=small_disk, workers=2)
+    cluster.sql("CREATE TABLE bulk (word text)")
+    cluster.sql("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 100000) AS numbers (n)")
+    until((small_disk / "reserve").exists, "room is set aside")
+    # For longer than garbage and old copies of the log take to go, as each makes a little room.
+    for _ in range(130):
+        fill(small_disk)
+        time.sleep(0.1)
+    assert "No space left" in str(cluster.sql("SELECT error FROM seamline.nodes")) or cluster.logged("No space left")
+
+    node = cluster.node(name)
+    cluster.stop(node, signal.SIGKILL)
+    node.pid = cluster.spawn_node(node.argv, name).pid
+    cluster.nodes.append(node)
+    for _ in range(30):
+        fill(small_disk)
+        time.sleep(0.1)
+    assert_goes_through(30, cluster, "DROP TABLE IF EXISTS bulk")
+
+
+@known_issue("a backup retries a full disk for ever, and says nothing")
+def test_a_backup_to_a_full_disk_ends_with_an_error(small_disk, launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE bulk (word text)")
+    cluster.sql("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 100000) AS numbers (n)")
+    (small_disk / "ballast").write_bytes(bytes(31 << 20))
+    try:
+        done = seamline("backup", "--dir", cluster.folder, "--to", small_disk / "backups", timeout=60)
+    except subprocess.TimeoutExpired as expired:
+        assert b"No space" in (expired.stderr or b""), "after 60 s it is still running, and has said nothing"
+    else:
+        assert done.returncode != 0 and "No space" in done.stderr
+
+
+@known_issue("a folder store keeps the files that a crash left half written", strict=False)
+def test_an_object_that_a_crash_left_half_written_is_collected(launch):
+    cluster = launch(workers=1)
+    cluster.sql("CREATE TABLE t (word text)")
+    objects = cluster.folder / "store/objects"
+
+    def half_written():
+        return [name for name in os.listdir(objects) if not re.fullmatch(r"[\w-]+", name)]
+
+    for _ in range(10):
+        writing = in_background(cluster.sql, "INSERT INTO t SELECT repeat(md5(n::text), 30) FROM generate_series(1, 30000) AS ns (n)")
+        while not half_written() and not writing.done():
+            pass
+        cluster.kill()
+        left = set(half_written())
+        cluster.start()
+        if left:
+            break
+    cluster.sql("DROP TABLE t")
+    time.sleep(15)
+    assert not left & set(half_written())
 
 
 def misspell(path):

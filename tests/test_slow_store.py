@@ -2,13 +2,15 @@
 
 import json
 import os
+import signal
 import threading
 import time
 
 import pyarrow as pa
 import pytest
 
-from harness import LAGGING_COMMITS, PATIENCE_S, Cluster, Stream, churn, in_background, until
+from harness import LAGGING_COMMITS, PATIENCE_S, RESUME_S, Cluster, Stream, churn, in_background, known_issue, outcome
+from harness import patiently, seconds_until, until
 from harness.bucket import Bucket
 from shop import CUSTOMERS, ORDERS, PLANS, WITNESSES
 
@@ -114,3 +116,48 @@ def test_a_producer_is_pushed_back_whichever_worker_its_rows_go_to(bucket):
         assert len(sent_at) < 128
         released.set()
         producer.result(2 * PATIENCE_S)
+
+
+@pytest.fixture
+def distant():
+    """Two workers, whose store takes 100 ms for a request, as a bucket does."""
+    cluster = Cluster(workers=2, second_homes="off")
+    cluster.switches.append("--slow-store")
+    with cluster:
+        cluster.sql("CREATE TABLE t (id int PRIMARY KEY, word text)")
+        cluster.sql("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 400000) AS numbers (n)")
+        yield cluster
+
+
+@pytest.mark.timed
+@known_issue("a fetch that others wait for advances only while its first reader is polled", strict=False)
+def test_a_client_that_pauses_in_a_cursor_does_not_hold_up_a_recovery(distant):
+    """Its read has begun to fetch the manifest of a worker that has died, which the next generation needs too."""
+    # The pause must begin while that fetch is under way, so several amounts are tried.
+    for rows in (20000, 1000, 5000, 20000, 10000):
+        victim = distant.workers[1]
+        with distant.connect() as reader:
+            distant.stop(victim, signal.SIGKILL)
+            reader.execute("BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT * FROM t")
+            for _ in range(3):
+                reader.execute(f"FETCH {rows} FROM c")
+                time.sleep(0.005)
+            assert seconds_until(lambda: distant.sql("INSERT INTO t VALUES (-1, '')"), RESUME_S) is not None
+        distant.revive(victim)
+        patiently(distant.pass_commits, 2)
+
+
+@pytest.mark.timed
+@known_issue("a fetch that others wait for advances only while its first reader is polled", strict=False)
+def test_an_open_cursor_does_not_block_the_next_statement_of_its_transaction(distant):
+    for key in range(1, 11):
+        with distant.connect() as reader:
+            reader.execute("SET statement_timeout = '10s'; BEGIN READ ONLY")
+            reader.execute("SELECT current_epoch()")
+            distant.pass_commits(4)
+            # If this key is the other worker's, that one now has its manifest, and answers the cursor first.
+            reader.execute(f"SELECT * FROM t WHERE id = {key}")
+            reader.execute("DECLARE c CURSOR FOR SELECT * FROM t")
+            reader.execute("FETCH 20000 FROM c")
+            counted = outcome(reader, "SELECT count(*) FROM t")
+            assert counted.rows == [(b"400000",)], counted.message

@@ -4,7 +4,8 @@ import signal
 
 import pytest
 
-from harness import in_background, patiently, refused, until
+from harness import Cluster, in_background, known_issue, patiently, refused, until
+from harness.bucket import etcd
 from test_subscribe import Subscriber
 
 PAIRS = "SELECT a.id, b.id AS other FROM ev a JOIN ev b ON a.k = b.k AND a.x + b.x = -1"
@@ -120,3 +121,18 @@ def test_an_expression_that_runs_away_is_stopped_within_its_row_and_can_be_dropp
     assert cluster.value("SELECT * FROM plain") == 3
     cluster.sql("DROP MATERIALIZED VIEW slow", "CREATE MATERIALIZED VIEW next AS SELECT max(x) FROM ev")
     assert cluster.value("SELECT * FROM next") == 1000000
+
+
+@known_issue("each epoch at which a view begins to trail adds a whole commit to the commit record")
+def test_commits_go_on_however_many_views_have_begun_to_trail_at_different_epochs(tmp_path):
+    """The commit record must stay within etcd's 1.5 MB, with 32,768 partitions too."""
+    pairs = "SELECT a.id, b.id AS other FROM ev{0} a JOIN ev{0} b ON a.k = b.k AND a.x + b.x = -1"
+    with etcd() as log, Cluster(workers=1, partitions=32768, store=tmp_path, meta=f"etcd://127.0.0.1:{log.port}/cluster") as cluster:
+        for number in range(52):
+            cluster.sql(f"CREATE TABLE ev{number} (id int PRIMARY KEY, k int, x int)")
+            cluster.sql(f"CREATE MATERIALIZED VIEW pairs{number} AS {pairs.format(number)}")
+        for number in range(52):
+            flood = in_background(cluster.sql, f"INSERT INTO ev{number} SELECT id, 7, id FROM generate_series(1, 30000) AS ids (id)")
+            until(lambda: flood.done() or cluster.logged("request is too large"), "the rows are committed")
+            assert not cluster.logged("request is too large"), f"with {number + 1} views that trail"
+            flood.result()

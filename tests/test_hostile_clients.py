@@ -1,0 +1,181 @@
+"""Whatever a client sends, a worker stays within its memory, and other clients' work goes on."""
+
+import contextlib
+import json
+import os
+import socket
+import struct
+import threading
+import time
+import urllib.request
+
+import psycopg
+import pytest
+
+from harness import in_background, known_issue, outcome
+from harness.bucket import Bucket
+from harness.memory import within_memory
+from test_hostile_reads import QUADRATIC, await_idle
+
+MEMORY_MIB = 512
+
+
+@pytest.fixture
+def cluster(launch):
+    return launch(workers=1, memory=f"{MEMORY_MIB}MiB")
+
+
+@contextlib.contextmanager
+def survived(cluster):
+    """What the block sends may be refused in any way."""
+    with within_memory(cluster.workers[0], MEMORY_MIB):
+        with contextlib.suppress(psycopg.Error, OSError):
+            yield
+        time.sleep(0.5)
+
+
+def message(kind, body=b""):
+    return kind + struct.pack("!I", len(body) + 4) + body
+
+
+def bare_socket(connection):
+    """The socket of a connection that has logged in, for messages that no driver would send."""
+    bare = socket.socket(fileno=os.dup(connection.fileno()))
+    bare.settimeout(30)
+    return bare
+
+
+def listed(pattern, count):
+    return ", ".join(pattern.format(index) for index in range(count))
+
+
+# Memory
+
+
+@known_issue("a statement's syntax can take far more memory than is claimed for it")
+@pytest.mark.parametrize("way", ["statements", "values", "http"])
+def test_the_syntax_of_a_text_that_is_let_in_fits_in_memory(cluster, way):
+    cluster.sql("CREATE TABLE t (id int)")
+    script = "SELECT 1 / 0;" + "SELECT 1;" * 110_000
+    address = cluster.value("SELECT http_address FROM seamline.nodes WHERE role = 'worker'")
+    with survived(cluster):
+        if way == "http":
+            body, headers = json.dumps({"sql": script}).encode(), {"content-type": "application/json"}
+            urllib.request.urlopen(urllib.request.Request(f"http://{address}/api/sql", body, headers), timeout=60).read()
+        else:
+            cluster.sql(script if way == "statements" else "INSERT INTO t VALUES " + ",".join(["(1)"] * 650_000))
+
+
+PLANS = {
+    "stars": f"SELECT {listed('*', 20000)} FROM wide",
+    "copied_operands": "SELECT " + "nullif(" * 12 + "s || repeat('x', 1000000)" + ", 'b')" * 12 + " FROM t",
+    "copied_with_queries": "WITH c0 AS (SELECT s FROM t), "
+    + ", ".join(f"c{n + 1} AS (SELECT s FROM c{n} UNION ALL SELECT s FROM c{n})" for n in range(9))
+    + f", {listed('d{} AS (SELECT * FROM c9)', 3000)} SELECT 1",
+}
+
+
+@known_issue("the memory of planning isn't counted")
+@pytest.mark.parametrize("name", PLANS)
+def test_planning_stays_within_memory(cluster, name):
+    cluster.sql("CREATE TABLE t (s text)", f"CREATE TABLE wide ({listed('c{} int', 1600)})")
+    with survived(cluster):
+        cluster.sql(PLANS[name])
+
+
+@known_issue("settings and savepoints aren't counted")
+def test_savepoints_and_settings_stay_within_memory(cluster):
+    with survived(cluster), cluster.connect() as connection:
+        connection.execute("BEGIN")
+        for number in range(2500):
+            connection.execute(f"SET app.v{number} = '{'x' * 1000}'; SAVEPOINT s")
+
+
+@known_issue("connections' buffers aren't counted", strict=False)
+@pytest.mark.parametrize("way", ["unfinished_messages", "past_results", "pipelines"])
+def test_the_buffers_of_many_connections_stay_within_memory(cluster, way):
+    cluster.sql("CREATE TABLE t (note text)", "CREATE TABLE sizes AS SELECT 30000000 AS n")
+    insert = message(b"P", b"\0INSERT INTO t VALUES (repeat('x', 200000))\0\0\0")
+    with contextlib.ExitStack() as stack, survived(cluster):
+        for _ in range({"unfinished_messages": 6, "past_results": 40, "pipelines": 90}[way]):
+            connection = stack.enter_context(contextlib.closing(cluster.connect()))
+            if way == "past_results":
+                connection.execute("SELECT repeat('x', n) FROM sizes")
+            elif way == "unfinished_messages":
+                stack.enter_context(bare_socket(connection)).sendall(b"B" + struct.pack("!I", 250 << 20) + bytes(200 << 20))
+            else:
+                stack.enter_context(bare_socket(connection)).sendall(insert + 70 * (message(b"B", bytes(8)) + message(b"E", bytes(5))))
+        time.sleep(8 if way == "pipelines" else 1)
+
+
+@known_issue("a read holds a whole partition of a window outside its share of memory")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY g) FROM generate_series(1, 20000000) g",
+        "SELECT max(total) FROM (SELECT sum(g) OVER () AS total FROM generate_series(1, 100000000) g) x",
+    ],
+    ids=["median", "window"],
+)
+def test_a_read_of_one_large_partition_of_a_series_stays_within_memory(cluster, query):
+    with survived(cluster):
+        cluster.sql("SET statement_timeout = '60s'", query)
+
+
+@known_issue("only streams are pushed back, and not statements", strict=False)
+def test_statements_that_time_out_in_an_outage_of_the_bucket_stay_within_memory(stack, launch):
+    """Each gets 40003, and its client sends the next."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags(), workers=1, memory="256MiB")
+    cluster.sql("CREATE TABLE t (id bigint, v text)")
+    mended = threading.Event()
+    stack.callback(mended.set)
+    bucket.delay = lambda method, _: method == "PUT" and mended.wait()
+    insert = f"INSERT INTO t SELECT n, {' || '.join(['md5(random()::text)'] * 8)} FROM generate_series(1, 20000) AS n"
+    deadline = time.monotonic() + 60
+    with within_memory(cluster.workers[0], 256), cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '400ms'")
+        while time.monotonic() < deadline and not connection.broken:
+            with contextlib.suppress(psycopg.OperationalError):
+                connection.execute(insert)
+
+
+# Time
+
+
+@pytest.mark.timed
+@known_issue("a large table's DELETE tests each epoch's new rows under no budget", strict=False)
+def test_a_costly_test_in_a_delete_of_a_large_table_holds_up_no_commit(cluster):
+    """A row for which the test is costly arrives while the table is being searched."""
+    cluster.sql("CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT g, 1 FROM generate_series(1, 200000) g")
+    cluster.sql("INSERT INTO t VALUES (0, 1000000)")
+    delete = f"DELETE FROM t WHERE {QUADRATIC('n')} = 0"
+    deleting = in_background(cluster.sql, "SET statement_timeout = '3s'", delete)
+    time.sleep(1)
+    in_background(cluster.sql, "INSERT INTO t VALUES (-1, 1000000)")
+    deleting.exception(20)
+    in_background(cluster.sql, "FLUSH").result(5)
+
+
+@known_issue("parsing can't be interrupted")
+def test_parsing_stops_at_a_timeout(cluster):
+    """The parser takes twice as long for each `position(` in another."""
+    query = "SELECT " + "position(" * 40 + "'a'" + ", 'b')" * 40
+    in_background(cluster.sql, "SET statement_timeout = '1s'", query).exception(15)
+    await_idle(cluster)
+
+
+@known_issue("idle blocks can hold all of a worker's memory for statements", strict=False)
+def test_idle_blocks_dont_keep_other_statements_out(cluster):
+    """Two blocks have inserted 70 MB, which is all that a worker lets statements claim."""
+    cluster.sql("CREATE TABLE t (note text)")
+    for rows in (40000, 30000):
+        idle = cluster.clients.enter_context(contextlib.closing(cluster.connect()))
+        outcome(idle, "SET idle_in_transaction_session_timeout = '1s'")
+        idle.execute("BEGIN")
+        outcome(idle, f"INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, {rows})")
+    time.sleep(2)
+    reading = in_background(cluster.value, f"SELECT 1 IN ({listed('{}', 30000)})")
+    with contextlib.suppress(TimeoutError):
+        reading.exception(20)
+    assert reading.done() and reading.result(), "a query that reads no table has waited for 20 s"

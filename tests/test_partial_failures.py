@@ -1,0 +1,309 @@
+"""A node or a path that still answers, but can't do its work, stops only what needs it."""
+
+import contextlib
+import os
+import threading
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from pyarrow import flight
+
+from harness import RESUME_S, Cluster, Stream, in_background, known_issue, patiently, seconds_until, until
+from harness.bucket import Bucket, etcd
+from harness.cluster import BINARY, with_flags
+from harness.relay import Bandwidth, Relay
+
+SCHEMA = pa.schema([("id", pa.int64()), ("v", pa.string())])
+
+
+def upsert(rows, value="md5(n::text)"):
+    """A statement that can safely be sent again."""
+    return f"INSERT INTO t SELECT n, {value} FROM generate_series(1, {rows}) AS n ON CONFLICT (id) DO UPDATE SET v = excluded.v"
+
+
+def send_one(cluster, producer):
+    stream = Stream(cluster, "t", SCHEMA, producer)
+    stream.send(1, [(1, producer)])
+    stream.await_offset(1)
+
+
+class Producer:
+    """Sends a batch whenever the last is acknowledged. After `UNAVAILABLE` it goes to the next worker at once."""
+
+    def __init__(self, cluster, name, worker):
+        self.times, self.errors, self.stop = [time.monotonic()], [], threading.Event()
+        cluster.clients.callback(self.stop.set)
+        in_background(self._run, cluster, name, worker)
+
+    def _run(self, cluster, name, worker):
+        while not self.stop.wait(0.05):
+            try:
+                stream = Stream(cluster, "t", SCHEMA, name, worker)
+                while not self.stop.is_set():
+                    stream.send(offset := len(self.times), [(offset, name)])
+                    stream.await_offset(offset)
+                    self.times.append(time.monotonic())
+            except flight.FlightUnavailableError as error:
+                self.errors.append((round(time.monotonic() - self.times[-1], 1), worker % len(cluster.workers), str(error)[49:100]))
+                worker += 1
+
+    def longest_wait(self):
+        times = [*self.times, time.monotonic()]
+        return round(max(later - earlier for earlier, later in zip(times, times[1:])), 1)
+
+
+@contextlib.contextmanager
+def cut(relays):
+    """Nothing passes during the block. What was sent meanwhile arrives afterwards."""
+    healed = threading.Event()
+    for relay in relays:
+        relay.drops = lambda *_: not healed.wait()
+    try:
+        yield
+    finally:
+        healed.set()
+
+
+def two_workers_behind_relays(launch):
+    cluster = launch(workers=2, barrier_interval="250ms")
+    relays = [cluster.put_behind_relay(node.name) for node in cluster.workers]
+    until(lambda: len(cluster.shares()) == 2, "both workers have partitions")
+    patiently(cluster.sql, "CREATE TABLE t (id bigint, v text)")
+    return cluster, relays
+
+
+# Who is left out
+
+
+@pytest.mark.timed
+@known_issue("health is judged by probes, and not by real work")
+def test_a_worker_whose_path_drops_large_packets_is_left_out(launch):
+    """Small messages reach one worker and large ones don't, as with a wrong MTU."""
+    cluster = launch()
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    relay = cluster.put_behind_relay("worker-2")
+    patiently(cluster.sql, upsert(3000))
+    relay.drops = lambda _, data, is_request: len(data) > 1400
+    took = seconds_until(lambda: cluster.sql(upsert(3000)), RESUME_S)
+    assert took is not None, f"the write never commits: {cluster.states()}"
+
+
+@pytest.mark.timed
+@known_issue("health is judged by probes, and not by real work")
+def test_a_worker_whose_cache_disk_hangs_is_left_out(launch):
+    """Each new file of one worker's cache is a FIFO, whose `open` blocks."""
+    cluster = launch()
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(3000))
+    cache = Path(cluster.node("worker-2").dir) / "cache"
+    names = until(lambda: [tuple(map(int, file.name.split("-"))) for file in cache.iterdir()], "it has cached an object")
+    generation, writer, sequence = max(names)
+    for later in range(sequence + 1, sequence + 2000):
+        with contextlib.suppress(FileExistsError):
+            os.mkfifo(cache / f"{generation}-{writer}-{later}")
+    for value in "'a'", "'b'", "'c'":
+        took = seconds_until(lambda: cluster.sql(upsert(3000, f"md5(n::text) || {value}")), RESUME_S)
+        assert took is not None, f"nothing commits: {cluster.states()}"
+
+
+@pytest.mark.timed
+@known_issue("health is judged by probes, and not by real work")
+def test_a_worker_that_can_store_only_tiny_objects_is_left_out(stack, launch):
+    """One worker's path to the bucket drops large packets, and lets its probes through."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags())
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    relay = stack.enter_context(Relay(bucket.port))
+    cluster.restart("worker-2", environment={"AWS_ENDPOINT": relay.endpoint})
+    patiently(cluster.sql, upsert(3000))
+    relay.drops = lambda _, data, is_request: is_request and len(data) > 1400
+    took = seconds_until(lambda: cluster.sql(upsert(3000, "md5((-n)::text)")), RESUME_S)
+    assert took is not None, f"nothing commits: {cluster.states()}"
+
+
+@pytest.mark.timed
+@known_issue("health is judged by probes, and not by real work")
+def test_a_worker_that_is_cut_off_from_etcd_stops_no_producer(stack, launch):
+    """It has lost nothing else, and is the home of some of the producers."""
+    port = stack.enter_context(etcd()).port
+    cluster = launch(meta=f"etcd://127.0.0.1:{port}/cluster")
+    cluster.sql("CREATE TABLE t (id bigint, v text)")
+    relay = stack.enter_context(Relay(port))
+    cluster.restart("worker-2", meta=f"etcd://{relay.address}/cluster")
+    patiently(cluster.sql, "FLUSH")
+    relay.drops = lambda *_: True
+
+    def produce(producer):
+        return seconds_until(lambda: send_one(cluster, producer), RESUME_S)
+
+    sending = {f"p{number}": in_background(produce, f"p{number}") for number in range(12)}
+    stuck = [producer for producer, took in sending.items() if took.result() is None]
+    assert not stuck, f"these producers can't send to a sound worker: {stuck}; {cluster.states()}"
+
+
+@pytest.mark.timed
+@known_issue("a scanner that is cut off from the bucket is still given steps")
+def test_a_scanner_that_has_lost_the_store_fails_no_view(stack, launch):
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags(), workers=2)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(200_000))
+    relay = stack.enter_context(Relay(bucket.port))
+    cluster.start_newcomer("scanner", {"AWS_ENDPOINT": relay.endpoint}, backfill_only=True)
+    until(lambda: ("scanner", "backfill-only", 0, None) in cluster.states(), "the scanner is listed")
+    time.sleep(2)
+    relay.drops = lambda *_: True
+    time.sleep(8)
+    cluster.create_view("v", "SELECT left(v, 2), count(*) FROM t GROUP BY 1")
+    seconds_until(lambda: until(lambda: cluster.view("v").state in ("ready", "failed"), "the backfill ends"), 60)
+    assert cluster.view("v").state == "ready", f"{cluster.view('v')}; {cluster.states()}"
+
+
+@pytest.mark.timed
+@known_issue("health is judged by probes, and not by real work")
+def test_a_newcomer_that_may_not_read_objects_stops_nothing(stack, launch):
+    """It may HEAD and PUT, but its GETs are denied, as without the right to decrypt."""
+    bucket = stack.enter_context(Bucket())
+    cluster = launch(**bucket.flags(), workers=2)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(3000))
+    relay = stack.enter_context(Relay(bucket.port))
+
+    def deny_reads(connection, data, is_request):
+        if is_request and data.startswith(b"GET /bucket/cluster/"):
+            connection.client.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+            return True
+
+    relay.drops = deny_reads
+    cluster.start_newcomer("worker-2", environment={"AWS_ENDPOINT": relay.endpoint})
+    time.sleep(5)
+    took = seconds_until(lambda: cluster.sql(upsert(3000)), RESUME_S)
+    assert took is not None, f"nothing commits: {cluster.states()}"
+
+
+@pytest.mark.timed
+@known_issue("a worker that is left out holds a new stream for 6 s", strict=False)
+def test_streams_resume_within_ten_seconds_of_a_cut_between_the_only_two_workers(launch):
+    """Producers try the other worker at once after each error."""
+    cluster, relays = two_workers_behind_relays(launch)
+    producers = [Producer(cluster, f"p{number}", number) for number in range(24)]
+    for _ in range(3):  # Which worker notices first is a matter of chance.
+        until(lambda: len(cluster.shares()) == 2, "both workers have partitions")
+        since = time.monotonic()
+        until(lambda: all(producer.times[-1] > since for producer in producers), "all producers are acknowledged")
+        with cut(relays):
+            time.sleep(14)
+            wait, errors = max((producer.longest_wait(), producer.errors[-3:]) for producer in producers)
+        assert wait <= RESUME_S, f"(seconds into that wait, worker, error): {errors}"
+
+
+@pytest.mark.timed
+@known_issue("a worker that is left out holds a new stream for 6 s", strict=False)
+def test_a_worker_that_was_left_out_holds_no_stream_for_longer_than_the_five_seconds(launch):
+    """Its cut has healed. Until it is back, it must say so at `/ready`, or refuse a stream promptly."""
+    cluster, relays = two_workers_behind_relays(launch)
+    with cut(relays):
+        [kept] = until(lambda: len(shares := cluster.shares()) == 1 and shares, "one worker is left out")
+        time.sleep(3)
+    time.sleep(1)
+    out = next(number for number, node in enumerate(cluster.workers) if node.name != kept)
+    try:
+        urllib.request.urlopen(cluster.workers[out].http + "/ready", timeout=10).close()
+    except urllib.error.HTTPError:
+        return  # A load balancer would send it no producer.
+    producer = Producer(cluster, "p", out)
+    until(lambda: len(producer.times) > 1, "the first batch is acknowledged")
+    assert producer.longest_wait() <= 5, f"(seconds, worker, error): {producer.errors}"
+
+
+@pytest.mark.timed
+@known_issue("a standby takes the lead without knowing that any worker could follow it", strict=False)
+def test_a_standby_that_reaches_no_node_leaves_the_leader_alone(launch):
+    """It reaches the log and the store, but has another secret. Commits are 3.5 s apart."""
+    cluster = launch(barrier_interval="250ms", commit_every=14, early_commit="off")
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)")
+    (secret := cluster.folder / "secret").write_text(os.urandom(32).hex())
+    flags = {"name": "coordinator-1", "dir": cluster.folder / "standby", "port": 0, "secret_file": secret}
+    cluster.spawn_node(with_flags(cluster.node("coordinator-0").argv, flags), "standby")
+    producer = Producer(cluster, "p", 0)
+    time.sleep(30)
+    assert len(cluster.logged("leading, from")) == 1 and producer.longest_wait() <= 5
+
+
+# Connections that die silently, and narrow links
+
+
+@pytest.mark.timed
+@known_issue("a connection that has died silently is used until it times out")
+def test_commits_resume_soon_after_a_silent_outage_of_the_bucket(stack, launch):
+    """The connections that were used during the outage are lost without a word, as when a gateway loses power."""
+    bucket = stack.enter_context(Bucket())
+    relay = stack.enter_context(Relay(bucket.port))
+    flags = bucket.flags()
+    flags["environment"]["AWS_ENDPOINT"] = relay.endpoint
+    cluster = launch(**flags)
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(100))
+    relay.drops = lambda *_: True
+    in_background(cluster.sql, upsert(200))
+    time.sleep(3)
+    relay.drops = lambda *_: False
+    assert seconds_until(lambda: cluster.sql(upsert(100)), RESUME_S) is not None
+
+
+@pytest.mark.timed
+@known_issue("a connection that has died silently is used until it times out", strict=False)
+def test_commits_resume_soon_after_the_connections_to_etcd_are_lost(stack, launch):
+    """As when a NAT forgets them. New ones work at once."""
+    relay = stack.enter_context(Relay(stack.enter_context(etcd()).port))
+    cluster = launch(meta=f"etcd://{relay.address}/cluster")
+    cluster.sql("CREATE TABLE t (id bigint PRIMARY KEY, v text)", upsert(100))
+    lost_at = time.monotonic()
+    relay.drops = lambda connection, *_: connection.opened < lost_at
+    assert seconds_until(lambda: cluster.sql(upsert(100)), RESUME_S) is not None
+
+
+@known_issue("timeouts are for whole requests, however well those progress", strict=False)
+def test_a_slow_uplink_to_the_bucket_still_commits(stack, launch):
+    """The uplink carries 8 Mbit/s, and one INSERT writes 21 MB."""
+    bucket = stack.enter_context(Bucket())
+    relay = stack.enter_context(Relay(bucket.port))
+    flags = bucket.flags()
+    flags["environment"]["AWS_ENDPOINT"] = relay.endpoint
+    cluster = launch(**flags, memory="2GiB")
+    cluster.sql("CREATE TABLE t (id bigint, v text)")
+    relay.drops = Bandwidth(1_000_000, of_requests=True)
+    insert = f"INSERT INTO t SELECT n, {' || '.join(['md5(random()::text)'] * 8)} FROM generate_series(1, 80000) AS n"
+    assert seconds_until(lambda: cluster.sql(insert), 80) is not None, f"it never commits: {cluster.states()}"
+
+
+@known_issue("timeouts are for whole requests, however well those progress", strict=False)
+def test_a_large_write_commits_over_a_narrow_link_to_the_bucket():
+    """At 32 Mbit/s, 150 MB should take 40 s."""
+    with Bucket() as bucket, Relay(bucket.port) as relay:
+        relay.drops = link = Bandwidth(4_000_000, of_requests=True)
+        flags = bucket.flags()
+        flags["environment"]["AWS_ENDPOINT"] = relay.endpoint
+        with Cluster(memory="2GiB", second_homes="off", **flags) as cluster:
+            cluster.sql("CREATE TABLE t (word text)")
+            writing = in_background(cluster.sql, "INSERT INTO t SELECT repeat(md5(n::text), 1000) FROM generate_series(1, 4800) AS ns (n)")
+            until(lambda: writing.done() or link.carried > 330e6, "it has committed, or all was sent twice")
+            assert writing.done(), f"{link.carried // 10**6} MB were sent, for 154 MB of rows"
+            writing.result()
+
+
+@known_issue("timeouts are for whole requests, however well those progress", strict=False)
+def test_a_backup_over_a_narrow_link_ends(launch):
+    """At 32 Mbit/s, 150 MB should take 40 s."""
+    with Bucket() as bucket, Relay(bucket.port) as relay:
+        relay.drops = link = Bandwidth(4_000_000, of_requests=True)
+        cluster = launch(workers=1, memory="1GiB")
+        cluster.sql("CREATE TABLE t (word text)")
+        for part in range(3):
+            cluster.sql(f"INSERT INTO t SELECT repeat(md5(n || '-{part}'), 1000) FROM generate_series(1, 1600) AS numbers (n)")
+        environment = bucket.flags()["environment"] | {"AWS_ENDPOINT": relay.endpoint}
+        argv = [BINARY, "backup", "--dir", cluster.folder, "--to", "s3://bucket/backups"]
+        backup = cluster.spawn_node(argv, "backup", environment)
+        until(lambda: backup.poll() is not None or link.carried > 320e6, "it has ended, or sent all twice")
+        backup.kill()
+        assert backup.wait() == 0, f"{link.carried // 10**6} MB were sent, for 154 MB of rows"
