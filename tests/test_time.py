@@ -50,7 +50,7 @@ def await_expiry(cluster):
     """Waits until two passes of the retention have run, one after the other."""
     for _ in range(2):
         patiently(cluster.sql, "INSERT INTO events VALUES (0, now() - interval '10 years')")
-        until(lambda: not patiently(cluster.sql, "SELECT FROM events WHERE id = 0"), "an old row has expired")
+        until(lambda: not patiently(cluster.sql, "SELECT id FROM events WHERE id = 0"), "an old row has expired")
 
 
 def years_ahead(cluster):
