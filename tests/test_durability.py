@@ -2,6 +2,8 @@
 
 import contextlib
 import signal
+import sys
+from pathlib import Path
 
 import pytest
 from pyarrow import flight
@@ -151,6 +153,19 @@ def stored_bytes(cluster):
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_size if path.is_file() else 0
     return total
+
+
+def test_a_node_restarts_although_its_last_process_is_slow_to_exit(launch):
+    """Here one thread outlives the main one by five seconds, as an idle one may on a crowded machine."""
+    cluster = launch(workers=2)
+    cluster.stop(node := cluster.node("worker-1"), signal.SIGKILL)
+    script = (
+        "import ctypes, fcntl, os, sys, threading; fcntl.lockf(lock := open(sys.argv[1], 'a'), fcntl.LOCK_EX);"
+        "threading.Timer(5, os._exit, [0]).start(); ctypes.CDLL(None).pthread_exit(0)"
+    )
+    straggler = cluster.spawn_node([sys.executable, "-c", script, f"{node.dir}/lock"], "straggler")
+    until(lambda: ") Z " in Path(f"/proc/{straggler.pid}/stat").read_text(), "its main thread has ended")
+    cluster.revive(node)
 
 
 def test_the_store_follows_the_live_data_but_spares_the_epochs_being_read(launch, postgres):

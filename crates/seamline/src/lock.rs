@@ -29,13 +29,19 @@ pub fn await_free(dir: &Path) -> Result<()> {
     let began = Instant::now();
     while let Some(pid) = holder(dir) {
         ensure!(
-            began.elapsed() < GRACE,
+            began.elapsed() < GRACE || is_exiting(pid),
             "{} is in use by process {pid}; stop that, or give another --dir",
             dir.display()
         );
         std::thread::sleep(Duration::from_millis(20));
     }
     Ok(())
+}
+
+/// Whether a process's main thread has ended. It keeps its locks until all its threads have, and on a busy machine those of the
+/// lowest priority may wait for seconds for their turn to end.
+fn is_exiting(pid: u32) -> bool {
+    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|arguments| arguments.is_empty())
 }
 
 /// The other process that holds a folder. Asking about one's own would release it.
