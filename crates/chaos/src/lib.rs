@@ -1,7 +1,7 @@
 //! `seamline chaos`: breaks a cluster under load, records what its clients see, and judges the record.
 //!
 //! It was written from the documents, not from the code, and reaches the cluster only as any user can: SQL, Flight,
-//! `cluster.json` and signals. `docs/promises.md` lists what it checks.
+//! `cluster.json` and signals. `docs/chaos.md` lists what it checks.
 //!
 //! The `load` and the `nemesis` write a `history`. The `check` is a pure function of that history and of the `model`.
 
