@@ -28,8 +28,14 @@ def check_views(history, verdict):
             for promise, since, error in (13, created, "42P01"), (18, read, "55000"), (22, built, "55000"):
                 if since(call.view) < call.start:
                     verdict.check(promise, call.error != error, call, why)
+    creates = {call.view: call for call in reversed(history.all("create"))}
     for call in history.ok("state"):
-        verdict.check(20, all(state != "failed" for state, _ in call.rows), call, f"{call.view} is {call.rows}")
+        verdict.check(20, all(row[0] != "failed" for row in call.rows), call, f"{call.view} is {call.rows}")
+        create = creates[call.view]
+        if isinstance(create.rate, int) and call.rows:
+            # A second's worth may be scanned at once.
+            scanned, most = call.rows[0][2] or 0, create.rate * (call.end - create.start + 1)
+            verdict.check(21, scanned <= most, call, f"{call.view} has scanned {scanned} rows, and may {most:.0f}")
 
 
 def check_truncation(history, verdict):

@@ -6,7 +6,7 @@ from collections import Counter
 
 import psycopg
 
-from .views import create, drop
+from .views import create, drop, state
 
 FACTS = 200_000
 SHALLOW = "SELECT id, x FROM kinds"
@@ -14,10 +14,9 @@ DEEP = "SELECT id, max(x) AS x FROM (SELECT id, x FROM kinds UNION ALL SELECT id
 
 
 def becomes_ready(client, name):
-    state = f"SELECT state, error FROM seamline.views WHERE name = '{name}'"
-    while (rows := client.insist("state", state, view=name).rows) and rows[0][0] in ("queued", "backfilling"):
+    while (latest := state(client, name)) in ("queued", "backfilling"):
         time.sleep(0.3)
-    return rows and rows[0][0] == "ready"
+    return latest == "ready"
 
 
 def build(client, name, query):

@@ -31,10 +31,15 @@ def create(client, name, query, rate="DEFAULT", background=True):
     settings |= {setting: client.random.choice(["on", "on", "off"]) for setting in ("seed_views", "share_indexes")}
     statements = [f"SET {setting} = {value}" for setting, value in settings.items()]
     statements.append(f"CREATE MATERIALIZED VIEW {name} AS {query}")
-    fields = {"view": name, "background": background, "expecting": ["53000"]}
+    fields = {"view": name, "background": background, "rate": rate, "expecting": ["53000"]}
     while (call := client.attempt("create", *statements, **fields)).error == "57P03":
         pass
     return call.may_have_happened
+
+
+def state(client, name):
+    call = client.insist("state", f"SELECT state, error, rows_scanned FROM seamline.views WHERE name = '{name}'", view=name)
+    return call.rows[0][0] if call.rows else None
 
 
 def watch(client, name, query, promises, reads=3):
@@ -47,10 +52,8 @@ def watch(client, name, query, promises, reads=3):
         reads -= call.ok
         if call.error == "42P01":
             return False
-        if call.error == "55000":
-            state = f"SELECT state, error FROM seamline.views WHERE name = '{name}'"
-            if [row for row in client.insist("state", state, view=name).rows or [] if row[0] == "failed"]:
-                return False
+        if call.error == "55000" and state(client, name) == "failed":
+            return False
         time.sleep(0.3)
     return True
 
