@@ -24,7 +24,7 @@ It exits with 1 if a promise is broken, and leaves the history and the nodes' lo
 
 A release build, on a crowded machine. The counts are of three runs, with 110 faults and 351,000 calls: seed 3 (51 faults, 6 workers, a bucket;
 before the clients of `load/crossings.py`), seed 5 (42, 3, a folder) and seed 6 (17, 5, a bucket). Three earlier runs, with 67 faults, broke no other row.
-Seed 7 (7 workers, a folder) ended at its 16th fault, and only its recoveries and memory were looked at. All 29 falsifications of a history were caught.
+Seed 7 (7 workers, a folder) ended at its 16th fault, from which the cluster didn't recover; it is not in the counts. All 29 falsifications of a history were caught.
 
 | broken | times | of checks | how |
 | --- | --- | --- | --- |
@@ -35,7 +35,7 @@ Seed 7 (7 workers, a folder) ended at its 16th fault, and only its recoveries an
 | 44 | 64 | 5,136 | A backfill counts rows twice, or gives `XX000`, after a view that it reads is replaced; a replacement lands on another view. |
 | 52 | 80 | 28,099 | A subscriber that resumes gets its columns in another order. |
 | 54 | 61 | 32,740 | Two sinks write to one table. |
-| 61, 68 | | seed 7 | Manifests grow to 1.1 GB, a node takes 10404 MiB where workers have 768, and the cluster doesn't recover within a minute. |
+| 61, 68 | | seed 7 | Manifests grow to 1.1 GB, a node takes 10404 MiB where workers have 768, streams resume up to 18.9 s after a heal, and at last not within a minute. |
 | 67 | 9 | 45 | Workers log panics, those of rows 20 and 44. No node died. |
 | 73 | 89 | 769 | A dropped user goes on reading in an open block. |
 

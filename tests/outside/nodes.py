@@ -71,10 +71,13 @@ class Node(Process):
         super().__init__(argv, cluster.folder / f"{self.name}.log", environment)
 
     def measure(self):
-        """Keeps the peak of its memory, mapped files aside."""
+        """Keeps the peak of its memory, mapped files aside. Kills it at three times its limit, to protect the machine."""
         with contextlib.suppress(OSError, AttributeError, TypeError):
             status = Path(f"/proc/{self.child.pid}/status").read_text()
-            self.peak_mib = max(self.peak_mib, int(re.search(r"RssAnon:\s*(\d+)", status)[1]) >> 10)
+            mib = int(re.search(r"RssAnon:\s*(\d+)", status)[1]) >> 10
+            self.peak_mib = max(self.peak_mib, mib)
+            if mib > 3 * MEMORY_MIB:
+                self.child.kill()
 
 
 class Nodes:
