@@ -41,6 +41,10 @@ The figures cover the time from the start of the load until the checks have ende
 view in the standard run; the staleness meanwhile is also printed on a line of its own.
 Peak memory covers the whole run.
 
+A run fails if staleness passes 5 s, unless `--max-staleness` gives another limit, or its scenario holds commits, floods the cluster, or kills or
+silences nodes. A refused view fails it too, but for `heavy-load` and `load-steps`: there the last line counts it in `refused=N`, with any view
+that reads it, and the views that were built are checked. A run that fails or is interrupted under load still ends with the staleness so far, after `exact=unknown`.
+
 ## Scenarios prove their own premise
 
 An exact view says nothing about uncommitted writes if none were uncommitted. So the two scenarios that hold commits fail

@@ -7,9 +7,9 @@ import time
 import pyarrow as pa
 import pytest
 
-from harness import in_background, known_issue, until
+from harness import in_background, known_issue
 from harness.loads import USUAL, fill, hashed, run_or_be_refused, stream_steadily
-from harness.memory import peak_of, resident_mib
+from harness.memory import within_memory
 from harness.staleness import PROMISE_S, Pulse, answers_within
 
 # In time
@@ -70,15 +70,6 @@ def test_the_reader_of_a_replaced_or_truncated_relation_stays_fresh(launch, stat
 # In memory
 
 
-def assert_within_memory(cluster, memory_mib, *statements):
-    """The statements must succeed, with the worker at a quarter more than its memory at most. Beyond that they aren't awaited."""
-    with peak_of(lambda: resident_mib(cluster.workers[0])) as peak:
-        running = in_background(cluster.sql, *statements)
-        until(lambda: running.done() or peak[0] > 1.25 * memory_mib, "the statements have ended")
-    assert peak[0] <= 1.25 * memory_mib
-    running.result()
-
-
 @known_issue("a window over one long partition fails for good when most of its rows are deleted at once")
 @pytest.mark.parametrize(
     "change",
@@ -111,7 +102,8 @@ def test_catching_up_on_one_large_key_stays_within_memory(launch, query):
     fill(cluster, "t", "id, 7, md5(id::text) || md5((-id)::text)", range(4_000_000))
     cluster.sql("CREATE TABLE keys (key int PRIMARY KEY, name text)", "INSERT INTO keys VALUES (7, 'a')")
     cluster.sql("SET broadcast_joins = never", f"CREATE MATERIALIZED VIEW v AS {query}")
-    assert_within_memory(cluster, 256, "TRUNCATE t", "SET statement_timeout = '45s'", "SELECT count(*) FROM v")
+    with within_memory(cluster.workers[0], 256):
+        cluster.sql("TRUNCATE t", "SET statement_timeout = '45s'", "SELECT count(*) FROM v")
 
 
 @known_issue("each step of catching up unpacks all the waiting changes to the small side of a broadcast join")
@@ -123,4 +115,5 @@ def test_truncating_the_small_side_of_a_broadcast_join_stays_within_memory(launc
     fill(cluster, "dim", "id, md5(id::text)", range(1, 101))
     cluster.sql("SET seed_views = on", "CREATE MATERIALIZED VIEW v AS SELECT f.id, d.name FROM facts f JOIN dim d ON d.id = f.d")
     fill(cluster, "dim", "id, md5(id::text)", range(1, 2_000_001), step=100_000)
-    assert_within_memory(cluster, 128, "TRUNCATE dim", "SET statement_timeout = 60000", "SELECT count(*) FROM v")
+    with within_memory(cluster.workers[0], 128):
+        cluster.sql("TRUNCATE dim", "SET statement_timeout = 60000", "SELECT count(*) FROM v")

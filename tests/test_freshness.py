@@ -4,7 +4,9 @@ that these are waiting for. Each first measures a control on the same cluster, a
 import contextlib
 import os
 import random
+import re
 import signal
+import subprocess
 import time
 
 import pyarrow as pa
@@ -12,6 +14,7 @@ import pytest
 
 from harness import Stream, Upstream, in_background, known_issue
 from harness.bucket import Bucket
+from harness.cluster import BINARY
 from harness.following import catch_up
 from harness.loads import QUADRATIC, USUAL, fill, hashed, run_or_be_refused, stream_steadily
 from harness.relay import Bandwidth, Relay
@@ -28,10 +31,28 @@ def restart_on_a_slow_store(cluster):
     cluster.start()
 
 
+# With no new view
+
+
+@known_issue("at 70% of capacity, epochs grow with the tables and during large merges, until views are late", strict=False)
+def test_a_heavy_load_alone_keeps_the_five_seconds():
+    """It comes first, as it takes up to four minutes; and about 10 GB each of memory and of disk."""
+    flags = "--workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60 --scenario heavy-load-control --seconds 130"
+    with subprocess.Popen([BINARY, "bench", *flags.split()], stdout=subprocess.PIPE, text=True) as bench:
+        try:
+            for line in bench.stdout:
+                print(line, end="")
+                if sample := re.match(r" +\d+ +(\d+\.\d\d) ", line):
+                    assert float(sample[1]) <= PROMISE_S
+            assert bench.wait() == 0
+        finally:
+            bench.terminate()
+
+
 # While views are created
 
 
-@known_issue("views that fit one by one are all admitted, and together leave every view behind")
+@known_issue("views that fit one by one are all admitted, and together leave every view behind", strict=False)
 def test_new_views_that_are_each_affordable_are_not_all_let_in(launch):
     """Under a steady load, 40 views of about 4 µs a change are created together. Only those that fit may become ready."""
     cluster = launch(**USUAL | {"workers": 1, "threads": 2})

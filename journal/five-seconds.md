@@ -1,0 +1,200 @@
+# The five seconds: measure, keep a reserve, say no
+
+> **Decided, and not yet built.** The engine still works as [ARCHITECTURE.md](../ARCHITECTURE.md#keeping-the-five-seconds) says.
+> `tests/test_freshness.py` and `tests/test_catching_up.py` show what is wrong, as expected failures. Only [one section](#what-a-prototype-showed)
+> has measurements; the rest is argument, and says where it is weak.
+
+## The problem
+
+Two rounds of tuning ([near-capacity](near-capacity.md), [busy-cluster](busy-cluster.md)) left the promise broken, because nothing in the loop bounds time. An epoch is
+bounded in bytes. A view's budget grows with the epoch. Admission looks at the last intake, without the newcomer, and gives up looking after 30 s of
+backpressure. The governor never goes below a sixteenth, and covers only scans. A view that trails has one way back, however long that is.
+
+## What a prototype showed
+
+The prototype was `ea64f08` with three switches. *Paced* let large merges have an eighth of one thread at the epochs' priority, in place of their fuel. *Strict* also
+charged every step to the governor, took its share to zero, stopped backfills and admission while intakes took over two thirds of the time, and refused a view after 30 s of
+that, or after 5 s once the cluster had been full for 30.
+
+Each run is `seamline bench --workers 2 --threads 1 --rows 100000000 --check-one-copy --standing 60`. Six ran side by side on an otherwise idle 32-core EPYC VM, on five
+cores each, with one seed and one capacity: 498,000, 494,000 and 531,000 changes a second in the three rounds. **They shared a disk,** and in the third round uploads took
+over 4 s in all six at once, so that round says little. Runs were interrupted after 140 to 160 s of load; 12 of the 18 had not ended by then, or were still checking their views. The six that had were exact.
+
+| | most staleness, s | views refused | share of the time in intakes: at first, and at its highest |
+| --- | --- | --- | --- |
+| `heavy-load-control --seconds 130` | **9.2, 6.1, 12.4** | | 63 to 73%, then 93 to 96% |
+| the same, paced | **6.9, 6.0, 12.3** | | 63 to 75%, then 92 to 96% |
+| `heavy-load --views region_daily --copies 8 --private` | **7.7, 13.8, 19.8** | 1, 0, 1 of 8; and 1, 4, 3 ready | 62 to 81%, then 100% |
+| the same, strict | **6.1, 6.3, 14.5** | 8, 7, 7 of 8 | 67 to 79%, then 94 to 100% |
+| the same, strict, at half of the capacity | 4.4, 4.3, **11.9** | **6, 1, 5** of 8 | 59 to 63%, then 83 to 93% |
+| `load-steps --copies 2 --together`, strict | **6.4**, 4.8, **10.5** | 10, 7, 14 of 16 | 56 to 58%, then 81 to 93% |
+
+1. **Stopping backfills and refusing views takes away most of what they cost.** Heavy load was then about as stale as its control, but nearly all its views were refused.
+2. **That is not enough, as the control fails by itself.** As its tables grow, its longest intakes go from under 2.5 s to between 3 and 4 s. Pacing the merges helped in one round of three. So the wrong guess was
+   *that bursts of merges are the cause*: they only come on top of a cost that has grown.
+3. **The share of the time in intakes, at today's cadence, can't be what admits a view.** Half of the capacity and 70% of it start out nearly alike, so a limit of two thirds refused views that fit. Much of an intake's cost is fixed, and the
+   cadence *shortens* the period as intakes grow, until from about 1.2 s they run back to back whatever the load.
+4. **Refusing must be quick.** Eight refusals in turn took about two minutes, probably because each view first entered the catalog, waited, and left again. By then the load alone was too much.
+
+## The bound
+
+Let *P* be the time from one intake to the next, *T* an intake's length, and *U* the time from its end until it is committed. A change waits for one intake and runs in the next, so
+**staleness is at most *P* + *T* + *U*,** provided that each intake takes all that waits for its table. With *P* at most 2 s and a second for *U*, the promise holds if *T* is at most 2 s.
+
+*T* is a fixed part *F*, plus a part that grows with the changes, and so with *P*. Hence: if an intake takes at most 1.6 s when they come 2 s apart, then everything may become a quarter dearer, and the
+cluster still keeps up at that period. No model of *F* is needed for that. The rules keep *T* under 2 s for what the cluster can foresee (2 and 3), cut off what it can't (4), and admit no view into the reserve (5 and 6).
+
+They can't bound *U* when the store stalls, or help a table whose own writes and views need more than the machine has. There, producers are pushed back, and no view is admitted.
+
+## What is measured
+
+| | what it is | where |
+| --- | --- | --- |
+| **load** | *T* / max(*P*, 1 s), as a moving average over 4 s. It is 1 while a worker is congested, or has merge debt (rule 8). The floor keeps a run of short statements from counting as a full cluster. | the leader, from its own clock |
+| a view's **upkeep** | The time of its last whole catch-up, waits for the store included, over the seconds of changes that it covered and the worker's threads. The worst worker's counts. | `Pass`, reported in `BuildProgress` |
+| a table's **cost** | Seconds for an intake, as fixed + rows × per-row: its writes, and the flows of all views that read it, over the threads. | each worker, from the `Meter`s that `Budget` already has |
+
+A cost is the line through two samples: the latest, and the latest with at most half or at least twice its rows. Until there is a second, the line goes through zero. The slope is at least a quarter of the average, against noise.
+If a table has been held to its quota for ten intakes with no such second sample, its quota is halved once to get one. A view that has met no changes counts for what its backfill took for a row, or else for 2 µs. Workers report costs, and barriers
+carry the highest for each table that has changed, since an inbox feeds all workers.
+
+## The rules
+
+**1. Costly intakes come 2 s apart.** The interval is what `--freshness` leaves, or 4 *T* if that is longer, but at most 2 s. So load means what the bound needs, the fixed part is paid less often, and a busy cluster has idle time for merges.
+*Deletes* the rule of half the promise in `Cadence::interval`.
+
+**2. An intake takes 1.5 s of rows, fairly between tables.** The inbox has a queue for each table. Each gets an equal share of the 1.5 s at its per-row cost, and what one leaves goes to the others. A batch that spans tables waits in order with all of them.
+Fixed costs are left out, as [counting them](busy-cluster.md#statements-in-a-flood) kept a cluster behind for good. A table at its quota pushes back on its own producers only, and calls for the next intake.
+Bytes remain a bound on memory alone. *Deletes* `BASE_BYTES_PER_THREAD`, `DOUBLING_TIME`, `MAX_GROWTH`, `MAX_GROWTH_BESIDE_BACKFILL`, `resize` and `has_backfill`.
+
+**3. What exceeds a whole intake is a bulk change.** Its table's readers trail, as after a `TRUNCATE`, and no other view waits.
+- If the table's own part fits, the write is applied in one epoch, whose barrier names the table in `bulk`. (A worker that holds such a write reports it, and takes it at that barrier.)
+- If not, it is **staged**. Its parts are resolved, a quota at a time, against the table and a staging arrangement, and the resulting *changes* go to the latter. Other writes to those tables wait. One definition then moves the runs and the offsets
+  (`State::move_rows`). Changes add, so this works with keys too. An upstream `TRUNCATE` is a flag of that definition. A failure drops the staging arrangement, as it does a load's.
+- The table takes no second bulk change until the readers that the first detached have rejoined or failed, which is what pushes back on a stream of them. That wait doesn't count as staleness.
+
+*Deletes* `Inlet::hold_commits`, `Command::HoldForSource` and `open_transactions`.
+
+**4. An epoch has one deadline, by the wall clock:** its expected cost plus a second. Before it, nothing is stopped. After it, a view is stopped once it has taken more than its *slice*: four times its own cost for these changes, or half a second divided by the
+number of views in the epoch, if that is more. It is charged its processor time and its own waits for the store. So the overrun is at most 1.5 s for any number of views whose usual costs are small, and a paused process or a crowded machine is nobody's fault.
+A generation's first intake, whose caches may be cold, charges no waits.
+- Edits, and the searches that follow the epochs for them, share that second. Once it is spent, the workers vote to postpone the rest, and the next commit takes no edits.
+- Pages of reads run on a pool of their own. Only a first page and a read of a few keys stay where they are, and long reads still move to the lowest priority.
+
+*Deletes* `TIME_PER_CHANGE`, the shrinking allowance, `BLAMELESS` for time, and `CHEAP_PAGE_WORK`.
+
+**5. The governor reaches zero, and covers all background work.** Scans, catch-ups, shipments and the merges of unfinished views draw on one allowance. The share is zero while load is over 0.8, or staleness is over 4.5 s. Otherwise it follows staleness as now, around a set point
+of 4 s, and starts again from a sixteenth. Backpressure on one table (rule 2) shows as load, and no longer as staleness. Ready views that trail come first, and keep a sixteenth as long as staleness allows.
+- **A view that is behind doesn't scan,** and the oldest such view catches up first. So scanning is progress only for a view that keeps up, and the backlog of one that doesn't is bounded by the 50 s after which it is refused.
+  A catch-up that leaves it less behind than the last counts as progress too.
+- **The disk cache has two classes.** An object is *hot* once an epoch has read or written it, and a merge's output is hot if an input was. Other objects have the free room, or an eighth of the cache, and evict only each other.
+
+*Deletes* the floor of `MIN_SHARE` for new views, `SCAN_TIME_PER_CATCH_UP`, `scan_time_owed`, and the step that is kept free (`scanned_turn`).
+
+**6. A view enters only if load + upkeep is at most 0.8.** The leader adds the upkeep of each view that it lets in to the load at once, so forty can't all be given the same room. A replacement is credited with the upkeep of the view that it replaces.
+- If the sum is at most 0.5, the view is ready at once, as today. A cluster at ease makes no view wait, and takes any number in one barrier.
+- Otherwise it enters **on probation**, one view at a time: it runs in three intakes, while it is still unreadable. If load passes 0.8 or staleness 4.5 s, it leaves again, and waits. No reader has seen it, so nobody's view trails.
+- A view waits for room, with `throttled_by` = `live load`, for as long as it has worked so far, but between 15 and 50 s. Then it gets `53000`, with the load, its upkeep, and what to do. **Until load is under 0.8 again, each further `CREATE` is refused at once,** before it enters the catalog.
+- A trailing view rejoins by the same test of its upkeep, without probation.
+
+*Deletes* `has_slack`, `UPLOAD_RESERVE`, `BULK_LOAD`, `Budget::for_joining`, `BETWEEN_ATTEMPTS`, and one of the two ways to have caught up.
+
+**7. A view starts again when that is cheaper than going on.** The leader creates a replacement, as `CREATE OR REPLACE` does, in three cases.
+- It trails, and more changes wait for it than its inputs now have rows. Its own catching up stops. A view that a bulk change has detached takes no step before the next barrier, which says so.
+- It is ready, and its catching up has proved hopeless. It fails only if the replacement does too.
+- It has a broadcast join whose rescan would take over 250 ms, by the rows of its large side and the time that reading a row's join key has taken; or either of whose sides has passed the planner's limits. This is judged **as the table grows,** while the view is still fresh, and not under `broadcast_joins = always`.
+  The replacement's plan is the same with `JoinMethod::Broadcast` changed to a partitioned join, which needs no planner.
+
+The readers of a view that a user replaces are built anew on the replacement, and all are swapped in one commit. If a replacement of the leader's own is refused, the old view goes on, and the next try waits until the figure that caused it has doubled.
+
+**8. Large merges are paced.** Fuel still says how much they may do at the epochs' priority, but they take at most an eighth of the threads' time for it. An arrangement with twice the fan-in in one tier is in *debt*: its merges are not paced, and load counts as 1.
+So the argument in `store/state/fuel.rs` that merges keep up still holds, and no view enters a cluster that looks idle only because it has put its merges off. The evidence for this rule is thin: build it last, and keep it only if the control gains.
+
+**9. Partitions go only to a warm worker.** A worker is warm when a pass of prefetching takes under a second. Then the barriers pause merges, whose output would be cold, and it must be warm once more within 5 s; if not, merges go on and it starts over.
+A newcomer stays `joining` until then, with the reason in `seamline.nodes`. A drain that has run out of time goes to the second homes, as a failure does, and their prefetching has precedence over a handover's. *Deletes* `JOIN_PATIENCE`, and the test of halving in `catch_up`.
+
+In all, eleven named constants go, with five special cases, and about fifteen figures come. So the loop gets no smaller. The gain is that its main figures are times, which follow from the bound.
+
+## Each test against the rules
+
+Worked by hand, from the tests' own figures. Names are shortened.
+
+| test | rule | why it passes |
+| --- | --- | --- |
+| `new_views_that_are_each_affordable` | 5, 6 | Each has an upkeep of 4 µs × 60,000 a second / 2 threads = 0.12. Six at most enter, at a *T* of 1.6 s. The rest are refused. |
+| `a_backfill_leaves_the_disk_cache` | 5 | The live table's 100 MB or so are hot after the control, and the scan has the rest of 192 MiB. |
+| `a_limited_view_that_cannot_keep_up` | 5 | It needs three cores and has one. It is behind 5 s after its keys change, scans no more, and is refused 50 s later; the test allows 70. |
+| `one_large_insert` | 3 | 4M rows × 20 views × 2 µs is far over an intake. The table's own part is about a second, and its views trail. |
+| `a_drop_gets_through_an_overload` | 3 | Each batch costs 4 s, and so is a bulk change. Epochs stay short, and the stream waits for its views. |
+| `a_rescan_from_the_store` | 4, 7 | The join has been replaced as its table passed half of the memory. If not yet, its waits pass its slice after a second, and it trails. |
+| `any_number_of_runaway_views` | 4 | A second for the first, and 0.55 ms for each of the other 899. Checkpoints come about every 0.25 ms, so the epoch takes under 2 s. |
+| `costly_updates_at_once` | 4 | One edit, of 2 s at most, in every other commit. |
+| `many_readers` | 4 | Epochs no longer queue behind pages. |
+| `a_large_transaction_upstream` | 2, 3 | It is staged, and commits go on. The control's small transactions are held to the quota. |
+| `a_trailing_view_comes_back` | 7 | 600,000 changes wait, and the table has no rows. |
+| `the_reader_of_a_replaced_or_truncated_relation` | 7 | Replaced: the reader is built before the swap. Truncated: both views are built anew over no rows, in turn, which takes about four early commits. |
+| `a_window_over_a_long_partition`, `catching_up_on_one_large_key`, `truncating_the_small_side` | 7 | More changes wait than rows are left, so nothing catches up. A deletion of under half of one large key still does, and still has to be loaded in slices. |
+| `a_broadcast_join_whose_table_has_grown` | 7 | **The closest.** A rescan takes 0.4 s from the start, so the replacement begins with the view's life and is ready early in the fill. One that began only when the view trailed would be too late. |
+| `a_drain_...`, `a_join_...` | 9 | The drain falls back on the second homes. The newcomer gets partitions only with under a second left to fetch. |
+| the standard run refuses no view | 6 | Its staleness of under 2 s means short intakes, which rule 1 spaces to a load of a quarter. So each view is ready at once. |
+| half of the capacity refuses none | 1, 6 | **Not shown.** The longest intakes of its first minute took 1.5 to 2.1 s, and the limit is on their mean, at 1.6 s. Measure this first. |
+| `a_heavy_load_alone` | 1, 7, 8 | **Not shown, and it may well still fail.** See below. |
+
+**The control at 70% is the open risk.** No rule of admission helps a cluster with no new view. What may help is that rule 7 replaces the standing views' broadcast joins, whose rescans are a fixed cost that grows with the tables (30% of the views' time in
+[one profile](many-views.md#from-30-views-to-3000)), and that rule 1 pays the fixed cost less often. Neither has been measured. If they aren't enough, the cluster is overloaded at that point, and only a cheaper epoch will do. The same goes for the hour with 900 views.
+
+## Tests on the virtual clock
+
+In `control/src/scenarios`, unless another place is named.
+
+| rule | what must be pinned |
+| --- | --- |
+| 1 | In `cadence.rs`: intakes of 0.9 and 1.5 s come 2 s apart; short ones keep to `--freshness`. This replaces `costly_intakes_are_spaced_out_as_far_as_half_of_the_promise`. |
+| 2 | Beside the quota, as a pure function: a flood leaves another table its whole share; a fixed cost of 3 s doesn't shrink the quota; a cluster that is behind catches up. |
+| 3 | A table takes no second bulk change while readers trail from the first. In the simulation, under faults: a staged write appears whole at one commit, or not at all. |
+| 4 | In `budget.rs`: 900 runaway views take 1.5 s; waits are charged; a view at its usual cost survives a late epoch. |
+| 5 | The share is zero at a load of 0.85, and comes back; a trailing view keeps its sixteenth; a limited view that is behind is refused; one that gains is not. These replace `lasting_backpressure_throttles_a_backfill_and_never_stops_it`. |
+| 6 | Of forty views at 0.12, six enter; at ease, all enter in one barrier; probation ends in readiness, or in leaving; a bulk load gets a view refused, and the next at once; one that has ended doesn't; a recovery during probation. These replace `a_view_waits_while_epochs_are_too_long_for_the_promise_unless_that_is_a_bulk_load`. |
+| 7 | Each of the three cases makes one replacement; its refusal leaves the old view; readers swap in the same commit; a `DROP` or a user's replacement cancels it. |
+| 8 | Debt keeps a view out. In `fuel.rs`, on a paused clock: the eighth holds, and doesn't in debt. |
+| 9 | A cold newcomer never gains partitions; a late drain goes to the second homes; paused merges resume. |
+
+## The order of work
+
+**First, in one small commit,** the fields that the pieces share, with neutral values: `Barrier::{bulk, leaving, superseded, costs, pauses_merges}`, `EpochReport::{costs, wants_bulk, has_merge_debt}`,
+`BuildProgress::{upkeep, lag, waiting_rows, input_rows}` and `Overrun::Probation`. Then four pieces, which can be built side by side. Each is listed with its most valuable step first, and each step can land alone.
+
+| piece | steps | files and types |
+| --- | --- | --- |
+| **A. Admission** | rule 1 and the load; measure half of the capacity; rule 6 without probation; rule 5; probation | `control`: a new `builds/load.rs`, `leader/cadence.rs`, `builds/{admission,governor,mod}.rs` (`Conditions`, `Obstacle`), `leader/generation.rs`. `dataflow`: `runtime/{scheduler,shipment,view}.rs` (`Pass`) |
+| **B. The epoch** | rule 4 for views, with the costs; rule 2; rule 3 in one epoch; edits | `dataflow`: a new `host/cost.rs`, `host/{budget,meter}.rs`, `runtime/{round,evolve}.rs`, `write/{mod,edit,search}.rs`. `node`: `worker/inbox.rs`, and a new `worker/quota.rs` |
+| **C. Starting again** | rule 7 for waiting changes; for outgrown joins; readers before the swap | `control`: a new `builds/rebuild.rs`, `catalog/commands.rs` (`replace`, `swaps`). `core/plan.rs`. `dataflow`: `runtime/evolve.rs` (`swap`), `View::report` |
+| **D. Neighbours** | the readers' pool; rule 9; the cache's classes; staging; rule 8 | `dataflow/selection.rs`, `Host`. `control/leader/{handover,mod}.rs`, `node/worker/prefetch.rs`. `store/storage/disk.rs`, `store/state/fuel.rs`. For staging: `core/inlet.rs`, `connectors/postgres/spool.rs`, `dataflow/write/mod.rs`, `store/state/replace.rs` |
+
+Probation needs no new state of a view. The catalog has it ready, and the commit lists it as trailing with no earlier whole result, as it does a view that overran its first epoch. Such a view has no scan positions in that commit, so `resume` must
+give it `Backfill::covering` as of the commit's epoch. Staging is the largest single step, and goes to whoever is free first. To measure, run at most two clusters on a disk, and pass one `--capacity`.
+
+## What it will cost
+
+- **Refusals.** A cluster over 0.8 takes no new view, and that includes any beside a bulk load that doesn't end. At 70% of capacity most will be refused.
+- **Time to ready.** Six seconds of probation for each view on a busy cluster, in turn; none on one at ease. `CREATE OR REPLACE` also builds the view's readers, and holds their state twice meanwhile.
+- **Usual staleness** on a busy cluster goes from about 2.7 s to 3.5 s, so one sudden long epoch has less room than it had.
+- **Throughput in a flood** is lower, as epochs no longer grow to 3 s. A `DROP` then waits for up to 1.5 s plus the fixed cost, which is close to the 2 s that `--scenario jam` allows.
+- **A large write** makes its own table's views trail, where they used to hold up all others; and a staged one holds up that table's other writers.
+- **A broadcast join** that is replaced stores its large side, even if its small side never changes. `region_daily` [has taken 230 ms](busy-cluster.md#where-the-time-went) for a rescan, so watch for replacements that slow the standard run.
+- **Formats:** barriers, reports, `Overrun` in commits, and the definition that ends a staged write.
+
+## Options that lost
+
+| option | why |
+| --- | --- |
+| Tune the governor again | It steers by staleness, which rises only once the reserve is gone, and a ready view can't be taken back. |
+| Admit by the share of time at today's cadence | Measured above: it refuses at half of the capacity. |
+| Admit by *T* alone, as now | 900 views with time to spare and 40 that fill the machine have the same *T*. |
+| Predict a view's cost from its plan | [It took 20 constants](trailing.md), and was wrong both ways. A catch-up is the real work. |
+| Probation for every view | The standard run's views take a second each, and would take four. |
+| Make ready views trail when load rises | It breaks the promise for views that people read, to keep it for others. It remains only for a view that overruns its own cost. |
+| Stage every large write | Most are large only for their views, and trailing exists. |
+| Commit each table by itself | It would isolate floods fully, but a read of two tables would no longer see one epoch. |
+| Replace a broadcast join once it trails | Its readers would wait for the whole backfill. |
+| Less fuel for merges | [Tried](busy-cluster.md#what-is-still-wrong): merges fell behind, and nothing was gained. |
