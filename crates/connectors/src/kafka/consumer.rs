@@ -24,6 +24,10 @@ use super::settings::Settings;
 use crate::job::{DOWN, panicked};
 
 const BATCH_BYTES: usize = 2 << 20;
+/// librdkafka decompresses all of a fetch at once, and messages may compress a thousandfold. So a fetch is this much smaller
+/// than an epoch's writes: an 8,192nd of the memory at most.
+const FETCHES_PER_EPOCH: usize = 128;
+const MIN_FETCH_BYTES: usize = 32 << 10;
 const BATCH_TIME: Duration = Duration::from_millis(50);
 /// Those that come while the brokers are asked for the id share the next question.
 const UNCONFIRMED_BATCHES: usize = 4;
@@ -73,12 +77,15 @@ pub struct Consumer {
 }
 
 impl Consumer {
-    pub fn new(settings: Settings) -> Result<Self> {
-        let client = settings.client().create_with_context(Complaints::default()).map_err(|error| match error {
-            // Printed whole, it would quote the value.
-            KafkaError::ClientConfig(_, _, property, _) => DOWN.error(format!("librdkafka refuses the {property}")),
-            error => DOWN.error(error),
-        })?;
+    /// `epoch_bytes` is the size of an epoch's writes on this worker, which follows its memory.
+    pub fn new(settings: Settings, epoch_bytes: usize) -> Result<Self> {
+        let fetch_bytes = (epoch_bytes / FETCHES_PER_EPOCH).max(MIN_FETCH_BYTES);
+        let client =
+            settings.client(fetch_bytes).create_with_context(Complaints::default()).map_err(|error| match error {
+                // Printed whole, it would quote the value.
+                KafkaError::ClientConfig(_, _, property, _) => DOWN.error(format!("librdkafka refuses the {property}")),
+                error => DOWN.error(error),
+            })?;
         Ok(Self { client, settings })
     }
 

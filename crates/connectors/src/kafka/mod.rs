@@ -51,7 +51,7 @@ pub async fn define(mut table: Relation, mut options: Options, vault: &Vault) ->
     table.source = Some(options.into_source(CONNECTOR, sealed, None, vault.owner().await?));
     let (probed, probe) = oneshot::channel();
     // It answers before it drops the consumer, which can take a while.
-    spawn_blocking(move || match Consumer::new(settings) {
+    spawn_blocking(move || match Consumer::new(settings, 0) {
         Ok(consumer) => probed.send(Ok(consumer.probe())),
         Err(error) => probed.send(Err(invalid(error.message))),
     });
@@ -85,7 +85,9 @@ async fn session(job: &Job, table: RelationId) -> Result<()> {
 
     let ((sender, mut news), (committed, to_tell)) = (mpsc::channel(1), channel());
     let decoder = Decoder::new(Target::new(table, relation), settings.clone(), job.inlet.row_sizes());
-    let reading = spawn_blocking(move || Consumer::new(settings)?.run(own, offsets, decoder, sender, to_tell));
+    let epoch_bytes = job.inlet.epoch_bytes();
+    let reading =
+        spawn_blocking(move || Consumer::new(settings, epoch_bytes)?.run(own, offsets, decoder, sender, to_tell));
 
     let mut unacknowledged = FuturesOrdered::new();
     loop {

@@ -76,7 +76,9 @@ impl Settings {
         format!("{}/{partition}", self.topic)
     }
 
-    pub fn client(&self) -> ClientConfig {
+    /// For a consumer that asks a broker for `fetch_bytes` at a time. It always gets one of the producers' batches at least.
+    pub fn client(&self, fetch_bytes: usize) -> ClientConfig {
+        let fetch_bytes = fetch_bytes.to_string();
         let fixed = [
             ("client.id", "seamline"),
             ("enable.auto.commit", "false"),
@@ -86,7 +88,10 @@ impl Settings {
             // Any other way would pass over messages without a word.
             ("auto.offset.reset", "error"),
             ("queued.max.messages.kbytes", "16384"),
-            ("fetch.max.bytes", "16777216"),
+            ("fetch.max.bytes", &fetch_bytes),
+            ("max.partition.fetch.bytes", &fetch_bytes),
+            // It bounds only requests, but librdkafka wants no fetch to be smaller.
+            ("message.max.bytes", &fetch_bytes),
             ("fetch.queue.backoff.ms", "5"),
             ("fetch.wait.max.ms", "100"),
             ("reconnect.backoff.max.ms", "1000"),
