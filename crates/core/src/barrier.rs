@@ -97,7 +97,7 @@ pub enum Overrun {
     Error,
     /// It reads a view that trails.
     Upstream,
-    /// A relation that it reads has been truncated, loaded or replaced, which is too much for an epoch.
+    /// A relation that it reads has been truncated, loaded or replaced, or has spilled its changes, which is too much for an epoch.
     BulkChange,
 }
 

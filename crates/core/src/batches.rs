@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray, OffsetSizeTrait, UInt32Array};
+use arrow::array::{Array, AsArray, OffsetSizeTrait, RecordBatch, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::DataType;
 
@@ -34,6 +34,18 @@ pub fn cut(sizes: impl IntoIterator<Item = usize>, max_bytes: usize) -> impl Ite
         }
         Some(start..end)
     })
+}
+
+/// The size of some rows, whatever the size of the buffers that they lie in.
+pub fn bytes_of(rows: &RecordBatch) -> usize {
+    rows.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or_default()).sum()
+}
+
+/// What some rows count for against a limit on a write's size, if each is yet to be given `more_bytes`. Each row is work
+/// for an epoch, so none counts for less than an `integer`, though a `boolean` takes one bit.
+pub fn charge(rows: &RecordBatch, more_bytes: usize) -> usize {
+    let count = rows.num_rows();
+    bytes_of(rows).saturating_add(count.saturating_mul(more_bytes)).max(count.saturating_mul(size_of::<i32>()))
 }
 
 impl Changes {

@@ -2,7 +2,7 @@
 //!
 //! All share one pool for the process, and get `53200` when it is full. An expression's memory is measured rather than
 //! estimated: the allocator counts each thread's bytes, and [`metered`] work reserves its growth at each checkpoint.
-//! Views are never metered, as a row must fail or not by itself alone; fixed limits on the size of a value bound them.
+//! Views never draw on the pool, as a row must fail or not by itself alone. Their expressions are [`limited`] one by one.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -89,6 +89,16 @@ pub fn metered<T>(work: impl FnOnce() -> T) -> Result<T> {
         reservation.lock().expect("no panic while resizing").resize(growth_since(before).saturating_add(next))
     };
     Cancel::when(reserve).call(work)
+}
+
+/// Calls `work`, and cancels it if what it has allocated and what it announces next come to over `max_bytes`.
+pub fn limited<T>(max_bytes: usize, work: impl FnOnce() -> T) -> Option<T> {
+    let before = ALLOCATED.get();
+    let check = move |next: usize| match growth_since(before).saturating_add(next) <= max_bytes {
+        true => Ok(()),
+        false => Err(SqlState::OUT_OF_MEMORY.error("out of memory")),
+    };
+    Cancel::when(check).call(work).ok()
 }
 
 /// An allocator that counts each thread's bytes. Unless it is the global one, all work measures as 0.

@@ -1,7 +1,8 @@
 //! What clients ask of tables. Unlike changes, writes don't add: their order matters.
 //!
 //! A write lies wholly inside one epoch, and takes effect on all its partitions or on none. Its rows have the table's
-//! columns as they are or once were, in order and with just their types, and have been checked against `NOT NULL`.
+//! columns as they are or once were, in order and with just their types, and have been checked against `NOT NULL`. A
+//! put may have the type `Null` in the place of an added column: its rows then get that column's missing value.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
@@ -124,10 +125,12 @@ pub struct ConflictUpdate {
     pub row: Vec<Expr>,
 }
 
-/// The average bytes of the values in a stored row of each table that has a key, on one worker. Clones share them.
+/// The average bytes of the values in a stored row of each table that has a key, on one worker; and those of the missing
+/// values of each other table. Clones share them.
 ///
 /// An epoch holds the rows that its writes displace as well as the writes, and the deletion of a wide row is only a few
-/// bytes. So whoever bounds a batch of writes counts each row for at least this much.
+/// bytes. So whoever cuts writes into epochs counts each row for at least this much. That keeps epochs short and their
+/// changes in memory, as a rule. It is only a guess, and no bound on memory depends on it.
 #[derive(Clone, Debug, Default)]
 pub struct RowSizes(Arc<RwLock<BTreeMap<RelationId, usize>>>);
 

@@ -144,8 +144,12 @@ pub struct Frame {
     pub(crate) puts: Vec<(RelationId, Changes)>,
     /// The tables that are emptied before those.
     pub(crate) truncated: Vec<RelationId>,
-    /// Keys whose rows the sender needs to complete its puts. If any worker wants any, two more rounds follow.
+    /// Whether the sender has puts left, for a later pass.
+    pub(crate) has_more: bool,
+    /// Keys whose rows the sender needs to complete its next puts. If it wants any, a round of answers follows.
     pub(crate) wanted: Vec<(RelationId, Changes)>,
+    /// The answer: those rows, unless they are too large for one pass.
+    pub(crate) found: Option<Vec<(RelationId, Changes)>>,
     /// Statements for all workers to evaluate.
     pub(crate) edits: Vec<Edit>,
     /// The rows that the sender's part of an edit would write, or why it fails.

@@ -106,8 +106,9 @@ impl Selector {
                 let layout = trace.layout().of_key();
                 let keys = Block::merge(&layout, std::slice::from_ref(keys));
                 if from == Key::default() {
-                    let located = trace.locate(&host.store, &keys).await?;
-                    if located.bytes() <= max_bytes.max(keys.len() * SMALL_KEY_BYTES).min(batches::MAX_BYTES) {
+                    let max_bytes = max_bytes.max(keys.len() * SMALL_KEY_BYTES).min(batches::MAX_BYTES);
+                    let located = trace.locate_within(&host.store, &keys, max_bytes.max(host.tuning.put_bytes)).await?;
+                    if let Some(located) = located.filter(|it| it.bytes() <= max_bytes) {
                         return Ok((located.all(None).await?.changes, None));
                     }
                 }

@@ -71,15 +71,13 @@ impl Shape {
         };
         // The least memory lets one write at a time into an epoch.
         let memory_bytes = dice::pick(&[2 << 10, 1 << 20, 1 << 30]);
-        Self {
-            settings,
-            coordinators: dice::within(1..4),
-            tuning,
-            memory_bytes,
-            one_slot_queues: dice::chance(0.3),
-            is_governed,
-            has_costly_work: is_governed || dice::chance(0.4),
-        }
+        let (coordinators, one_slot_queues) = (dice::within(1..4), dice::chance(0.3));
+        let has_costly_work = is_governed || dice::chance(0.4);
+        // With so few bytes, puts take several passes and their changes are spilled. That too makes views trail.
+        let put_bytes = if has_costly_work { 50 * step_rows } else { tuning.put_bytes };
+        Mark::PutsMaySpill.hit_if(has_costly_work);
+        let tuning = Tuning { put_bytes, ..tuning };
+        Self { settings, coordinators, tuning, memory_bytes, one_slot_queues, is_governed, has_costly_work }
     }
 }
 

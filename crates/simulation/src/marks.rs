@@ -39,7 +39,7 @@ marks! {
     DiallingCut CommonNodeBlamed MisfitCame LogRestored LogRebuilt
 
     WorkWasCostly ViewTrailed TrailedWithUpstream TrailedFromItsFirstEpoch PartitionSwept RowSwept ViewRejoined
-    RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead
+    RecoveredWhileTrailing PartitionMovedWhileTrailing DroppedWhileTrailing LastWholeResultRead PutsMaySpill TrailedForSpill
 
     RecoveredMidCommit RecoveredMidShipment RecoveredAfterIngest RecoveredAtOverrun RecoveredMidSweep RecoveredAtRejoin
     MovedMidCommit MovedMidShipment MovedAfterIngest MovedAtOverrun MovedMidSweep MovedAtRejoin

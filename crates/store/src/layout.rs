@@ -34,6 +34,8 @@ pub(crate) struct AddedColumns {
     pub first: usize,
     /// What each is read as in a block that lacks it.
     pub missing: Vec<Constant>,
+    /// The bytes that a row gains in memory if its block lacks none of them, the last one, the last two, and so on.
+    padding_bytes: Vec<usize>,
     /// Those values in packed form, which the readers of blocks keep here.
     #[serde(skip)]
     pub cache: Mutex<Option<Box<dyn Any + Send + Sync>>>,
@@ -65,12 +67,24 @@ impl Layout {
 
     /// The same, where the columns just before `end` have been added, and older blocks have these `missing` values in them.
     pub fn with_added(self, end: usize, missing: &[Constant]) -> Self {
-        let added = AddedColumns { first: end - missing.len(), missing: missing.to_vec(), cache: Mutex::default() };
+        let mut padding_bytes = vec![0];
+        missing
+            .iter()
+            .rev()
+            .for_each(|value| padding_bytes.push(padding_bytes[padding_bytes.len() - 1] + value.bytes()));
+        let (first, cache) = (end - missing.len(), Mutex::default());
+        let added = AddedColumns { first, missing: missing.to_vec(), padding_bytes, cache };
         Self { added: (!missing.is_empty()).then(|| Arc::new(added)), ..self }
     }
 
     pub(crate) fn added(&self) -> Option<&AddedColumns> {
         self.added.as_deref()
+    }
+
+    /// The bytes of the missing values that each row is read with, if it was written with only so many `columns`.
+    pub(crate) fn padding_bytes(&self, columns: usize) -> usize {
+        let lacking = self.types.len().saturating_sub(columns);
+        self.added().map_or(0, |added| added.padding_bytes[lacking.min(added.missing.len())])
     }
 
     /// The same rows, of which every worker keeps all. They count as partition 0, whoever owns that.

@@ -43,6 +43,7 @@ pub use read::filter::RuntimeFilter;
 pub use read::lookup::{Found, Located};
 pub use read::matches::Matches;
 pub use read::page::{Cut, Page};
+pub use read::slices::Slices;
 pub use read::vector::Vector;
 pub use state::{Bulk, RunWriter, Sizes, State};
 pub use storage::catalogs::Catalogs;

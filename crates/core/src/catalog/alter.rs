@@ -96,10 +96,22 @@ impl Relation {
         if self.evolution.version == 0 {
             return rows;
         }
+        let column = |(index, column): (usize, &Column)| {
+            let filled = self.missing_in(&rows, index).map(|value| value.repeat(rows.num_rows()));
+            cast(filled.as_ref().unwrap_or_else(|| rows.column(index)), &column.data_type).expect("a wider type")
+        };
+        ipc::batch_of(self.columns.iter().enumerate().map(column).collect(), rows.num_rows())
+    }
+
+    /// The bytes of the values that [`Self::upgrade`] adds to each of these rows.
+    pub fn lacking_bytes(&self, rows: &RecordBatch) -> usize {
+        (0..self.columns.len()).filter_map(|index| self.missing_in(rows, index)).map(Constant::bytes).sum()
+    }
+
+    /// The missing value of an added column that `rows` lack: they end before it, or have the type `Null` in its place.
+    fn missing_in(&self, rows: &RecordBatch, column: usize) -> Option<&Constant> {
         let missing = &self.evolution.missing;
-        let lacking = &missing[missing.len() - self.columns.len().saturating_sub(rows.num_columns())..];
-        let all = rows.columns().iter().cloned().chain(lacking.iter().map(|value| value.repeat(rows.num_rows())));
-        let widened = all.zip(&self.columns).map(|(values, it)| cast(&values, &it.data_type).expect("a wider type"));
-        ipc::batch_of(widened.collect(), rows.num_rows())
+        let value = &missing[(column + missing.len()).checked_sub(self.columns.len())?];
+        rows.columns().get(column).is_none_or(|values| values.data_type().is_null()).then_some(value)
     }
 }

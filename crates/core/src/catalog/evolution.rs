@@ -34,6 +34,11 @@ impl Constant {
         Self(ipc::batch_of(vec![value], 1))
     }
 
+    /// The bytes that it takes in each row of an array.
+    pub fn bytes(&self) -> usize {
+        self.0.column(0).to_data().get_slice_memory_size().unwrap_or_default()
+    }
+
     /// An array that has it in each of `rows` rows.
     pub fn repeat(&self, rows: usize) -> ArrayRef {
         take(self.0.column(0), &UInt32Array::from_value(0, rows), None).expect("an array of one row")

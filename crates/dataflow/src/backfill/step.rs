@@ -21,7 +21,6 @@ use serde::{Deserialize, Serialize};
 use super::limits::{self, SHRINK};
 use super::sweep::{Cursor, Sweep, Swept, rows_within};
 use super::{Backfill, Stretch, Uncovered, covered, whole};
-use crate::Host;
 use crate::exchange::Piece;
 use crate::graph::Flow;
 use crate::host::budget::{Budget, Budgeted, Given};
@@ -29,11 +28,16 @@ use crate::host::meter::{Cost, Meter};
 use crate::host::spending::Work;
 use crate::operator::{Region, Update};
 use crate::output::{Output, negate};
+use crate::{Host, Tuning};
 
 /// Wide rows are scanned fewer at a time.
 const PAGE_BYTES: usize = 16 << 20;
 /// About this much of a backlog is fetched ahead, and a block of each of its epochs at least.
 const PREFETCH_ROWS: usize = 1 << 20;
+
+fn page_bytes(tuning: &Tuning) -> usize {
+    PAGE_BYTES.min(tuning.output_bytes as usize / 64)
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Step {
@@ -131,8 +135,7 @@ impl Step {
             }
         }
         let (tuning, pairs_left, is_copy) = (host.tuning, self.pairs_left, self.flow.is_copy());
-        let mut page_rows =
-            self.page_rows.min(self.inputs[0].rows_in(PAGE_BYTES.min(tuning.output_bytes as usize / 64)));
+        let mut page_rows = self.page_rows.min(self.inputs[0].rows_in(page_bytes(&tuning)));
         if let Some(leg) = self.legs.iter().find(|leg| leg.sweep.is_some()) {
             return self.sweep(host, leg, page_rows).await;
         }
@@ -241,7 +244,7 @@ impl Step {
                 break;
             }
         }
-        let pieces = output.finish();
+        let pieces = output.finish()?;
         let cost @ Cost { pairs, time, .. } = meter.read();
         let page_rows = if is_enough(cost) { page_rows } else { page_rows.saturating_mul(2) };
         let rows_that_fit = (rows_read > 0).then(|| limits::rows_that_fit(&host.tuning, cost, rows_read));
@@ -266,6 +269,8 @@ impl Step {
     ) -> Result<()> {
         let (operator, covered) = (&self.flow.operator, covered(uncovered));
         if operator.is_linear() {
+            // The rows that have gone may be far wider than those that are left.
+            let page_rows = page_rows.min(backlogs[0].rows_in(page_bytes(&output.host.tuning)));
             for mut rest in covered {
                 while !rest.is_empty() {
                     rest.start = operator.scan(backlogs, &rest, page_rows, output).await?.end;
@@ -273,6 +278,11 @@ impl Step {
                 }
             }
         } else {
+            // Fewer partitions make all backlogs smaller, and a sweep the first.
+            for backlog in backlogs.iter().take(if uncovered.len() > 1 { usize::MAX } else { 1 }) {
+                let bytes = backlog.bytes_within(&whole(uncovered));
+                output.meter.make_room(output.host, bytes, "one partition's live changes").await?;
+            }
             let (before, changes) = self.rewind(&output.host.store, backlogs, uncovered).await?;
             let changes = changes.into_iter().map(|changes| vec![changes]).collect();
             operator.update(&Update { before, changes, region: Region::inside(covered) }, output).await?;

@@ -69,7 +69,7 @@ impl Sweep<'_> {
             self.backlogs.iter().map(Trace::unpacked_bytes).sum::<u64>() / self.ownership.partition_count() as u64;
         let is_copy = self.flow.is_copy();
         while cursor.position < self.partition.end && !limits::is_enough(&tuning, total) {
-            let (cuts, rows, next) = self.next_page(&host.store, &cursor, page_rows).await?;
+            let (cuts, rows, next) = self.next_page(host, &cursor, page_rows).await?;
             let is_last_resort = page_rows == 1 && (cursor.within.is_some() || !self.flow.operator.is_bilinear());
             let objection = move |cost| match is_last_resort {
                 true => limits::refusal(&tuning, cost, given_bytes, is_copy).map(Some),
@@ -101,14 +101,15 @@ impl Sweep<'_> {
     /// The range that the next page has of each leading input, about how many rows that is, and the cursor after it.
     async fn next_page(
         &self,
-        store: &Store,
+        host: &Host,
         cursor: &Cursor,
         max_rows: usize,
     ) -> Result<(Vec<Range<Key>>, usize, Cursor)> {
         let (input, start) = cursor.within.as_ref().map_or((0, &cursor.position), |(_, position)| (1, position));
         let (operator, mut range, mut rows) = (&self.flow.operator, start.clone()..self.partition.end.clone(), 0);
         for trace in [&self.backlogs[input]].into_iter().chain((!operator.is_linear()).then_some(&self.inputs[input])) {
-            let page = trace.page(store, &range, max_rows, operator.cut()).await?;
+            let max_rows = max_rows.min(trace.rows_in(host.tuning.batch_bytes));
+            let page = trace.page(&host.store, &range, max_rows, operator.cut()).await?;
             (rows, range.end) = (rows.max(page.rows()), page.end);
         }
         let Some((row_end, _)) = &cursor.within else {
@@ -149,7 +150,7 @@ impl Sweep<'_> {
         let region = Region::inside(covered.filter(|range| !range.is_empty()).collect());
         let mut output = Output::new(host, meter, &self.flow.sinks, &self.flow.errors, self.ownership);
         operator.update(&Update { before, changes, region }, &mut output).await?;
-        Ok(output.finish())
+        output.finish()
     }
 
     /// A range of the first input, widened to all of each key that has a row in it at V or at T.

@@ -76,6 +76,8 @@ pub struct Tuning {
     pub patience: Duration,
     /// The most that one epoch's edits may change on one worker, as old rows and new.
     pub edit_bytes: usize,
+    /// The most bytes of puts that a worker sends on in one pass. It holds twice that of their changes, and spills the rest.
+    pub put_bytes: usize,
     /// An edit that doesn't name its keys searches a larger table than this in the background.
     pub search_rows: u64,
 }
@@ -92,6 +94,7 @@ impl Default for Tuning {
             output_bytes: 2 << 30,
             patience: Duration::from_secs(1),
             edit_bytes: 256 << 20,
+            put_bytes: 128 << 20,
             search_rows: 1 << 17,
         }
     }
@@ -108,6 +111,7 @@ impl Tuning {
     pub fn within(memory_bytes: u64, threads: usize) -> Self {
         let output_bytes = memory_bytes.max(64 << 20);
         let mut tuning = Self { output_bytes, edit_bytes: (output_bytes as usize / 8).min(1 << 30), ..Self::default() };
+        tuning.put_bytes = tuning.edit_bytes / 2;
         tuning.batch_bytes = tuning.batch_bytes.min(output_bytes as usize / 128);
         let Sizes { flush_bytes, object_bytes, .. } = &mut tuning.sizes;
         *flush_bytes = (memory_bytes / 32).min(*flush_bytes * threads.div_ceil(2) as u64);

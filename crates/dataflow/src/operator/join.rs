@@ -90,7 +90,7 @@ impl Join {
         if self.kind == JoinKind::Mark && self.condition.is_none() {
             matched = self.has_match(&left, &keys, right, output).await?;
         } else {
-            let mut parts = matches(output.host, right, &keys).await?;
+            let mut parts = matches(output.host, right, &keys);
             while let Some(part) = parts.next(right_lens.wanted(right.layout()).as_deref()).await? {
                 self.emit_matches(&left, &right_lens.show(part, output), &mut matched, output).await;
             }
@@ -122,7 +122,7 @@ impl Join {
         let right_changes = right_lens.narrow(right_changes);
         // A position can lie between two rows that differ only in columns that the lens hides.
         let wanted = left_lens.wanted(layout).filter(|_| region.is_everything());
-        let mut parts = matches(output.host, &before[0], &keys).await?;
+        let mut parts = matches(output.host, &before[0], &keys);
         while let Some(rows) = parts.next(wanted.as_deref()).await? {
             let partitions = rows.partitions(&keys);
             let in_region =
@@ -183,10 +183,10 @@ impl Join {
     async fn has_match(&self, left: &Left, keys: &Sorted, right: &Trace, output: &mut Output<'_>) -> Result<Vec<bool>> {
         let (host, lens) = (output.host, &self.lenses[1]);
         if self.condition.is_none() && lens.filters.is_empty() {
-            let weights = right.locate(&host.store, keys).await?.weights();
+            let weights = right.weights(&host.store, keys, 4 * host.tuning.batch_bytes).await?;
             return Ok(left.rows.keys.iter().map(|&key| weights[key as usize] > 0).collect());
         }
-        let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(host, right, keys).await?);
+        let (mut matched, mut parts) = (vec![false; left.rows.keys.len()], matches(host, right, keys));
         while let Some(part) = parts.next(lens.wanted(right.layout()).as_deref()).await? {
             let right = lens.show(part, output);
             let Some(condition) = &self.condition else {
@@ -267,10 +267,10 @@ impl Left {
 }
 
 /// One key may match more rows than memory holds.
-async fn matches<'a>(host: &'a Host, trace: &'a Trace, keys: &'a Sorted) -> Result<Matches<'a>> {
+fn matches<'a>(host: &'a Host, trace: &'a Trace, keys: &'a Sorted) -> Matches<'a> {
     let rows =
         trace.rows_in((host.tuning.output_bytes as usize / 128).min(batches::MAX_BYTES / 4)).min(host.tuning.step_rows);
-    trace.matches(&host.store, keys, rows).await
+    trace.matches(&host.store, keys, rows)
 }
 
 fn mark(matched: &mut [bool], left_rows: &UInt32Array, holds: Option<&BooleanArray>) {

@@ -4,7 +4,7 @@
 //! In a large group nearly every change ranks below the last winner, and so changes nothing. Where the view keeps the
 //! winners by the same key anyway, an epoch finds that out from them, without reading the input.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use arrow::array::Int64Array;
@@ -39,11 +39,24 @@ pub(crate) struct Winners {
     pub order: Vec<SortKey>,
 }
 
-#[derive(Default)]
+/// A row that is in, with each of its ranks and the weight that it has at each.
 struct Ranked {
-    rows: Vec<u32>,
-    ranks: Vec<i64>,
-    weights: Vec<i64>,
+    row: u32,
+    /// Row numbers give each copy of a row an output row of its own, and a row may have billions.
+    ranks: RangeInclusive<i64>,
+    weight: i64,
+}
+
+impl Ranked {
+    /// The row of each copy.
+    fn rows(all: &[Self]) -> impl Iterator<Item = u32> + Send {
+        all.iter().flat_map(|it| it.ranks.clone().map(|_| it.row))
+    }
+
+    /// The rank of each copy, and its weight times `sign`.
+    fn copies(all: &[Self], sign: i64) -> impl Iterator<Item = (i64, i64)> + Send {
+        all.iter().flat_map(move |it| it.ranks.clone().map(move |rank| (rank, it.weight * sign)))
+    }
 }
 
 impl TopN {
@@ -86,17 +99,14 @@ impl TopN {
         sign: i64,
         output: &mut Output<'_>,
     ) -> Result<()> {
-        let (rows, Ranked { rows: indices, ranks, weights }) = self.rank_groups(keys, input, output).await?;
-        let (Tuning { batch_rows, batch_bytes, .. }, mut start) = (output.host.tuning, 0);
-        // Row numbers give each copy of a row an output row of its own.
-        for Changes { mut columns, weights: taken } in
-            rows.take_in_batches(indices.into_iter(), batch_rows, batch_bytes)
-        {
-            let batch = start..start + taken.len();
-            start = batch.end;
-            columns.push(Arc::new(Int64Array::from(ranks[batch.clone()].to_vec())));
-            output.emit(&Changes { columns, weights: weights[batch].iter().map(|it| it * sign).collect() }).await;
-            if start < ranks.len() {
+        let (rows, ranked) = self.rank_groups(keys, input, output).await?;
+        let Tuning { batch_rows, batch_bytes, .. } = output.host.tuning;
+        let (indices, mut copies) = (Ranked::rows(&ranked), Ranked::copies(&ranked, sign).peekable());
+        for Changes { mut columns, weights } in rows.take_in_batches(indices, batch_rows, batch_bytes) {
+            let (ranks, weights): (Vec<_>, Vec<_>) = copies.by_ref().take(weights.len()).unzip();
+            columns.push(Arc::new(Int64Array::from(ranks)));
+            output.emit(&Changes { columns, weights: weights.into() }).await;
+            if copies.peek().is_some() {
                 tokio::task::yield_now().await;
             }
         }
@@ -104,7 +114,12 @@ impl TopN {
     }
 
     /// The heads of the groups, and which of their rows are in.
-    async fn rank_groups(&self, keys: &Sorted, input: &Located, output: &mut Output<'_>) -> Result<(Changes, Ranked)> {
+    async fn rank_groups(
+        &self,
+        keys: &Sorted,
+        input: &Located,
+        output: &mut Output<'_>,
+    ) -> Result<(Changes, Vec<Ranked>)> {
         let mut depth = self.depth();
         loop {
             let bytes = input.bytes_by_key(depth).into_iter().sum();
@@ -112,7 +127,7 @@ impl TopN {
             let found = self.lens.first(input, depth, output).await?;
             let partitions = found.partitions(keys);
             let order = Rows::new(&partitions, &found.changes.columns, &self.order);
-            let mut ranked = Ranked::default();
+            let mut ranked = Vec::new();
             // Ties can carry a rank past any depth.
             let complete = found.by_key(keys.len()).all(|group| {
                 let is_whole = group.len() < depth;
@@ -126,7 +141,7 @@ impl TopN {
     }
 
     /// Ranks the head of one group, and says whether it reached a row that is out.
-    fn rank(&self, group: Range<usize>, order: &Rows, weights: &[i64], ranked: &mut Ranked) -> bool {
+    fn rank(&self, group: Range<usize>, order: &Rows, weights: &[i64], ranked: &mut Vec<Ranked>) -> bool {
         let limit = i64::try_from(self.limit).unwrap_or(i64::MAX);
         let (mut rank, mut ahead) = (0, 0_i64);
         for row in group.clone() {
@@ -143,11 +158,7 @@ impl TopN {
             // Copies of a row share a rank, but not a row number.
             let (last, weight) =
                 if self.ranking == Ranking::RowNumber { (ahead.min(limit), 1) } else { (rank, weights[row]) };
-            for rank in rank..=last {
-                ranked.rows.push(row as u32);
-                ranked.ranks.push(rank);
-                ranked.weights.push(weight);
-            }
+            ranked.push(Ranked { row: row as u32, ranks: rank..=last, weight });
         }
         false
     }

@@ -4,7 +4,9 @@
 //! what its row did. That goes for failing too: an error is a weighted row of the view's errors.
 //!
 //! A transform may widen rows without limit. So batches are cut to about `batch_bytes` on the way, and the task yields
-//! between the cuts, which lets its meter stop it.
+//! between the cuts, which lets its meter stop it. Expressions are measured as they run, and a batch for which they take too
+//! much is halved. If one row is too much, the work is refused and its view fails. That is not the row's error, which would
+//! have to be the same on a worker of any size.
 
 mod buffer;
 pub mod level;
@@ -24,24 +26,27 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int16Type, 
 use futures::future::BoxFuture;
 use seamline_core::dictionary::decode;
 use seamline_core::expr::Expr;
-use seamline_core::{Changes, Error, Ownership, Partition, Result, batches, terms};
+use seamline_core::{Changes, Error, Ownership, Partition, Result, SqlState, batches, memory, terms};
 use seamline_store::{ArrangementId, Layout, Sorted};
 use serde::{Deserialize, Serialize};
 
 use self::buffer::Buffer;
 pub(crate) use self::probe::{Probe, ProbeId, ProbeInputs};
-use crate::Host;
 use crate::broadcast::BuildSide;
 use crate::exchange::Piece;
+use crate::host::budget::FAN_OUT;
 use crate::host::meter::Meter;
 use crate::scalar::{Scalar, bytes_of, truth};
+use crate::{Host, Tuning};
 
 /// How much a [`Transform::Unnest`] hands on at once.
 const UNNESTED_BYTES: usize = 1 << 20;
 /// The width of computed values is estimated from this many rows, before it is paid for a whole batch.
 const SAMPLE_ROWS: usize = 8;
-/// A batch of fewer rows isn't worth a sample. The limit on the size of any expression's values bounds it.
+/// A batch of fewer rows isn't worth a sample.
 const FEWEST_TO_SAMPLE: usize = 1024;
+/// The expressions of one transform may take one part in this many of the memory. Their values are copied several times later.
+const EXPRESSION_SHARE: u64 = 8;
 
 /// One use of a flow's output.
 #[derive(Serialize, Deserialize)]
@@ -109,6 +114,8 @@ pub(crate) struct Output<'a> {
     /// Whether the rows in hand have met the present transform before, so that its errors are counted already.
     is_repeat: bool,
     pieces: Vec<Piece>,
+    /// Why what has been emitted is not all, if it isn't.
+    refusal: Option<Error>,
     /// The hash tables that were last probed, which are thus kept for the next batch and for other tasks.
     loaded: [Vec<BuildSide>; 2],
 }
@@ -148,6 +155,7 @@ impl<'a> Output<'a> {
             errors: BTreeMap::new(),
             is_repeat: false,
             pieces: Vec::new(),
+            refusal: None,
             loaded: Default::default(),
         }
     }
@@ -181,7 +189,7 @@ impl<'a> Output<'a> {
         probed: &ProbeInputs,
     ) -> Result<()> {
         let (all, max_bytes) = (self.sinks, self.host.tuning.batch_bytes);
-        while !changes.is_empty() && !sinks.is_empty() {
+        while !changes.is_empty() && !sinks.is_empty() && self.refusal.is_none() {
             let (next, len) = (all[sinks[0]].transforms.get(place), changes.len());
             // Each sink counts its own errors, so that their weights don't depend on which sinks share a flow.
             let is_shared = |sink: &usize| {
@@ -220,7 +228,7 @@ impl<'a> Output<'a> {
                 }
                 Some(transform @ (Transform::Project(scalars) | Transform::Unnest(_, scalars))) => {
                     let fitting = self.rows_that_fit(scalars, &changes);
-                    let columns = (fitting >= len / 2).then(|| self.evaluate(scalars, &changes, &[], max_bytes));
+                    let columns = (fitting >= len / 2).then(|| self.evaluate_if_room(scalars, &changes));
                     let Some(columns) = columns.flatten() else {
                         return self
                             .run_parts(sinks, place, slices(changes, fitting.min(len.div_ceil(2))), probed)
@@ -232,7 +240,15 @@ impl<'a> Output<'a> {
                     }
                     Changes { columns, weights: changes.weights }
                 }
-                Some(transform) => self.apply(transform, &is_read, changes),
+                Some(Transform::Filter(predicate)) => {
+                    let Some(passes) = self.evaluate_if_room(std::slice::from_ref(predicate), &changes) else {
+                        return self.run_parts(sinks, place, slices(changes, len.div_ceil(2)), probed).await;
+                    };
+                    let unread = changes.columns.iter_mut().enumerate().filter(|(column, _)| !is_read(*column));
+                    unread.for_each(|(_, values)| *values = Arc::new(NullArray::new(len)));
+                    changes.filter(&truth(&passes[0]))
+                }
+                Some(transform) => apply(transform, changes),
             };
             place += 1;
         }
@@ -296,8 +312,9 @@ impl<'a> Output<'a> {
             return usize::MAX;
         }
         let sample = |scalar: &Scalar| {
-            let values = scalar.evaluate(&*self.host.compiler, &rows.slice(0..SAMPLE_ROWS));
-            values.map_or(0, |values| bytes_of(&values))
+            let evaluate = || scalar.evaluate(&*self.host.compiler, &rows.slice(0..SAMPLE_ROWS));
+            let max_bytes = (self.host.tuning.output_bytes / EXPRESSION_SHARE) as usize;
+            memory::limited(max_bytes, evaluate).map_or(max_bytes, |values| values.map_or(0, |it| bytes_of(&it)))
         };
         let bytes: usize = scalars.iter().filter(|scalar| scalar.may_widen()).map(sample).sum();
         (self.host.tuning.batch_bytes / (bytes / SAMPLE_ROWS).max(1)).max(1)
@@ -335,7 +352,28 @@ impl<'a> Output<'a> {
         }
     }
 
-    pub fn finish(mut self) -> Vec<Piece> {
+    /// The same, or none if that takes too much memory. For a single row, that is a refusal.
+    fn evaluate_if_room(&mut self, scalars: &[Scalar], rows: &Changes) -> Option<Vec<ArrayRef>> {
+        let Tuning { batch_bytes, output_bytes, .. } = self.host.tuning;
+        if scalars.iter().all(|scalar| matches!(scalar.expr(), Expr::Column(_))) {
+            return self.evaluate(scalars, rows, &[], batch_bytes);
+        }
+        // A row that a table has taken can always be read and copied.
+        let own_bytes = if rows.len() == 1 { FAN_OUT as usize * rows.bytes() } else { 0 };
+        let max_bytes = (output_bytes / EXPRESSION_SHARE) as usize + own_bytes;
+        let values = memory::limited(max_bytes, || self.evaluate(scalars, rows, &[], batch_bytes)).flatten();
+        if values.is_none() && rows.len() == 1 {
+            self.refusal = Some(SqlState::REFUSED.error(format!(
+                "computing a single row takes over {} MiB with this --memory. Make its values fewer or shorter",
+                max_bytes >> 20
+            )));
+        }
+        values
+    }
+
+    /// All that has been emitted. Fails with `REFUSED` if a row was too large.
+    pub fn finish(mut self) -> Result<Vec<Piece>> {
+        self.refusal.take().map_or(Ok(()), Err)?;
         for (sink, buffer) in self.sinks.iter().zip(take(&mut self.buffers)) {
             self.meter.hold(-(buffer.bytes() as i64));
             buffer.finish().for_each(|rows| self.push(&sink.target, &rows));
@@ -350,41 +388,7 @@ impl<'a> Output<'a> {
                 &Sorted::new(&self.errors_target.layout, &errors, self.ownership.partition_count()),
             );
         }
-        self.pieces
-    }
-
-    fn apply(&mut self, transform: &Transform, is_read: &dyn Fn(usize) -> bool, mut changes: Changes) -> Changes {
-        let columns = match transform {
-            Transform::Filter(predicate) => {
-                let (passes, unread) = (self.test(predicate, &changes), NullArray::new(changes.len()));
-                for (column, values) in changes.columns.iter_mut().enumerate() {
-                    if !is_read(column) {
-                        *values = Arc::new(unread.clone());
-                    }
-                }
-                return changes.filter(&passes);
-            }
-            Transform::NotNull(columns) => {
-                return match not_null(&changes, columns) {
-                    Some(has_values) => changes.filter(&has_values),
-                    None => changes,
-                };
-            }
-            Transform::Project(_) | Transform::Unnest(..) | Transform::Probe(_) => {
-                unreachable!("it may give its rows in parts")
-            }
-            Transform::Spread => return spread::one_key(changes.decoded()),
-            Transform::SpreadHot { key, hot } => return spread::hot_keys(changes.decoded(), key, hot),
-            Transform::Broadcast => return spread::every_key(&changes.decoded()),
-            Transform::Level(ends) => return level::append(changes, *ends),
-            Transform::PairCount => return overflow::pair_count(&changes),
-            Transform::FailAbove(limit) => return overflow::fail_above(&changes, *limit),
-            Transform::Measure(kept, measures) => {
-                let kept = kept.iter().map(|&column| changes.columns[column].clone());
-                kept.chain(measures.iter().map(|measure| measure.of(&changes))).collect()
-            }
-        };
-        Changes { columns, weights: changes.weights }
+        Ok(self.pieces)
     }
 
     fn push(&mut self, target: &Target, rows: &Sorted) {
@@ -392,6 +396,30 @@ impl<'a> Output<'a> {
         self.meter.hold(rows.bytes() as i64);
         let pieces = if target.layout.is_replicated() { Piece::replicate } else { Piece::deal };
         self.pieces.extend(pieces(target.id, rows, self.ownership));
+    }
+}
+
+/// Applies a transform that evaluates no expression.
+fn apply(transform: &Transform, changes: Changes) -> Changes {
+    match transform {
+        Transform::NotNull(columns) => match not_null(&changes, columns) {
+            Some(has_values) => changes.filter(&has_values),
+            None => changes,
+        },
+        Transform::Filter(_) | Transform::Project(_) | Transform::Unnest(..) | Transform::Probe(_) => {
+            unreachable!("it may give its rows in parts")
+        }
+        Transform::Spread => spread::one_key(changes.decoded()),
+        Transform::SpreadHot { key, hot } => spread::hot_keys(changes.decoded(), key, hot),
+        Transform::Broadcast => spread::every_key(&changes.decoded()),
+        Transform::Level(ends) => level::append(changes, *ends),
+        Transform::PairCount => overflow::pair_count(&changes),
+        Transform::FailAbove(limit) => overflow::fail_above(&changes, *limit),
+        Transform::Measure(kept, measures) => {
+            let kept = kept.iter().map(|&column| changes.columns[column].clone());
+            let columns = kept.chain(measures.iter().map(|measure| measure.of(&changes))).collect();
+            Changes { columns, weights: changes.weights }
+        }
     }
 }
 

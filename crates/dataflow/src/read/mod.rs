@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::cast;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -104,7 +105,9 @@ pub async fn try_put(
     if graph.layout().types().len() > table.columns.len() {
         return Ok(());
     }
-    let keys = Changes::of(&table.upgrade(put.rows.clone()), 1).project(&graph.layout().key_columns());
+    let of_key = |&column: &usize| cast(put.rows.column(column), &table.columns[column].data_type);
+    let columns = graph.layout().key_columns().iter().map(of_key).collect::<Result<_, _>>()?;
+    let keys = Changes { columns, weights: vec![1; put.rows.num_rows()].into() };
     let selector = Selector::default().among(Some(keys), graph.layout(), commit.ownership.partition_count());
     let read = |owner: usize| {
         let member = &commit.members[owner];

@@ -58,7 +58,7 @@ impl Dataflow {
         }
         let previous = Epoch(barrier.epoch.0 - 1);
         for view in self.views.values_mut().filter(|view| view.is_in_epoch()) {
-            if view.graph.flows.iter().flat_map(|flow| &flow.inputs).any(|input| inputs.contains(input)) {
+            if inputs.iter().any(|&input| view.reads(input)) {
                 view.trail(Overrun::BulkChange, previous, &self.partitions);
             }
         }

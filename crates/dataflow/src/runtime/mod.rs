@@ -25,12 +25,12 @@ use std::time::UNIX_EPOCH;
 use arrow::array::TimestampMicrosecondArray;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn, try_join_all};
-use seamline_core::catalog::Kind;
+use seamline_core::catalog::{Constant, Kind, Relation};
 use seamline_core::source::rejects_of;
 use seamline_core::write::{Put, Write};
 use seamline_core::{
-    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Ownership, Partition, PeerAddress, RelationId,
-    Result, Scanner, Upload, WorkerIndex, ipc,
+    Barrier, Catalog, Changes, Commit, Epoch, EpochReport, Generation, Overrun, Ownership, Partition, PeerAddress,
+    RelationId, Result, Scanner, Upload, WorkerIndex, ipc,
 };
 use seamline_store::{Block, Milestone, Sorted, State};
 use tokio::time::Instant;
@@ -140,7 +140,7 @@ impl Dataflow {
 
         let (changes, outcomes) = self.apply_writes(barrier, writes).await?;
         let user_changes = changes.iter().filter(|(table, _)| self.catalog.get(**table).is_some());
-        let row_count = user_changes.flat_map(|(_, changes)| changes).map(|changes| changes.len() as u64).sum();
+        let row_count = user_changes.map(|(_, changed)| changed.rows()).sum();
 
         let writes_took = began.elapsed();
         self.run_flows(barrier, changes, row_count).await?;
@@ -213,9 +213,17 @@ impl Dataflow {
 
     /// The present [`RowSizes`](seamline_core::write::RowSizes).
     pub fn row_sizes(&self) -> BTreeMap<RelationId, usize> {
-        let keyed = self.catalog.iter().filter(|(_, it)| matches!(&it.kind, Kind::Table { key } if !key.is_empty()));
-        let of_values = |bytes: usize| bytes.saturating_sub(size_of::<i64>() + size_of::<Partition>());
-        keyed.map(|(id, _)| (id, of_values(self.state.trace(rows_of(id)).row_bytes()))).collect()
+        let size = |(id, table): (RelationId, &Arc<Relation>)| match &table.kind {
+            Kind::Table { key } if key.is_empty() => {
+                Some((id, table.evolution.missing.iter().map(Constant::bytes).sum()))
+            }
+            Kind::Table { .. } => {
+                let bytes = self.state.trace(rows_of(id)).row_bytes();
+                Some((id, bytes.saturating_sub(size_of::<i64>() + size_of::<Partition>())))
+            }
+            _ => None,
+        };
+        self.catalog.iter().filter_map(size).collect()
     }
 
     /// What it takes to check the backfills' invariant at this moment.
@@ -256,7 +264,15 @@ impl Dataflow {
                 Err(overrun) => overruns.push((id, overrun)),
             }
         }
-        let delta: Delta = changes.into_iter().map(|(table, changes)| (rows_of(table), changes)).collect();
+        let (mut delta, mut spilled) = (Delta::new(), Vec::new());
+        for (table, changed) in changes {
+            if !changed.spilled.is_empty() {
+                let readers = self.views.iter().filter(|(_, view)| view.is_in_epoch() && view.reads(rows_of(table)));
+                overruns.extend(readers.map(|(&id, _)| (id, Overrun::BulkChange)));
+            }
+            delta.insert(rows_of(table), changed.held);
+            spilled.extend(changed.spilled.into_iter().map(|runs| (rows_of(table), runs)));
+        }
         let (views, failed) = (&self.views, &mut self.failed);
         let rounds = Rounds { host, exchange, state, views, budget, overruns, failed };
         let (appends, stopped) = rounds.run(delta, carried).await?;
@@ -272,6 +288,7 @@ impl Dataflow {
             self.keep_backlogs(previous);
         }
         appends.into_iter().for_each(|(id, block)| self.state.append(id, barrier.epoch, block));
+        spilled.into_iter().for_each(|(id, runs)| self.state.ingest(id, barrier.epoch, runs));
         Ok(())
     }
 

@@ -164,9 +164,11 @@ impl Rounds<'_> {
         Ok(appends)
     }
 
-    /// A flow's update, if any of its inputs has changed, unless this worker has already stopped some of them.
+    /// A flow's update, if any of its inputs has changed, unless this worker has already stopped its view or some of them.
     fn update(&self, flow: &Flow, delta: &Delta) -> Option<Update> {
-        let is_stopped = |(view, _): &(RelationId, _)| flow.inputs.iter().any(|input| input.relation == *view);
+        let is_stopped = |(view, _): &(RelationId, _)| {
+            flow.view() == *view || flow.inputs.iter().any(|input| input.relation == *view)
+        };
         if flow.inputs.iter().filter_map(|input| delta.get(input)).flatten().all(Sorted::is_empty)
             || self.overruns.iter().any(is_stopped)
         {
@@ -240,7 +242,7 @@ impl Rounds<'_> {
                     meter.release_all();
                     let mut output = output();
                     flow.operator.update(&update, &mut output).await?;
-                    Ok(output.finish())
+                    output.finish()
                 };
                 persevere(run).await
             };

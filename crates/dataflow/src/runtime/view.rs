@@ -119,6 +119,11 @@ impl View {
         self.build.as_ref().is_none_or(|build| build.is_joining)
     }
 
+    /// Whether any of its flows reads this arrangement.
+    pub fn reads(&self, input: ArrangementId) -> bool {
+        self.graph.flows.iter().any(|flow| flow.inputs.contains(&input))
+    }
+
     /// Why it trails, if it does.
     pub fn overrun(&self) -> Option<Overrun> {
         self.build.as_ref()?.overrun

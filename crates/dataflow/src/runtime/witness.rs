@@ -117,7 +117,7 @@ impl Witness {
                     }
                 }
             }
-            for piece in output.finish() {
+            for piece in output.finish()? {
                 let layout = self.held[&piece.id].layout();
                 due.push((piece.id, Block::pack(&piece.unpack(layout))));
             }

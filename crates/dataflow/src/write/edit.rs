@@ -3,23 +3,24 @@
 //! Every worker evaluates the statement against its latest rows, sends the new rows to their owners, and votes. It
 //! takes effect only if no vote is an error. If it can change keys, a second vote says whether they are still unique.
 
-use arrow::array::{BooleanArray, UInt32Array};
+use arrow::array::{RecordBatch, UInt32Array};
 use futures::FutureExt;
 use seamline_core::cancel::Cancel;
 use seamline_core::catalog::Relation;
 use seamline_core::expr::Expr;
 use seamline_core::memory::metered;
 use seamline_core::write::{Action, ConflictUpdate};
-use seamline_core::{Changes, Result, SqlState};
-use seamline_store::{ArrangementId, Key, Sorted, Trace, persevere};
+use seamline_core::{Changes, Result, SqlState, batches};
+use seamline_store::{ArrangementId, Found, Key, Sorted, Trace, persevere};
 
+use super::outbox::BYTES_PER_ROW;
 use super::put::one_for_each_key;
 use super::too_many_rows;
-use crate::Host;
 use crate::exchange::{Exchange, Piece};
 use crate::host::pages;
 use crate::scalar::{Scalar, truth};
 use crate::selection::Selector;
+use crate::{Host, Tuning};
 
 /// The most work, in the units of a cancellation's checkpoints, that an edit's expressions do on one worker: about two
 /// seconds. An edit runs within an epoch, where no client can cancel it and every commit waits for it.
@@ -97,7 +98,7 @@ impl Editor<'_> {
                 Proposal { row_count: count(&old), old, new }
             }
             Action::Insert { rows, on_conflict } => {
-                let (old, new) = self.insert(&Changes::of(rows, 1), on_conflict.as_ref()).await?;
+                let (old, new) = self.insert(rows, on_conflict.as_ref()).await?;
                 Proposal { row_count: count(&new), old, new }
             }
         })
@@ -128,10 +129,12 @@ impl Editor<'_> {
     /// The rows that go, and those that come.
     async fn insert(
         &self,
-        rows: &Changes,
+        rows: &RecordBatch,
         on_conflict: Option<&ConflictUpdate>,
     ) -> Result<(Vec<Changes>, Vec<Changes>)> {
-        let layout = self.latest.layout();
+        // Narrow rows take far more to sort than they did to send.
+        self.make_room(rows.num_rows() * BYTES_PER_ROW)?;
+        let (layout, rows) = (self.latest.layout(), &Changes::of(rows, 1));
         let proposed = one_for_each_key(layout, rows, self.partition_count(), |rows| rows[0]);
         if on_conflict.is_some() && proposed.len() < rows.len() {
             let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
@@ -139,13 +142,29 @@ impl Editor<'_> {
         }
         let is_here = |&partition| self.exchange.ownership.owner(partition) == self.exchange.me;
         let proposed = proposed.filter(&proposed.partitions().iter().map(is_here).collect());
-        let existing = self.latest.lookup(&self.host.store, &proposed.keys(layout)).await?;
-        let is_free: BooleanArray = existing.by_key(proposed.len()).map(|rows| rows.is_empty()).collect();
-        let inserted = proposed.changes().filter(&is_free);
-        let Some(update) = on_conflict else { return Ok((Vec::new(), vec![inserted])) };
+        let (keys, Tuning { put_bytes, batch_bytes, .. }) = (proposed.keys(layout), self.host.tuning);
+        let mut slices = self.latest.slices(&self.host.store, &keys, put_bytes);
+        let (mut old, mut new, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while let Some((slice, located)) = slices.next().await? {
+            let proposed = proposed.changes().slice(slice);
+            new.push(proposed.filter(&located.weights().into_iter().map(|weight| weight <= 0).collect()));
+            let Some(update) = on_conflict else { continue };
+            for keys in batches::cut(located.bytes_by_key(usize::MAX), batch_bytes) {
+                let existing = located.slice(keys.clone()).all(None).await?;
+                let (before, after) = self.update(update, existing, &proposed.slice(keys))?;
+                bytes += before.bytes() + after.bytes();
+                self.make_room(bytes)?;
+                old.push(before);
+                new.push(after);
+            }
+        }
+        Ok((old, new))
+    }
 
+    /// Those `existing` rows that a conflict with the `proposed` ones updates, and what they become.
+    fn update(&self, update: &ConflictUpdate, existing: Found, proposed: &Changes) -> Result<(Changes, Changes)> {
         let mut old = existing.changes;
-        let excluded = proposed.changes().take(&UInt32Array::from(existing.keys));
+        let excluded = proposed.take(&UInt32Array::from(existing.keys));
         let mut both =
             Changes { columns: [&old.columns[..], &excluded.columns].concat(), weights: old.weights.clone() };
         if let Some(filter) = &update.filter {
@@ -153,7 +172,7 @@ impl Editor<'_> {
             (old, both) = (old.filter(&holds), both.filter(&holds));
         }
         let updated = self.new_rows(&update.row, &both, &old)?;
-        Ok((vec![old], vec![inserted, updated]))
+        Ok((old, updated))
     }
 
     /// The rows that replace `old`, computed from `inputs`. A hidden key is kept.
@@ -185,8 +204,8 @@ impl Editor<'_> {
 
     async fn check_unique(&self, changes: &Sorted) -> Result<()> {
         let keys = changes.keys(self.latest.layout());
-        let after = self.latest.with(changes).lookup(&self.host.store, &keys).await?;
-        if after.by_key(keys.len()).any(|rows| after.changes.weights[rows].iter().sum::<i64>() > 1) {
+        let copies = self.latest.with(changes).weights(&self.host.store, &keys, self.host.tuning.put_bytes).await?;
+        if copies.into_iter().any(|copies| copies > 1) {
             let message = format!("duplicate key value violates unique constraint \"{}_pkey\"", self.table.name);
             return Err(SqlState::UNIQUE_VIOLATION.error(message));
         }

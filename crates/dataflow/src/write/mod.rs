@@ -2,36 +2,42 @@
 //!
 //! An epoch's writes have one order that all workers know: the puts, then the edits, each by the worker that admitted
 //! them and then as it did. A key's owner applies them in that order, looking up the rows that they replace.
+//!
+//! No size of a write, or of what it replaces, takes a worker past its memory. Puts are sent in passes ([`outbox`]), old rows
+//! are read in slices, and changes that are too large are stored as they come ([`spill`]). An edit is refused instead.
 
 pub mod offsets;
 
 mod edit;
+mod outbox;
 mod put;
 mod replay;
 mod search;
+mod spill;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::mem::take;
 
-use arrow::array::{ArrayRef, Decimal128Array};
 use futures::future::try_join_all;
 use seamline_core::catalog::Definition;
 use seamline_core::expr::Expr;
-use seamline_core::write::{Action, Edit, Put, Replay, Write};
+use seamline_core::write::{Action, Edit, Replay, Write};
 use seamline_core::{Barrier, Catalog, Changes, Error, Partition, RelationId, Result, SqlState, batches};
 use seamline_store::{Sorted, State, Trace, persevere};
 
 use self::edit::Editor;
-use self::replay::Puts;
+use self::outbox::{Outbox, Pass};
 pub(crate) use self::search::Searches;
+pub(crate) use self::spill::ByTable;
+use self::spill::{Changed, Spill};
 use crate::exchange::Exchange;
-use crate::graph::{HIDDEN_KEY, rows_of};
+use crate::graph::rows_of;
 use crate::host::run_on;
 use crate::selection::Selector;
 use crate::{Frame, Host, shard};
 
-/// Changes, by the table that they are to.
-pub(crate) type ByTable = BTreeMap<RelationId, Vec<Sorted>>;
+/// The memory for reading old rows is shared out by the number of keys, but into no more parts than this.
+const MAX_SHARES: usize = 64;
 
 /// One worker's part in applying one epoch's writes.
 pub(crate) struct Writer<'a> {
@@ -54,33 +60,40 @@ pub(crate) struct Written {
 }
 
 /// One worker's writes, on their way out.
-struct Dispatched {
+struct Dispatched<'a> {
+    /// With its edits and truncations.
     frames: Vec<Frame>,
-    /// The puts that wait for stored values.
-    incomplete: BTreeMap<RelationId, Puts>,
+    outbox: Outbox<'a>,
     /// Those of the edits, at `edit_places`, are yet to come.
     outcomes: Vec<Result<u64>>,
     edit_places: Vec<usize>,
 }
 
-impl Writer<'_> {
+/// What an epoch's puts have done so far to this worker's partitions.
+struct Resolved {
+    /// The tables that are emptied before any put.
+    truncated: Vec<RelationId>,
+    changes: ByTable,
+    spill: Spill,
+}
+
+impl<'a> Writer<'a> {
     pub async fn apply(&self, writes: Vec<Write>, searches: &mut Searches) -> Result<Written> {
-        let Dispatched { frames, incomplete, mut outcomes, edit_places } = self.dispatch(writes).await?;
+        let Dispatched { mut frames, mut outbox, mut outcomes, edit_places } = self.dispatch(writes);
+        let waiting = self.offer(&mut outbox, &mut frames).await?;
         let mut frames = self.exchange.peers.exchange(frames).await?;
-        if frames.iter().any(|frame| !frame.wanted.is_empty()) {
-            let completed = self.complete(incomplete, &frames).await?;
-            frames.iter_mut().zip(completed).for_each(|(frame, completed)| frame.puts.extend(completed.puts));
-        }
-        let (mut puts, mut truncated, mut edits) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
-        for (sender, frame) in frames.into_iter().enumerate() {
-            frame.puts.into_iter().for_each(|(table, rows)| puts.entry(table).or_default().push(rows));
-            truncated.extend(frame.truncated);
-            edits.extend(frame.edits.into_iter().enumerate().map(|(index, edit)| (sender, index, edit)));
+        let (mut truncated, mut edits) = (Vec::new(), Vec::new());
+        for (sender, frame) in frames.iter_mut().enumerate() {
+            truncated.append(&mut frame.truncated);
+            edits.extend(frame.edits.drain(..).enumerate().map(|(index, edit)| (sender, index, edit)));
         }
 
-        let mut changes = self.resolve(puts, &truncated).await?;
-        let restarted = self.truncate(truncated, &mut changes).await?;
+        let mut resolved = Resolved { truncated, changes: ByTable::new(), spill: Spill::new(self.host, self.state) };
+        self.take_turns(frames, outbox, waiting, &mut resolved).await?;
+        let restarted = self.truncate(&mut resolved).await?;
+        let mut changes = resolved.changes;
         self.forget_offsets_of_dropped(&mut changes).await?;
+        changes.iter().filter(|(_, it)| !it.spilled.is_empty()).for_each(|(&table, _)| searches.forget_table(table));
 
         let mut edited_bytes = 0;
         for (sender, index, edit) in edits {
@@ -97,27 +110,68 @@ impl Writer<'_> {
         Ok(Written { changes, outcomes, restarted })
     }
 
-    /// What the puts to this worker's partitions change, given the rows that they replace.
-    async fn resolve(&self, puts: BTreeMap<RelationId, Vec<Changes>>, truncated: &[RelationId]) -> Result<ByTable> {
-        let all_rows = puts.values().flatten().map(Changes::len).sum();
-        let resolving = puts.into_iter().map(async |(table, parts)| {
-            let trace = self.state.trace(rows_of(table));
-            let trace = if truncated.contains(&table) { trace.blank() } else { trace };
-            Ok((table, self.resolve_table(table, trace, parts, all_rows).await?))
-        });
-        try_join_all(Vec::from_iter(resolving)).await.map(BTreeMap::from_iter)
+    /// Applies all workers' puts, given the `first` frame of each. One that has more sends the rest, a pass in each round,
+    /// before the next one's count. So the order of the puts doesn't depend on how they were cut.
+    async fn take_turns(
+        &self,
+        first: Vec<Frame>,
+        mut outbox: Outbox<'_>,
+        mut waiting: Option<Pass>,
+        resolved: &mut Resolved,
+    ) -> Result<()> {
+        let mut puts = Vec::new();
+        for (sender, mut frame) in first.into_iter().enumerate() {
+            puts.append(&mut frame.puts);
+            while frame.has_more {
+                self.resolve(take(&mut puts), resolved).await?;
+                let (mut answers, mut frames) = (Vec::new(), self.exchange.frames());
+                if !frame.wanted.is_empty() {
+                    let mut own = self.exchange.frames();
+                    own[sender].found = self.find(&frame.wanted, resolved).await?;
+                    answers = self.exchange.peers.exchange(own).await?;
+                }
+                if sender == self.exchange.me {
+                    waiting = match waiting {
+                        Some(pass) => self.complete(pass, answers, &mut outbox, &mut frames).await?,
+                        None => self.offer(&mut outbox, &mut frames).await?,
+                    };
+                }
+                frame = self.exchange.peers.exchange(frames).await?.swap_remove(sender);
+                puts.append(&mut frame.puts);
+            }
+        }
+        self.resolve(puts, resolved).await
+    }
+
+    /// This worker's rows of a table, after the puts so far.
+    fn latest(&self, table: RelationId, resolved: &Resolved) -> Trace {
+        let before = self.state.trace(rows_of(table));
+        let before = if resolved.truncated.contains(&table) { before.blank() } else { before };
+        resolved.changes.get(&table).map(|changed| changed.applied_to(&before)).unwrap_or(before)
+    }
+
+    /// Adds what some puts to this worker's partitions change, given the rows that they replace.
+    async fn resolve(&self, puts: Vec<(RelationId, Changes)>, resolved: &mut Resolved) -> Result<()> {
+        let (all_rows, mut tables) = (puts.iter().map(|(_, rows)| rows.len()).sum(), BTreeMap::<_, Vec<_>>::new());
+        puts.into_iter().for_each(|(table, rows)| tables.entry(table).or_default().push(rows));
+        let (ids, so_far) = (Vec::from_iter(tables.keys().copied()), &*resolved);
+        let resolving = tables.into_iter().map(|(table, parts)| self.resolve_table(table, parts, all_rows, so_far));
+        for (table, changed) in ids.into_iter().zip(try_join_all(Vec::from_iter(resolving)).await?) {
+            resolved.changes.entry(table).or_default().extend(changed);
+        }
+        resolved.spill.make_room(self.host, self.state, &mut resolved.changes).await
     }
 
     /// The same for one table, in [shards](shard). All tables have got `all_rows`.
     async fn resolve_table(
         &self,
         table: RelationId,
-        trace: Trace,
         parts: Vec<Changes>,
         all_rows: usize,
-    ) -> Result<Vec<Sorted>> {
-        let (ownership, max_bytes) = (&self.exchange.ownership, self.host.tuning.batch_bytes);
-        let (partition_count, layout) = (ownership.partition_count(), trace.layout());
+        so_far: &Resolved,
+    ) -> Result<Changed> {
+        let (ownership, before) = (&self.exchange.ownership, self.state.trace(rows_of(table)));
+        let (partition_count, layout) = (ownership.partition_count(), before.layout());
         let count = shard::count(self.host, parts.iter().map(Changes::len).sum(), all_rows);
         let mut shards = vec![parts];
         if count > 1 {
@@ -129,35 +183,48 @@ impl Writer<'_> {
 
         let is_bag = self.catalog.get(table).is_some_and(|table| table.is_bag());
         let is_keyless = self.catalog.get(table).is_some_and(|it| it.columns.len() < layout.types().len());
+        // Hidden keys are new, and replace nothing.
+        let latest = (is_bag || !is_keyless).then(|| self.latest(table, so_far));
         let tasks = shards.into_iter().filter(|parts| !parts.is_empty()).map(|parts| {
-            let (store, trace) = (self.host.store.clone(), trace.clone());
+            let (host, layout, latest, spill) =
+                (self.host.clone(), layout.clone(), latest.clone(), so_far.spill.clone());
             run_on(&self.host.foreground, async move {
-                let rows = Changes::concat(&{ parts });
-                Ok(match is_bag {
-                    true => vec![persevere(|| put::add(&store, &trace, &rows, partition_count)).await?],
-                    // Hidden keys are new, and replace nothing.
-                    false if is_keyless => vec![Sorted::new(trace.layout(), &rows, partition_count)],
-                    false => persevere(|| put::resolve(&store, &trace, &rows, partition_count, max_bytes)).await?,
-                })
+                let (rows, mut changed) = (Changes::concat(&{ parts }), Changed::default());
+                let changes = match latest {
+                    None => Sorted::new(&layout, &{ rows }, partition_count),
+                    Some(table) if is_bag => {
+                        persevere(|| put::add(&host.store, &table, &rows, partition_count)).await?
+                    }
+                    Some(table) => {
+                        // All shards of all tables read at once.
+                        let read_bytes = host.tuning.put_bytes / all_rows.div_ceil(rows.len()).min(MAX_SHARES);
+                        return put::resolve(&host, &table, rows, partition_count, read_bytes, &spill).await;
+                    }
+                };
+                spill.add(&layout, &mut changed, changes).await.map(|()| changed)
             })
         });
-        let changes = try_join_all(Vec::from_iter(tasks)).await?.concat();
+        let mut changed = Changed::default();
+        try_join_all(Vec::from_iter(tasks)).await?.into_iter().for_each(|shard| changed.extend(shard));
         // Hundreds of flows may read them, and each has a fixed cost for every part.
-        let groups = batches::cut(changes.iter().map(Sorted::bytes), 4 * max_bytes);
-        let joins = groups.map(|group| {
-            let (layout, parts) = (layout.clone(), changes[group].to_vec());
+        let groups =
+            Vec::from_iter(batches::cut(changed.held.iter().map(Sorted::bytes), 4 * self.host.tuning.batch_bytes));
+        let mut parts = take(&mut changed.held).into_iter();
+        let joins = groups.into_iter().map(|group| {
+            let (layout, parts) = (layout.clone(), Vec::from_iter(parts.by_ref().take(group.len())));
             run_on(&self.host.foreground, async move { Ok(Sorted::merge(&layout, &parts)) })
         });
-        try_join_all(Vec::from_iter(joins)).await
+        changed.held = try_join_all(Vec::from_iter(joins)).await?;
+        Ok(changed)
     }
 
     /// Takes away the tables' old rows. Returns those that are left to be [restarted](Written::restarted) instead.
-    async fn truncate(&self, truncated: Vec<RelationId>, changes: &mut ByTable) -> Result<Vec<RelationId>> {
+    async fn truncate(&self, resolved: &mut Resolved) -> Result<Vec<RelationId>> {
         let is_copying = |table: &RelationId| self.catalog.get(*table).is_some_and(|table| table.is_in_first_copy());
-        let (restarted, truncated): (Vec<_>, Vec<_>) = truncated.into_iter().partition(is_copying);
+        let (restarted, truncated): (Vec<_>, Vec<_>) = resolved.truncated.iter().copied().partition(is_copying);
         for table in truncated {
-            let (trace, changes) = (self.state.trace(rows_of(table)), changes.entry(table).or_default());
-            changes.extend(persevere(|| replay::undo(&self.host.store, &trace)).await?);
+            let undone = replay::undo(self.host, &self.state.trace(rows_of(table)), &resolved.spill).await?;
+            resolved.changes.entry(table).or_default().extend(undone);
         }
         Ok(restarted)
     }
@@ -168,15 +235,15 @@ impl Writer<'_> {
             match persevere(|| offsets::of_dropped(&self.host.store, &offsets, self.catalog)).await {
                 // A drop must get through damage.
                 Err(error) if error.is_damage() => {}
-                removal => changes.entry(RelationId::OFFSETS).or_default().push(removal?),
+                removal => changes.entry(RelationId::OFFSETS).or_default().held.push(removal?),
             }
         }
         Ok(())
     }
 
     /// What finds an edit's rows here without a long scan, once all workers have one. The inner result is the statement's.
-    async fn selector(&self, edit: &Edit, changes: &[Sorted], searches: &mut Searches) -> Result<Result<Selector>> {
-        let (table, before) = (edit.table, self.state.trace(rows_of(edit.table)));
+    async fn selector(&self, edit: &Edit, changes: &Changed, searches: &mut Searches) -> Result<Result<Selector>> {
+        let (table, before) = (edit.table, self.state.trace(rows_of(edit.table)).plus(&changes.spilled));
         let (layout, partition_count) = (before.layout().clone(), self.exchange.ownership.partition_count());
         if let Action::DeleteAmong { keys, selection } = &edit.action {
             let selector = Selector::new(selection, &layout, partition_count);
@@ -197,7 +264,7 @@ impl Writer<'_> {
             if is_large { searches.is_finished(self.host, (table, before), filter, self.barrier.at) } else { Ok(true) };
         Ok(match self.exchange.vote(is_ready.map(|is_ready| u64::from(!is_ready)), Vec::new()).await?.0 {
             Ok(0) => {
-                let keys = is_large.then(|| searches.keys(self.host, table, filter, changes));
+                let keys = is_large.then(|| searches.keys(self.host, table, filter, &changes.held));
                 Ok(selector.among(keys.flatten(), &layout, partition_count))
             }
             Ok(_) => {
@@ -216,7 +283,7 @@ impl Writer<'_> {
         &self,
         edit: &Edit,
         selector: Selector,
-        changes: &mut Vec<Sorted>,
+        changes: &mut Changed,
         edited_bytes: &mut usize,
     ) -> Result<Result<u64>> {
         let editor = Editor {
@@ -226,7 +293,7 @@ impl Writer<'_> {
             exchange: self.exchange,
             table: self.catalog.get(edit.table).expect("checked by its sender"),
             id: rows_of(edit.table),
-            latest: changes.iter().fold(self.state.trace(rows_of(edit.table)), |trace, rows| trace.with(rows)),
+            latest: changes.applied_to(&self.state.trace(rows_of(edit.table))),
         };
         let outcome = editor.apply(&edit.action).await?.and_then(|outcome| match edit.promised {
             Some(promised) if promised != outcome.0 => Err(SqlState::CONFLICT.error(format!(
@@ -239,18 +306,20 @@ impl Writer<'_> {
             *edited_bytes += edited.bytes();
             // Parts of like sizes are merged, so that many small edits leave few, and a large part isn't copied for each.
             let limit = self.host.tuning.batch_bytes;
-            while let Some(last) = changes.pop_if(|last| last.len() <= 2 * edited.len() && last.bytes() <= limit) {
+            while let Some(last) = changes.held.pop_if(|last| last.len() <= 2 * edited.len() && last.bytes() <= limit) {
                 edited = Sorted::merge(editor.latest.layout(), &[last, edited]);
             }
-            changes.push(edited);
+            changes.held.push(edited);
             row_count
         }))
     }
 
     /// Puts go to their keys' owners, and edits to everyone.
-    async fn dispatch(&self, writes: Vec<Write>) -> Result<Dispatched> {
+    fn dispatch(&self, writes: Vec<Write>) -> Dispatched<'a> {
         let (mut frames, mut outcomes, mut edit_places) = (self.exchange.frames(), Vec::new(), Vec::new());
-        let (mut puts, mut rows_so_far) = (BTreeMap::<_, Puts>::new(), 0);
+        // Keys that no committed row has: the epoch, the worker, and a count.
+        let first_key = i128::from(self.barrier.epoch.0) << 64 | (self.exchange.me as i128) << 40;
+        let mut outbox = Outbox::new(self.catalog, self.state, first_key, self.host.tuning.put_bytes);
         let is_gone = |table| self.catalog.get(table).is_none();
         for write in writes {
             let table = write.table();
@@ -261,18 +330,20 @@ impl Writer<'_> {
                 outcomes.push(Err(SqlState::UNDEFINED_RELATION.error("the table has been dropped")));
                 continue;
             }
-            if let Write::Replay(replay) = &write {
-                puts.entry(table).or_default().prepare(replay);
-            }
             match write {
                 Write::Put(put) if table == RelationId::OFFSETS && offsets::tables(put.rows.columns()).any(is_gone) => {
                     outcomes.push(Ok(0));
                 }
-                Write::Put(put) | Write::Replay(Replay { put, .. }) => {
-                    let rows = self.rows_of(put, rows_so_far);
-                    rows_so_far += rows.len();
-                    outcomes.push(Ok(rows.len() as u64));
-                    puts.entry(table).or_default().parts.push(rows);
+                Write::Put(put) => {
+                    outcomes.push(Ok(put.rows.num_rows() as u64));
+                    outbox.push(Replay { truncates: false, put, unchanged: Vec::new() });
+                }
+                Write::Replay(replay) => {
+                    outcomes.push(Ok(replay.put.rows.num_rows() as u64));
+                    if replay.truncates && !frames[0].truncated.contains(&table) {
+                        frames.iter_mut().for_each(|frame| frame.truncated.push(table));
+                    }
+                    outbox.push(replay);
                 }
                 Write::Edit(edit) => {
                     let edit = Edit { binding: Default::default(), ..edit };
@@ -282,28 +353,73 @@ impl Writer<'_> {
                 }
             }
         }
-        let (mut complete, mut incomplete) = (Vec::new(), BTreeMap::new());
-        for (table, puts) in puts {
-            frames.iter_mut().filter(|_| puts.truncates).for_each(|frame| frame.truncated.push(table));
-            if puts.unchanged.is_empty() {
-                complete.push((table, puts.parts));
-            } else {
-                // Even an empty share tells its worker of the extra rounds.
-                let wanted = puts.wanted();
-                for (frame, share) in frames.iter_mut().zip(self.by_owner(table, vec![wanted.clone()]).await?) {
-                    frame.wanted.push((table, Changes::concat(share.iter().chain([&wanted.slice(0..0)]))));
-                }
-                incomplete.insert(table, puts);
+        Dispatched { frames, outbox, outcomes, edit_places }
+    }
+
+    /// Adds the next pass to the frames. If it lacks stored values, it asks for those instead, and returns the pass.
+    async fn offer(&self, outbox: &mut Outbox<'_>, frames: &mut [Frame]) -> Result<Option<Pass>> {
+        let pass = outbox.pass();
+        if pass.tables.values().all(|puts| puts.unchanged.is_empty()) {
+            return self.send(pass, outbox, frames).await.map(|()| None);
+        }
+        for (&table, puts) in pass.tables.iter().filter(|(_, puts)| !puts.unchanged.is_empty()) {
+            // Even an empty share tells its worker of the round of answers.
+            let wanted = puts.wanted();
+            for (frame, share) in frames.iter_mut().zip(self.by_owner(table, vec![wanted.clone()]).await?) {
+                frame.wanted.push((table, Changes::concat(share.iter().chain([&wanted.slice(0..0)]))));
+                frame.has_more = true;
             }
         }
-        self.deal(complete, &mut frames).await?;
-        Ok(Dispatched { frames, incomplete, outcomes, edit_places })
+        Ok(Some(pass))
+    }
+
+    /// The rows of the keys that are `wanted`, unless they take more than this worker's share of a pass.
+    async fn find(
+        &self,
+        wanted: &[(RelationId, Changes)],
+        resolved: &Resolved,
+    ) -> Result<Option<Vec<(RelationId, Changes)>>> {
+        let (max_bytes, mut found) = (self.host.tuning.put_bytes / self.exchange.workers / wanted.len(), Vec::new());
+        for (table, wanted) in wanted {
+            let trace = self.latest(*table, resolved);
+            let keys = Sorted::new(trace.layout(), wanted, self.exchange.ownership.partition_count());
+            let keys = keys.keys(trace.layout());
+            let located = persevere(|| trace.locate_within(&self.host.store, &keys, max_bytes)).await?;
+            let Some(located) = located.filter(|it| keys.len() <= 1 || it.bytes() <= max_bytes) else {
+                return Ok(None);
+            };
+            found.push((*table, persevere(|| located.all(None)).await?.changes));
+        }
+        Ok(Some(found))
+    }
+
+    /// Adds a pass to the frames, with the stored values that the `answers` have; or else offers a smaller one.
+    async fn complete(
+        &self,
+        mut pass: Pass,
+        answers: Vec<Frame>,
+        outbox: &mut Outbox<'_>,
+        frames: &mut [Frame],
+    ) -> Result<Option<Pass>> {
+        let Some(answers) = answers.into_iter().map(|answer| answer.found).collect::<Option<Vec<_>>>() else {
+            outbox.shrink(&{ pass });
+            return self.offer(outbox, frames).await;
+        };
+        let mut stored = BTreeMap::<_, Vec<_>>::new();
+        answers.into_iter().flatten().for_each(|(table, rows)| stored.entry(table).or_default().push(rows));
+        for (table, stored) in stored {
+            let puts = pass.tables.get_mut(&table).expect("a table that was asked for");
+            puts.parts = vec![puts.complete(self.state.trace(rows_of(table)).layout(), &stored)];
+        }
+        self.send(pass, outbox, frames).await.map(|()| None)
     }
 
     /// Adds each table's puts to the frames of their owners.
-    async fn deal(&self, puts: Vec<(RelationId, Vec<Changes>)>, frames: &mut [Frame]) -> Result<()> {
+    async fn send(&self, pass: Pass, outbox: &mut Outbox<'_>, frames: &mut [Frame]) -> Result<()> {
+        outbox.advance(&pass);
+        frames.iter_mut().for_each(|frame| frame.has_more = !outbox.is_empty());
         let (tables, dealing): (Vec<_>, Vec<_>) =
-            puts.into_iter().map(|(table, parts)| (table, self.by_owner(table, parts))).unzip();
+            pass.tables.into_iter().map(|(table, puts)| (table, self.by_owner(table, puts.parts))).unzip();
         for (table, shares) in tables.into_iter().zip(try_join_all(dealing).await?) {
             for (frame, share) in frames.iter_mut().zip(shares) {
                 frame.puts.extend(share.into_iter().filter(|rows| !rows.is_empty()).map(|rows| (table, rows)));
@@ -317,49 +433,6 @@ impl Writer<'_> {
         let (ownership, trace) = (&self.exchange.ownership, self.state.trace(rows_of(table)));
         let owners = (0..ownership.partition_count()).map(|partition| ownership.owner(partition as Partition) as u32);
         shard::scatter(self.host, trace.layout(), parts, owners.collect(), self.exchange.workers).await
-    }
-
-    /// One round takes the rows that were wanted to those who `asked`, and another the puts that they complete to their
-    /// owners. Returns the frames of the second.
-    async fn complete(&self, incomplete: BTreeMap<RelationId, Puts>, asked: &[Frame]) -> Result<Vec<Frame>> {
-        let mut answers = self.exchange.frames();
-        for (answer, frame) in answers.iter_mut().zip(asked) {
-            for (table, wanted) in &frame.wanted {
-                let trace = self.state.trace(rows_of(*table));
-                let keys = Sorted::new(trace.layout(), wanted, self.exchange.ownership.partition_count());
-                let keys = keys.keys(trace.layout());
-                answer.puts.push((*table, persevere(|| trace.lookup(&self.host.store, &keys)).await?.changes));
-            }
-        }
-        let mut stored = BTreeMap::<_, Vec<_>>::new();
-        for (table, rows) in self.exchange.peers.exchange(answers).await?.into_iter().flat_map(|answer| answer.puts) {
-            stored.entry(table).or_default().push(rows);
-        }
-        let complete = |(table, puts): (RelationId, Puts)| {
-            (table, vec![puts.complete(self.state.trace(rows_of(table)).layout(), &stored[&table])])
-        };
-        let (puts, mut frames) = (incomplete.into_iter().map(complete).collect(), self.exchange.frames());
-        self.deal(puts, &mut frames).await?;
-        self.exchange.peers.exchange(frames).await
-    }
-
-    /// A put's rows as the table stores them, at +1 to write and -1 to delete.
-    fn rows_of(&self, put: Put, rows_before: usize) -> Changes {
-        let upgraded = self.catalog.get(put.table).map(|table| table.upgrade(put.rows.clone()));
-        let mut rows = Changes::of(&upgraded.unwrap_or(put.rows), 1);
-        if !put.deletes.is_empty() {
-            rows.weights = put.deletes.iter().map(|&delete| if delete { -1 } else { 1 }).collect();
-        }
-        if self.state.trace(rows_of(put.table)).layout().types().len() > rows.columns.len() {
-            rows.columns.push(self.hidden_keys(rows_before, rows.len()));
-        }
-        rows
-    }
-
-    /// Keys that no committed row has: the epoch, the worker, and a count.
-    fn hidden_keys(&self, rows_before: usize, count: usize) -> ArrayRef {
-        let first = i128::from(self.barrier.epoch.0) << 64 | (self.exchange.me as i128) << 40 | rows_before as i128;
-        Arc::new(Decimal128Array::from_iter_values(first..first + count as i128).with_data_type(HIDDEN_KEY))
     }
 }
 

@@ -2,28 +2,37 @@
 
 use arrow::array::BooleanArray;
 use seamline_core::{Changes, Result, batches};
-use seamline_store::{Layout, Sorted, Store, Trace, sort};
+use seamline_store::{Layout, Sorted, Store, Trace, persevere, sort};
+use tokio::sync::Mutex;
 
-/// The changes that `puts` make to `table`. They are in order, at +1 to write a row and -1 to delete its key. A short
-/// key may displace a wide row, so the changes come in parts, each with about `max_bytes` of old rows at most.
+use super::spill::{Changed, Spill};
+use crate::Host;
+
+/// The changes that `puts` make to `table`. They are in order, at +1 to write a row and -1 to delete its key.
+///
+/// A short key may displace a wide row. So the old rows are read `read_bytes` at a time, and unpacked a batch at a time.
 pub(super) async fn resolve(
-    store: &Store,
+    host: &Host,
     table: &Trace,
-    puts: &Changes,
+    puts: Changes,
     partition_count: usize,
-    max_bytes: usize,
-) -> Result<Vec<Sorted>> {
+    read_bytes: usize,
+    spill: &Spill,
+) -> Result<Changed> {
     let layout = table.layout();
-    let last = one_for_each_key(layout, puts, partition_count, |rows| rows[rows.len() - 1]);
-    let stored = table.locate(store, &last.keys(layout)).await?;
-    let mut parts = Vec::new();
-    for keys in batches::cut(stored.bytes_by_key(usize::MAX), max_bytes) {
-        let (last, old) = (last.slice(keys.clone()), stored.slice(keys).all(None).await?);
-        let old = Sorted::in_partitions(layout, &old.partitions(&last), &old.changes.negated());
-        let new = last.filter(&last.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
-        parts.push(Sorted::merge(layout, &[old, new]));
+    let last = one_for_each_key(layout, &{ puts }, partition_count, |rows| rows[rows.len() - 1]);
+    let (keys, mut changed) = (last.keys(layout), Changed::default());
+    let slices = Mutex::new(table.slices(&host.store, &keys, read_bytes));
+    while let Some((slice, stored)) = persevere(|| async { slices.lock().await.next().await }).await? {
+        for keys in batches::cut(stored.bytes_by_key(usize::MAX), host.tuning.batch_bytes) {
+            let (last, stored) = (last.slice(slice.clone()).slice(keys.clone()), stored.slice(keys));
+            let old = persevere(|| stored.all(None)).await?;
+            let old = Sorted::in_partitions(layout, &old.partitions(&last), &old.changes.negated());
+            let new = last.filter(&last.changes().weights.iter().map(|&weight| weight > 0).collect::<BooleanArray>());
+            spill.add(layout, &mut changed, Sorted::merge(layout, &[old, new])).await?;
+        }
     }
-    Ok(parts)
+    Ok(changed)
 }
 
 /// The same for a bag, whose puts are changes already. But no row can be deleted more often than it is there.

@@ -1,35 +1,33 @@
 //! What a database's log leaves out: the large values that an update didn't touch, and the rows that a truncation
 //! removed.
 //!
-//! All of a table's [`Replay`]s come from one worker, in order. So that worker knows what any key held at any point of
-//! the epoch, once it has asked the owners what it held before.
+//! All of a table's [`Replay`](seamline_core::write::Replay)s come from one worker, in order. So that worker knows what any key held at any point of
+//! a pass, once it has asked the owners what it held before.
+
+use std::cell::LazyCell;
 
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
-use seamline_core::write::Replay;
 use seamline_core::{Changes, Result};
-use seamline_store::{Cut, Key, Layout, Sorted, Store, Trace, sort};
+use seamline_store::{Cut, Key, Layout, Trace, persevere, sort};
 
-const PAGE_BYTES: usize = 8 << 20;
+use super::spill::{Changed, Spill};
+use crate::Host;
 
-/// One worker's puts to one table in one epoch, at +1 to write a row and -1 to delete its key.
+/// One worker's puts to one table in one pass, at +1 to write a row and -1 to delete its key.
 #[derive(Default)]
 pub(super) struct Puts {
-    /// Whether the table is emptied before them.
-    pub truncates: bool,
     pub parts: Vec<Changes>,
-    /// As in a [`Replay`], counting the rows of all parts.
+    /// The values that were not sent, by row and column, counting the rows of all parts.
     pub unchanged: Vec<(usize, usize)>,
 }
 
 impl Puts {
-    /// Makes way for the rows of `replay`, which must be the next part.
-    pub fn prepare(&mut self, replay: &Replay) {
-        if replay.truncates {
-            *self = Self { truncates: true, ..Self::default() };
-        }
-        let before: usize = self.parts.iter().map(Changes::len).sum();
-        self.unchanged.extend(replay.unchanged.iter().map(|&(row, column)| (before + row, column)));
+    /// Adds a part, with the values that it lacks.
+    pub fn push(&mut self, rows: Changes, unchanged: impl Iterator<Item = (usize, usize)>) {
+        let before = LazyCell::new(|| self.parts.iter().map(Changes::len).sum::<usize>());
+        self.unchanged.extend(unchanged.map(|(row, column)| (*before + row, column)));
+        self.parts.push(rows);
     }
 
     /// The deletions whose rows have the unchanged values.
@@ -39,7 +37,6 @@ impl Puts {
 
     /// The rows with all their values, given the `stored` rows of the keys that were wanted.
     pub fn complete(&self, layout: &Layout, stored: &[Changes]) -> Changes {
-        let stored = if self.truncates { &[] } else { stored };
         let rows = Changes::concat(stored.iter().chain(&self.parts));
         let first: usize = stored.iter().map(Changes::len).sum();
 
@@ -71,13 +68,14 @@ impl Puts {
 }
 
 /// The changes that leave `table` empty.
-pub(super) async fn undo(store: &Store, table: &Trace) -> Result<Vec<Sorted>> {
-    let (mut changes, mut rest) = (Vec::new(), Key::everything());
+pub(super) async fn undo(host: &Host, table: &Trace, spill: &Spill) -> Result<Changed> {
+    let (mut changed, mut rest, page_rows) =
+        (Changed::default(), Key::everything(), table.rows_in(host.tuning.batch_bytes));
     while rest.start < rest.end {
-        let page = table.page(store, &rest, table.rows_in(PAGE_BYTES), Cut::Anywhere).await?;
+        let page = persevere(|| table.page(&host.store, &rest, page_rows, Cut::Anywhere)).await?;
         let rows = page.sorted(None);
-        changes.push(Sorted::in_partitions(table.layout(), rows.partitions(), &rows.changes().negated()));
+        spill.add(table.layout(), &mut changed, rows.reweighed(rows.changes().negated())).await?;
         rest.start = page.end;
     }
-    Ok(changes)
+    Ok(changed)
 }

@@ -6,7 +6,6 @@
 //! finished everywhere, the statement does nothing and is sent again. It then runs as any other does, in one epoch and
 //! against the latest rows, but looks at those keys alone. So a search is only a cache, and losing one costs only time.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -18,6 +17,7 @@ use seamline_core::expr::Expr;
 use seamline_core::{Barrier, Changes, RelationId, Result, SqlState};
 use seamline_store::{Cut, Key, Layout, Sorted, Trace, persevere};
 
+use super::spill::ByTable;
 use super::too_many_rows;
 use crate::Host;
 use crate::host::run_on;
@@ -73,7 +73,7 @@ impl Searches {
         }
     }
 
-    /// Forgets the searches of a table whose layout or rows have changed other than by an epoch's writes.
+    /// Forgets the searches of a table whose layout or rows have changed in a way that [`Self::follow`] is not shown.
     pub fn forget_table(&mut self, table: RelationId) {
         self.0.retain(|search| search.table != table);
     }
@@ -91,14 +91,15 @@ impl Searches {
     }
 
     /// Takes the searches through an epoch's changes.
-    pub fn follow(&mut self, host: &Host, barrier: &Barrier, changes: &BTreeMap<RelationId, Vec<Sorted>>) {
+    pub fn follow(&mut self, host: &Host, barrier: &Barrier, changes: &ByTable) {
         self.0.retain_mut(|search| {
             search.commits_since += u32::from(barrier.commit);
             let is_recent = barrier.at.duration_since(search.awaited_at).is_ok_and(|age| age < KEPT_FOR);
             is_recent || search.commits_since <= KEPT_COMMITS
         });
         for Search { table, sieve, .. } in &self.0 {
-            changes.get(table).into_iter().flatten().for_each(|changes| _ = sieve.add(host, changes.changes()));
+            let held = changes.get(table).into_iter().flat_map(|changed| &changed.held);
+            held.for_each(|changes| _ = sieve.add(host, changes.changes()));
         }
         if self.0.iter().map(|search| search.sieve.bytes()).sum::<usize>() > host.tuning.edit_bytes {
             let largest = self.0.iter_mut().max_by_key(|search| search.sieve.bytes()).expect("one that has keys");

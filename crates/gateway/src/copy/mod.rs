@@ -1,16 +1,16 @@
 //! `COPY ... FROM STDIN`: bytes in, cut anywhere, and one write out.
 //!
 //! Nothing is written until all the data has come and been found good, which makes the statement atomic. The price is
-//! that its rows are held in memory, as columns, under a [`Claim`](seamline_sql::Claim).
+//! that its rows are held in memory, as columns, under a [`Claim`].
 
 mod records;
 mod unload;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use seamline_core::Error;
 use seamline_core::write::Put;
-use seamline_sql::{CopyFormat, CopyIn, CopyStyle};
+use seamline_core::{Error, batches};
+use seamline_sql::{Claim, CopyFormat, CopyIn, CopyStyle};
 
 use self::records::{Fields, Next, malformed};
 pub use self::unload::Unloader;
@@ -46,12 +46,15 @@ pub struct Loader {
     lines: usize,
     batches: Vec<RecordBatch>,
     bytes_held: usize,
+    /// What each row takes in the columns that the data leaves out.
+    left_out_bytes: usize,
 }
 
 impl Loader {
     pub fn new(copy: CopyIn) -> Self {
         Self {
             awaits_header: copy.style.header || copy.style.format == CopyFormat::Binary,
+            left_out_bytes: copy.target.left_out_bytes(),
             copy,
             input: Vec::new(),
             convert_at: PIECE_BYTES,
@@ -104,11 +107,14 @@ impl Loader {
     fn convert_batch(&mut self, input: &mut &[u8], is_last: bool) -> Result<usize, BadData> {
         let (mut fields, mut rows) = (Fields::default(), 0);
         let cut = self.cut(input, is_last, &mut fields, &mut rows);
+        // A few bytes of data may be many rows, with far more in the columns that they leave out.
+        let bytes = self.bytes_held + rows * self.left_out_bytes;
+        Claim::check(bytes).map_err(|error| self.bad(0, None, error))?;
         // A bad value comes before whatever stopped the cutting.
         let batch = self.columns(&fields, rows)?;
         cut.map_err(|error| self.bad(rows, None, error))?;
         self.lines += rows;
-        self.bytes_held += batch.columns().iter().flat_map(|c| c.to_data().get_slice_memory_size()).sum::<usize>();
+        self.bytes_held += batches::charge(&batch, 0);
         self.batches.push(batch);
         Ok(rows)
     }

@@ -12,7 +12,7 @@ use arrow::buffer::Buffer;
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
-use arrow::ipc::{self, root_as_message};
+use arrow::ipc::root_as_message;
 use arrow_flight::FlightData;
 use seamline_core::binding::Premise;
 use seamline_core::cluster::Cluster;
@@ -22,6 +22,7 @@ use seamline_sql::Target;
 use serde::Deserialize;
 
 use super::mapping::Mapping;
+use super::messages::buffer_bytes;
 use super::{MAX_BATCH_BYTES, invalid, too_large};
 
 /// Reads one stream's messages, in order.
@@ -112,14 +113,14 @@ impl Decoder {
         let schema = self.schema.clone().ok_or_else(|| invalid("a batch came before its schema"))?;
         let (body, version) = (Buffer::from(message.data_body.clone()), header.version());
         if let Some(dictionary) = header.header_as_dictionary_batch() {
-            dictionary.data().map_or(Ok(()), check_size)?;
+            check_size(message)?;
             read_dictionary(&body, dictionary, &schema, &mut self.dictionaries, &version).map_err(malformed)?;
             let bytes: Result<usize, _> = self.dictionaries.values().map(|d| d.to_data().get_slice_memory_size()).sum();
             return if bytes.map_err(malformed)? > MAX_BATCH_BYTES { Err(too_large()) } else { Ok(None) };
         }
         let batch = header.header_as_record_batch().ok_or_else(|| invalid("expected a record batch"))?;
         let offset = offset_of(&message.app_metadata)?;
-        check_size(batch)
+        check_size(message)
             .and_then(|()| {
                 read_record_batch(&body, batch, schema, &self.dictionaries, None, &version).map_err(malformed)
             })
@@ -132,10 +133,9 @@ fn at_offset(offset: u64, error: Error) -> Error {
     invalid(format!("offset {offset}: {}", error.message))
 }
 
-/// Goes by the header, since buffers that overlap could make a small body into large columns.
-fn check_size(batch: ipc::RecordBatch) -> Result<()> {
-    let lengths = batch.buffers().into_iter().flatten().map(|buffer| buffer.length() as usize);
-    if lengths.fold(0, usize::saturating_add) > MAX_BATCH_BYTES { Err(too_large()) } else { Ok(()) }
+/// Goes by the header, since buffers that overlap or are compressed could make a small body into large columns.
+fn check_size(message: &FlightData) -> Result<()> {
+    if buffer_bytes(message) > MAX_BATCH_BYTES { Err(too_large()) } else { Ok(()) }
 }
 
 fn offset_of(app_metadata: &[u8]) -> Result<u64> {

@@ -20,6 +20,8 @@ pub struct Mapping {
     /// For each of the target's columns, where the stream has it, and its type.
     sources: Vec<(usize, Type)>,
     delete: Option<usize>,
+    /// What each row takes in the columns that were dropped.
+    left_out_bytes: usize,
 }
 
 impl Mapping {
@@ -47,7 +49,7 @@ impl Mapping {
             return Err(invalid(format!("column \"{column}\" of table \"{}\" is missing", table.name)));
         }
         let sources = sources.into_iter().flatten().zip(target.types()).collect();
-        let mapping = Self { target, schema, sources, delete };
+        let mapping = Self { left_out_bytes: target.left_out_bytes(), target, schema, sources, delete };
         // Wrong types show without any rows.
         for (column, &(source, _)) in mapping.sources.iter().enumerate() {
             mapping.accept(column, &new_empty_array(mapping.schema.field(source).data_type()), None)?;
@@ -64,7 +66,9 @@ impl Mapping {
         if deletes.is_some() && key.is_empty() {
             return Err(invalid(format!("table \"{}\" has no primary key to delete by", table.name)));
         }
-        if batch.columns().iter().map(unpacked_bytes).fold(0, usize::saturating_add) > MAX_BATCH_BYTES {
+        let left_out = batch.num_rows().saturating_mul(self.left_out_bytes.max(size_of::<i32>()));
+        let unpacked = batch.columns().iter().map(unpacked_bytes).fold(0, usize::saturating_add);
+        if unpacked.max(left_out) > MAX_BATCH_BYTES {
             return Err(too_large());
         }
         let columns = self.sources.iter().enumerate().map(|(column, &(source, _))| {
@@ -99,6 +103,11 @@ fn unpacked_bytes(values: &ArrayRef) -> usize {
         DataType::Null => values.len().saturating_mul(size_of::<u64>()),
         DataType::Utf8View => values.as_string_view().lengths().map(|len| len as usize).sum(),
         DataType::BinaryView => values.as_binary_view().lengths().map(|len| len as usize).sum(),
+        // An element takes a few bytes in a stored array, even if it is one bit here.
+        DataType::List(_) => {
+            let elements = values.as_list::<i32>().values();
+            unpacked_bytes(elements).max(elements.len().saturating_mul(size_of::<u32>()))
+        }
         DataType::Dictionary(..) if !values.as_any_dictionary().values().is_empty() => {
             let strings = values.as_any_dictionary().values().as_string::<i32>();
             values.as_any_dictionary().normalized_keys().into_iter().map(|key| strings.value(key).len()).sum()

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::ipc::{self, root_as_message};
 use arrow_flight::FlightData;
 use axum::body::{Body, BodyDataStream};
 use bytes::{Buf, Bytes};
@@ -29,6 +30,8 @@ const HEADER_BYTES: usize = 5;
 #[derive(Clone)]
 pub struct Budget {
     room: Arc<Semaphore>,
+    /// As much again, for what compressed batches unpack to. Those who hold any of this wait for nothing more.
+    unpacking: Arc<Semaphore>,
     capacity: usize,
     /// What a producer may send beyond what was read. The most allows 4 GB/s at a round trip of a millisecond.
     pub window_bytes: u32,
@@ -38,7 +41,8 @@ impl Budget {
     pub fn within(memory_bytes: u64) -> Self {
         let capacity = (memory_bytes / 16).min(1 << 30) as usize;
         let window_bytes = (memory_bytes / 1024).clamp(256 << 10, 4 << 20) as u32;
-        Self { room: Arc::new(Semaphore::new(capacity)), capacity, window_bytes }
+        let [room, unpacking] = [(); 2].map(|()| Arc::new(Semaphore::new(capacity)));
+        Self { room, unpacking, capacity, window_bytes }
     }
 }
 
@@ -47,18 +51,18 @@ pub struct Messages {
     budget: Budget,
     body: BodyDataStream,
     unread: Bytes,
-    /// That of the last message.
-    turn: Option<OwnedSemaphorePermit>,
+    /// What the last message holds of the budget.
+    turn: Vec<OwnedSemaphorePermit>,
 }
 
 impl Messages {
     pub fn new(budget: Budget, body: Body) -> Self {
-        Self { budget, body: body.into_data_stream(), unread: Bytes::new(), turn: None }
+        Self { budget, body: body.into_data_stream(), unread: Bytes::new(), turn: Vec::new() }
     }
 
     /// The next message. The last one must have been handed on, as its memory is given back.
     pub async fn next(&mut self) -> Result<Option<FlightData>> {
-        self.turn = None;
+        self.turn.clear();
         if !self.has_more().await? {
             return Ok(None);
         }
@@ -70,17 +74,25 @@ impl Messages {
         } else if len > MAX_MESSAGE_BYTES {
             return Err(too_large());
         } else if len > FREE_BYTES {
-            self.turn = self.budget.room.clone().acquire_many_owned(len.min(self.budget.capacity) as u32).await.ok();
+            self.take(self.budget.room.clone(), len).await;
         }
         let mut message = Vec::with_capacity(len);
         match timeout(TURN, self.fill(&mut message, len)).await {
             Ok(filled) => filled?,
             Err(_slow) => {
-                self.turn = None;
+                self.turn.clear();
                 self.fill(&mut message, len).await?;
             }
         }
-        FlightData::decode(Bytes::from(message)).map(Some).map_err(unreadable)
+        let message = FlightData::decode(Bytes::from(message)).map_err(unreadable)?;
+        if let more @ FREE_BYTES.. = buffer_bytes(&message).saturating_sub(len) {
+            self.take(self.budget.unpacking.clone(), more).await;
+        }
+        Ok(Some(message))
+    }
+
+    async fn take(&mut self, room: Arc<Semaphore>, bytes: usize) {
+        self.turn.extend(room.acquire_many_owned(bytes.min(self.budget.capacity) as u32).await);
     }
 
     /// The next message, if it is small and all of it has arrived, and the last one holds none of the budget.
@@ -88,7 +100,7 @@ impl Messages {
         self.has_more().now_or_never().transpose()?;
         let len = self.unread.get(1..HEADER_BYTES).map(|mut header| header.get_u32() as usize);
         let is_ready = len.is_some_and(|len| len <= FREE_BYTES && HEADER_BYTES + len <= self.unread.len());
-        if is_ready && self.turn.is_none() { self.next().await } else { Ok(None) }
+        if is_ready && self.turn.is_empty() { self.next().await } else { Ok(None) }
     }
 
     /// It is safe to cancel.
@@ -109,6 +121,20 @@ impl Messages {
         }
         Ok(true)
     }
+}
+
+/// The size of the buffers of a message's batch or dictionary, once they are decompressed. It is 0 for any other message.
+pub fn buffer_bytes(message: &FlightData) -> usize {
+    let header = root_as_message(&message.data_header).ok();
+    let batch = header.and_then(|it| it.header_as_record_batch().or_else(|| it.header_as_dictionary_batch()?.data()));
+    let Some(batch) = batch else { return 0 };
+    let bytes = |buffer: &ipc::Buffer| {
+        // A compressed buffer begins with its real length, to which Arrow's reader holds it.
+        let start = message.data_body.get(buffer.offset() as usize..).and_then(<[u8]>::first_chunk);
+        let start = start.filter(|_| batch.compression().is_some() && buffer.length() > 0);
+        (start.map_or(0, |start| i64::from_le_bytes(*start).max(0)) as usize).max(buffer.length() as usize)
+    };
+    batch.buffers().into_iter().flatten().map(bytes).fold(0, usize::saturating_add)
 }
 
 fn unreadable(reason: impl std::fmt::Display) -> seamline_core::Error {

@@ -224,7 +224,7 @@ fn invalid(reason: impl std::fmt::Display) -> Error {
 }
 
 fn too_large() -> Error {
-    invalid("the batch is larger than 64 MiB; send it as several")
+    invalid("the batch is larger than 64 MiB, as sent or once unpacked; send it as several")
 }
 
 struct Ingest {

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use seamline_control::message::{Need, Progress};
 use seamline_core::inlet::Batch;
 use seamline_core::write::{Action, Edit, Put, Replay, RowSizes, Write};
-use seamline_core::{Barrier, Epoch, EpochReport, Result, SqlState};
+use seamline_core::{Barrier, Epoch, EpochReport, Result, SqlState, batches};
 use seamline_dataflow::offsets;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
@@ -129,9 +129,7 @@ impl Inbox {
         else {
             return 0;
         };
-        // Not the size of the columns' buffers, which may all be one and the same.
-        let bytes = rows.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0));
-        self.row_sizes.displaced_by(write.table(), rows.num_rows()).max(bytes.sum())
+        self.row_sizes.displaced_by(write.table(), rows.num_rows()).max(batches::charge(rows, 0))
     }
 
     /// How many barriers that commit have come.

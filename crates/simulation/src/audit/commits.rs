@@ -10,7 +10,7 @@ use arrow::datatypes::Int64Type;
 use seamline_core::catalog::{Relation, View, ViewState};
 use seamline_core::cluster::PartitionScan;
 use seamline_core::plan::{JoinKind, Plan};
-use seamline_core::{Catalog, Changes, Commit, Epoch, Member, ObjectName, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Changes, Commit, Epoch, Member, ObjectName, Overrun, RelationId, Result, SqlState};
 use seamline_model::{Row, clock_at, recompute, rows_of};
 use seamline_store::{ArrangementId, Catalogs, Manifest};
 
@@ -109,8 +109,11 @@ impl Audit {
             let trailing_upstream = relation.upstream().into_iter().find(|&it| commit.trailing.cause(it).is_some());
             assert!(trails || trailing_upstream.is_none(), "{} doesn't trail with its upstream", relation.name);
             if trails {
+                let is_bulk = |view| commit.trailing.cause(view) == Some(Overrun::BulkChange);
+                let has_spilled = Mark::PutsMaySpill.count() > 0 && commit.trailing.views().any(is_bulk);
+                Mark::TrailedForSpill.hit_if(has_spilled);
                 assert!(
-                    Mark::WorkWasCostly.count() + Mark::WorkStalled.count() > 0,
+                    Mark::WorkWasCostly.count() + Mark::WorkStalled.count() + Mark::TrailedForSpill.count() > 0,
                     "{} trails, though work is free",
                     relation.name
                 );

@@ -28,6 +28,10 @@ struct Room {
 }
 
 impl Room {
+    fn get() -> &'static Self {
+        ROOM.get_or_init(|| Self::new(MOST_BYTES))
+    }
+
     fn new(statement_bytes: usize) -> Self {
         let statement_bytes = statement_bytes.min(MOST_BYTES);
         let pool = Arc::new(Semaphore::new(statement_bytes / 2 / KIB));
@@ -53,9 +57,9 @@ impl Claim {
         self.share.is_some()
     }
 
-    /// Makes room for the statement's rows so far, which come to `bytes`.
-    pub async fn grow_to(&mut self, bytes: usize) -> Result<()> {
-        let room = ROOM.get_or_init(|| Room::new(MOST_BYTES));
+    /// Fails if no statement's rows may come to `bytes`.
+    pub fn check(bytes: usize) -> Result<()> {
+        let room = Room::get();
         if bytes > room.statement_bytes.max(FREE_BYTES) {
             return Err(SqlState::LIMIT_EXCEEDED.error(format!(
                 "the statement is too large: its rows may take {} MiB, and its text a 24th of that, with this worker's --memory; \
@@ -63,6 +67,13 @@ impl Claim {
                 room.statement_bytes >> 20
             )));
         }
+        Ok(())
+    }
+
+    /// Makes room for the statement's rows so far, which come to `bytes`.
+    pub async fn grow_to(&mut self, bytes: usize) -> Result<()> {
+        Self::check(bytes)?;
+        let room = Room::get();
         let held = self.share.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
         let more = (bytes.saturating_sub(FREE_BYTES) / KIB).saturating_sub(held);
         if self.is_large || more == 0 {

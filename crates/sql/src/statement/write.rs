@@ -3,20 +3,22 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, new_empty_array, new_null_array};
-use arrow::compute::{cast, concat};
+use arrow::compute::concat;
+use arrow::datatypes::DataType;
 use futures::TryStreamExt;
 use seamline_core::binding::{Binding, Premise};
 use seamline_core::catalog::Relation;
 use seamline_core::cluster::{Cluster, Snapshot};
 use seamline_core::ipc::batch_of;
 use seamline_core::write::{Action, ConflictUpdate, Edit, Put, Write};
-use seamline_core::{Catalog, Error, RelationId, Result, SqlState};
+use seamline_core::{Catalog, Error, RelationId, Result, SqlState, batches};
 
 use super::serial::{Serials, is_serial};
 use crate::Claim;
 use crate::read::Query;
 use crate::scalar::{Scalar, Var};
 use crate::value::Type;
+use crate::value::rows::string_bytes;
 
 /// A table to write to, and the columns that the writer gives.
 #[derive(Clone, Debug)]
@@ -33,6 +35,8 @@ pub struct Target {
     pub(crate) defaults: Vec<(usize, Scalar)>,
     /// Whether a NULL in a serial column is left for [`Serials`] to replace. A stream's is an error.
     pub(crate) defers_serials: bool,
+    /// Whether the added columns that are left out get their missing values, as its puts are applied.
+    pub(crate) lacks_added: bool,
 }
 
 impl Target {
@@ -55,19 +59,31 @@ impl Target {
     /// All columns of a table.
     pub fn new(table: RelationId, relation: Arc<Relation>) -> Self {
         let (columns, binding) = (relation.visible(), Binding::default());
-        Self { table, columns, relation, binding, defaults: Vec::new(), defers_serials: false }
+        Self { table, columns, relation, binding, defaults: Vec::new(), defers_serials: false, lacks_added: false }
     }
 
-    /// The same table, for a writer that lacks some of the columns that were added to it. They get their missing values.
+    /// The same table, for a stream that lacks some of the columns that were added to it. Its puts lack them too.
     pub fn without_added(mut self, is_lacking: impl Fn(usize) -> bool) -> Self {
-        let (relation, missing) = (&self.relation, &self.relation.evolution.missing);
-        for index in self.columns.extract_if(.., |index| relation.was_added(*index) && is_lacking(*index)) {
-            let (ty, value) =
-                (Type::of(&relation.columns[index]), &missing[index + missing.len() - relation.columns.len()]);
-            let value = cast(&value.repeat(1), &ty.data_type()).expect("the same type, or a wider one");
-            self.defaults.push((index, Scalar::of_value(ty, &value)));
-        }
-        self
+        self.columns.retain(|&index| !(self.relation.was_added(index) && is_lacking(index)));
+        Self { lacks_added: true, ..self }
+    }
+
+    /// About the bytes that [`Self::put`] adds to each row, for the columns that the writer leaves out.
+    pub fn left_out_bytes(&self) -> usize {
+        let is_left_out = |index: &usize| !self.columns.contains(index) && !self.lacks(*index);
+        let bytes = |index: usize| {
+            let default = self.defaults.iter().find(|default| default.0 == index);
+            let value = default.and_then(|(_, default)| default.evaluate(&[], 1).ok());
+            let data_type = &self.relation.columns[index].data_type;
+            let width = if *data_type == DataType::Boolean { Some(1) } else { data_type.primitive_width() };
+            width.unwrap_or(size_of::<i32>()) + value.map_or(0, |value| string_bytes(&value))
+        };
+        (0..self.relation.columns.len()).filter(is_left_out).map(bytes).sum()
+    }
+
+    /// Whether the column at this index, if it is left out, is left for the epoch to fill in.
+    fn lacks(&self, index: usize) -> bool {
+        self.lacks_added && self.relation.was_added(index) && !self.relation.columns[index].name.is_empty()
     }
 
     /// The type of each of `columns`.
@@ -83,6 +99,7 @@ impl Target {
             let given = self.columns.iter().position(|&given| given == index);
             let array = match (given, self.defaults.iter().find(|default| default.0 == index)) {
                 (Some(given), _) => arrays[given].clone(),
+                (None, _) if self.lacks(index) => return Ok(new_null_array(&DataType::Null, rows)),
                 (None, Some((_, default))) => default.evaluate(&[], rows).map_err(|error| (0, error))?,
                 (None, None) => new_null_array(&column.data_type, rows),
             };
@@ -154,11 +171,10 @@ impl Mutation {
         };
         let mut parts: Vec<_> = target.types().iter().map(|ty| vec![new_empty_array(&ty.data_type())]).collect();
         let (mut batches, mut bytes) = (query.run(cluster, snapshot).await?, 0);
+        let left_out_bytes = target.left_out_bytes();
         while let Some(batch) = batches.try_next().await? {
-            for (parts, column) in parts.iter_mut().zip(batch.columns()) {
-                bytes += column.to_data().get_slice_memory_size()?;
-                parts.push(column.clone());
-            }
+            parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
+            bytes += batches::charge(&batch, left_out_bytes);
             claim.grow_to(bytes).await?;
         }
         let arrays = parts.into_iter().map(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));

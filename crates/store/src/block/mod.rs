@@ -32,6 +32,8 @@ use crate::{Key, Layout, Sorted};
 
 /// The rows between two running totals of the weights.
 const TOTAL_EVERY: usize = 128;
+/// A row counts for its block's average size, unless some row of the block may be over this many times as large.
+const UNEVEN_FACTOR: usize = 3;
 
 /// [`Sorted`] rows, packed. Copies share their bytes.
 #[derive(Clone)]
@@ -43,9 +45,11 @@ struct Contents {
     /// For each column up to the last that has any.
     nulls: Vec<Option<NullBuffer>>,
     running_totals: OnceLock<Vec<i64>>,
+    /// Whether a row may be so much wider than the average that its size has to be looked up.
+    is_uneven: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Footer {
     size: Size,
     /// Each partition that has rows, and where they end.
@@ -66,7 +70,7 @@ fn by_way_of_vec<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Partition
     Vec::deserialize(deserializer).map(|ends| PartitionEnds::from_slice(&ends))
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct PackedColumn {
     data_type: DataType,
     /// Where the bitmap of the rows that have values starts, unless all have.
@@ -74,7 +78,7 @@ struct PackedColumn {
     encoding: Encoding,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Encoding {
     /// Anything of a fixed width, as the integer that sorts as it does.
     Integers(Plane),
@@ -90,7 +94,10 @@ enum Encoding {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Size {
     pub rows: u64,
+    /// With just the `columns` that they were written with: see [`Self::bytes_in`].
     pub unpacked_bytes: u64,
+    /// How many columns that is.
+    pub columns: u32,
     /// The sum of the weights.
     pub net_rows: i64,
     /// The rows with negative weights.
@@ -106,6 +113,7 @@ impl Block {
             size: Size {
                 rows: sorted.len() as u64,
                 unpacked_bytes: sorted.bytes() as u64,
+                columns: changes.columns.len() as u32,
                 net_rows: changes.net_rows(),
                 retractions: changes.weights.iter().filter(|&&weight| weight < 0).count() as u64,
             },
@@ -113,6 +121,11 @@ impl Block {
             columns: (0..changes.columns.len()).map(pack_column).collect(),
             weights: Plane::pack(&changes.weights, None, &mut bytes),
         };
+        Self::seal(bytes, footer)
+    }
+
+    /// The block whose columns and weights are in `bytes`.
+    fn seal(mut bytes: Vec<u8>, footer: Footer) -> Self {
         bytes.extend([0; 8]);
         let footer_start = bytes.len();
         let mut bytes = postcard::to_extend(&footer, bytes).expect("writing to memory");
@@ -146,10 +159,12 @@ impl Block {
         unpack_sorted(layout, &blocks.iter().filter_map(pick).collect::<Vec<_>>(), None)
     }
 
-    /// The same rows with the opposite weights.
-    pub(crate) fn negated(self, layout: &Layout) -> Self {
-        let rows = Self::merge(layout, &[self.padded(layout)]);
-        Self::pack(&Sorted::trusted(rows.partitions().to_vec(), rows.changes().negated()))
+    /// The same rows with the opposite weights, without any padding. Its columns are copied as they are, packed.
+    pub(crate) fn negated(&self) -> Self {
+        let (weights, mut bytes) = (self.weights(), self.0.bytes[..self.0.footer.weights.start()].to_vec());
+        let weights = Vec::from_iter((0..self.rows()).map(|row| weights.get(row).wrapping_neg()));
+        let weights = Plane::pack(&weights, None, &mut bytes);
+        Self::seal(bytes, Footer { size: self.size().negated(), weights, ..self.0.footer.clone() })
     }
 
     /// The number of rows.
@@ -159,7 +174,25 @@ impl Block {
 
     /// What its rows take in memory once they are unpacked.
     pub fn unpacked_bytes(&self) -> usize {
-        self.size().unpacked_bytes as usize
+        self.size().unpacked_bytes as usize + self.rows() * self.padding_bytes()
+    }
+
+    /// The same, for its average row.
+    pub(crate) fn row_bytes(&self) -> usize {
+        self.unpacked_bytes().div_ceil(self.rows().max(1))
+    }
+
+    /// About what the rows in some `ranges` take once they are unpacked: never a small part of what they really take.
+    pub(crate) fn bytes_of(&self, ranges: impl Iterator<Item = Range<usize>> + Clone) -> usize {
+        let (Contents { bytes, footer, is_uneven, .. }, rows) =
+            (&*self.0, ranges.clone().map(|it| it.len()).sum::<usize>());
+        if !is_uneven {
+            return rows * self.row_bytes();
+        }
+        let of_strings =
+            |planes: StringPlanes| ranges.clone().map(|rows| planes.of(bytes).bytes_of(rows)).sum::<usize>();
+        let fixed_bytes = (footer.columns.len() + 1) * size_of::<i64>() + self.padding_bytes();
+        rows * fixed_bytes + footer.strings().map(of_strings).sum::<usize>()
     }
 
     /// Its packed form.
@@ -277,7 +310,9 @@ impl Block {
         let nulls_at = |start: usize| NullBuffer::new(BooleanBuffer::new(bytes.slice(start..).into(), 0, rows));
         let nullable = footer.columns.iter().rposition(|column| column.validity.is_some()).map_or(0, |last| last + 1);
         let nulls = footer.columns[..nullable].iter().map(|column| column.validity.map(nulls_at)).collect();
-        Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new() }), None)
+        let widest = footer.strings().map(|planes| planes.longest).fold(0, usize::saturating_add);
+        let is_uneven = widest / UNEVEN_FACTOR > footer.size.unpacked_bytes as usize / rows.max(1);
+        Self(Arc::new(Contents { bytes, footer, nulls, running_totals: OnceLock::new(), is_uneven }), None)
     }
 
     fn nulls(&self, column: usize) -> Option<&NullBuffer> {
@@ -297,6 +332,14 @@ impl Block {
     #[inline]
     fn weights(&self) -> Integers<'_> {
         self.0.footer.weights.of(&self.0.bytes)
+    }
+}
+
+impl Footer {
+    fn strings(&self) -> impl Iterator<Item = StringPlanes> {
+        self.columns
+            .iter()
+            .filter_map(|it| if let Encoding::Strings(planes) = it.encoding { Some(planes) } else { None })
     }
 }
 
@@ -322,6 +365,11 @@ impl PackedColumn {
 }
 
 impl Size {
+    /// What the rows take in memory when they are read in `layout`, with the missing values of the columns that they lack.
+    pub fn bytes_in(self, layout: &Layout) -> u64 {
+        self.unpacked_bytes + self.rows * layout.padding_bytes(self.columns as usize) as u64
+    }
+
     /// That of the same rows with the opposite weights.
     pub fn negated(self) -> Self {
         Self { net_rows: self.net_rows.wrapping_neg(), retractions: self.rows.saturating_sub(self.retractions), ..self }
@@ -330,6 +378,8 @@ impl Size {
 
 impl std::ops::AddAssign for Size {
     fn add_assign(&mut self, other: Self) {
+        // The blocks of one run all have the same.
+        self.columns = self.columns.max(other.columns);
         self.rows += other.rows;
         self.unpacked_bytes += other.unpacked_bytes;
         self.net_rows = self.net_rows.wrapping_add(other.net_rows);

@@ -36,6 +36,11 @@ impl Plane {
         plane
     }
 
+    /// Where in its block it begins, in bytes.
+    pub fn start(self) -> usize {
+        self.start
+    }
+
     /// Whether `count` of them can be read from a block of `len` bytes.
     pub fn fits(self, count: usize, len: usize) -> bool {
         (self.bits <= MAX_UNALIGNED_BITS || self.bits == u64::BITS)

@@ -15,13 +15,16 @@ pub(crate) struct StringPlanes {
     offsets: Plane,
     entries: usize,
     codes: Option<Plane>,
+    /// The length of the longest, in bytes.
+    pub longest: usize,
 }
 
 impl StringPlanes {
     /// Appends `entries`: one for each row, or else those that the rows' `codes` stand for.
     pub fn pack(entries: Vec<&[u8]>, codes: Option<&[i64]>, out: &mut Vec<u8>) -> Self {
+        let longest = entries.iter().map(|entry| entry.len()).max().unwrap_or(0);
         let (entries, offsets) = (entries.len(), append(entries.into_iter(), out));
-        Self { offsets, entries, codes: codes.map(|codes| Plane::pack(codes, None, out)) }
+        Self { offsets, entries, codes: codes.map(|codes| Plane::pack(codes, None, out)), longest }
     }
 
     pub fn fits(self, rows: usize, len: usize) -> bool {
@@ -62,6 +65,14 @@ impl<'a> Strings<'a> {
     #[inline]
     pub fn get(self, row: usize) -> &'a [u8] {
         &self.block[self.place(row)]
+    }
+
+    /// The sum of some rows' lengths.
+    pub fn bytes_of(self, rows: Range<usize>) -> usize {
+        match self.codes {
+            Some(_) => rows.map(|row| self.place(row).len()).sum(),
+            None => (self.offsets.get(rows.end) - self.offsets.get(rows.start)) as usize,
+        }
     }
 
     /// Each row's code and the strings that the codes stand for, if it has a dictionary.

@@ -66,6 +66,11 @@ impl Gaps {
         self.list.iter().map(|gap| gap.size).sum()
     }
 
+    /// What all their rows take in memory, when they are read in `layout`.
+    pub fn bytes_in(&self, layout: &Layout) -> usize {
+        self.list.iter().map(|gap| gap.size.bytes_in(layout) as usize).sum()
+    }
+
     /// Those of some adjacent keys, which are numbered from 0 again.
     pub fn slice(&self, keys: Range<usize>) -> Self {
         let within = self.list.iter().filter(|gap| keys.contains(&(gap.key as usize)));

@@ -117,7 +117,8 @@ impl Located {
                 let is_cancelled = |key: usize| lasts[key].is_some_and(|(_, is_cancelled)| is_cancelled);
                 rest.skip_cancelled_gaps(is_cancelled).await?;
                 rest.skip_cancelled(is_cancelled);
-                let bytes_per_depth: usize = rest.picks.iter().map(|pick| pick.ranges.len() * pick.row_bytes()).sum();
+                let bytes_per_depth: usize =
+                    rest.picks.iter().map(|pick| pick.ranges.len() * pick.block.row_bytes()).sum();
                 let least = count.saturating_add(SPARE_ROWS);
                 depth = depth.saturating_mul(2).min(ROUND_BYTES / bytes_per_depth.max(1)).max(least);
             }

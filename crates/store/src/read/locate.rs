@@ -3,11 +3,14 @@
 //! Each run is descended from its manifest entries, by way of its segments' indexes, to blocks. Whatever is in memory is
 //! searched at once. All else is put on one list for all runs and keys, which is read in large batches, so a lookup waits
 //! for the disk a few times and not once for each key.
+//!
+//! A lookup holds the blocks that it has read until its rows are unpacked, and a short key doesn't say how large those are.
+//! So one that is given a limit counts them as they come, and gives up beyond it: see [`slices`](super::slices).
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use seamline_core::Result;
+use seamline_core::{Result, batches};
 
 use crate::block::Pick;
 use crate::order::gallop;
@@ -20,6 +23,8 @@ use crate::{Block, Found, Key, Located, Rows, Sorted, Store, Trace};
 
 /// How many blocks are searched together: enough for their cache misses to overlap, and few enough to stay in the processor's cache.
 const BLOCKS_AT_ONCE: usize = 64;
+/// The most bytes of rows that are unpacked together to be copied out of their blocks.
+const COPY_BYTES: usize = 2 << 20;
 
 impl Trace {
     /// All rows of `keys`, which have the layout [`Layout::of_key`](crate::Layout::of_key).
@@ -29,14 +34,26 @@ impl Trace {
 
     /// Where those rows lie.
     pub async fn locate(&self, store: &Store, keys: &Sorted) -> Result<Located> {
+        Ok(self.locate_within(store, keys, usize::MAX).await?.expect("there is no limit"))
+    }
+
+    /// The same, or `None` if it would have to hold over `max_bytes` of blocks that the cache lacked. One key has no limit.
+    pub async fn locate_within(&self, store: &Store, keys: &Sorted, max_bytes: usize) -> Result<Option<Located>> {
+        let max_bytes = if keys.len() > 1 { max_bytes } else { usize::MAX };
         match &self.prelocated {
-            Some(ahead) => self.locate_with(ahead, store, keys).await,
-            None => self.locate_in(&self.runs, store, keys).await,
+            Some(ahead) => self.locate_with(ahead, store, keys, max_bytes).await,
+            None => self.locate_in(&self.runs, store, keys, max_bytes).await,
         }
     }
 
     /// The same, in some of its runs.
-    pub(super) async fn locate_in(&self, runs: &[Arc<Run>], store: &Store, keys: &Sorted) -> Result<Located> {
+    pub(super) async fn locate_in(
+        &self,
+        runs: &[Arc<Run>],
+        store: &Store,
+        keys: &Sorted,
+        max_bytes: usize,
+    ) -> Result<Option<Located>> {
         let located =
             Located { layout: self.layout.clone(), key_count: keys.len(), picks: Vec::new(), gaps: Gaps::default() };
         let (places, probes, hashes) = (keys.rows(&self.layout.of_key()), Probes::new(keys), OnceLock::new());
@@ -45,6 +62,7 @@ impl Trace {
         runs.iter().filter(|_| !keys.is_empty()).for_each(|run| search.visit_run(run));
         search.search_queued();
 
+        let mut held_bytes = 0;
         while !search.missing.is_empty() {
             let count = store.reads_at_once(search.missing.iter().rev().map(|(address, ..)| address));
             let batch = search.missing.split_off(search.missing.len() - count);
@@ -56,8 +74,12 @@ impl Trace {
             }
             search.search_queued();
             search.copy_out(picks_before);
+            held_bytes += search.located.picks[picks_before..].iter().map(|it| it.block.memory_bytes()).sum::<usize>();
+            if held_bytes > max_bytes {
+                return Ok(None);
+            }
         }
-        Ok(search.located)
+        Ok(Some(search.located))
     }
 }
 
@@ -167,9 +189,12 @@ impl<'a> Search<'a> {
     /// Copies the rows of the picks from `first` on into a block of their own, where they are few among their blocks' rows.
     /// A lookup of scattered keys would otherwise hold a block in memory for each, whether or not the cache does.
     fn copy_out(&mut self, first: usize) {
-        let is_sparse =
-            |pick: &mut Pick<u32>| pick.rows().map(|rows| rows.len()).sum::<usize>() * 2 < pick.block.rows();
+        let is_sparse = |pick: &mut Pick<u32>| {
+            pick.rows().map(|rows| rows.len()).sum::<usize>() * 2 < pick.block.rows() && pick.bytes() <= COPY_BYTES
+        };
         let sparse = Vec::from_iter(self.located.picks.extract_if(first.., is_sparse));
-        self.located.add_merged(self.keys, &sparse);
+        for some in batches::cut(sparse.iter().map(Pick::bytes), COPY_BYTES) {
+            self.located.add_merged(self.keys, &sparse[some]);
+        }
     }
 }

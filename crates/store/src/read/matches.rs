@@ -7,18 +7,23 @@ use std::ops::Range;
 
 use seamline_core::Result;
 
-use crate::{Cut, Found, Key, Located, Sorted, Store, Trace};
+use crate::{Cut, Found, Key, Located, Slices, Sorted, Store, Trace};
+
+/// How many parts' worth of blocks are located at a time.
+const PARTS_PER_SLICE: usize = 4;
 
 /// The rows of some keys that are still to be given.
 pub struct Matches<'a> {
     store: &'a Store,
     trace: &'a Trace,
     keys: &'a Sorted,
-    located: Located,
+    slices: Slices<'a>,
+    /// The keys that were located last, unless all their rows have been given.
+    slice: Option<(Range<usize>, Located)>,
     max_rows: usize,
     /// What that many average rows take.
     max_bytes: usize,
-    /// The size of each key's rows, before they are added up; or nothing, if they all fit in one part.
+    /// The size of the rows of each key of the slice, before they are added up.
     sizes: Vec<usize>,
     next_key: usize,
     /// What is left of that key, if it has been begun.
@@ -27,10 +32,10 @@ pub struct Matches<'a> {
 
 impl Trace {
     /// What [`Self::lookup`] finds, in parts of about `max_rows` at most, and of fewer where rows are wider than usual.
-    pub async fn matches<'a>(&'a self, store: &'a Store, keys: &'a Sorted, max_rows: usize) -> Result<Matches<'a>> {
-        let (located, max_bytes) = (self.locate(store, keys).await?, max_rows.saturating_mul(self.row_bytes()));
-        let sizes = if located.bytes() > max_bytes { located.bytes_by_key(usize::MAX) } else { Vec::new() };
-        Ok(Matches { store, trace: self, keys, located, max_rows, max_bytes, sizes, next_key: 0, rest: None })
+    pub fn matches<'a>(&'a self, store: &'a Store, keys: &'a Sorted, max_rows: usize) -> Matches<'a> {
+        let (max_bytes, sizes) = (max_rows.saturating_mul(self.row_bytes()), Vec::new());
+        let slices = self.slices(store, keys, max_bytes.saturating_mul(PARTS_PER_SLICE));
+        Matches { store, trace: self, keys, slices, slice: None, max_rows, max_bytes, sizes, next_key: 0, rest: None }
     }
 }
 
@@ -38,29 +43,27 @@ impl Matches<'_> {
     /// The next part, in the order of the keys, as if there were no columns but those `wanted`.
     pub async fn next(&mut self, wanted: Option<&[usize]>) -> Result<Option<Found>> {
         let first = self.next_key;
-        if first == self.keys.len() {
-            return Ok(None);
-        } else if self.sizes.is_empty() {
-            self.next_key = self.keys.len();
-            return Ok(Some(self.located.all(wanted).await?));
+        self.slice.take_if(|(keys, _)| keys.end == first);
+        if self.slice.is_none() {
+            let Some((keys, located)) = self.slices.next().await? else { return Ok(None) };
+            if located.bytes() <= self.max_bytes {
+                self.next_key = keys.end;
+                return whole(&located, first, wanted).await.map(Some);
+            }
+            (self.sizes, self.slice) = (located.bytes_by_key(usize::MAX), Some((keys, located)));
         }
-        let mut bytes = 0;
+        let (keys, located) = self.slice.as_ref().expect("just located");
+        let (start, mut bytes) = (first - keys.start, 0);
         let fits = |size: &&usize| {
             bytes += **size;
             bytes <= self.max_bytes
         };
-        self.next_key += self.sizes[first..].iter().take_while(fits).count();
-        Ok(Some(if self.next_key > first {
-            self.whole(first..self.next_key, wanted).await?
-        } else {
-            self.page(wanted).await?
+        let count = self.sizes[start..].iter().take_while(fits).count();
+        self.next_key += count;
+        Ok(Some(match count {
+            0 => self.page(wanted).await?,
+            _ => whole(&located.slice(start..start + count), first, wanted).await?,
         }))
-    }
-
-    async fn whole(&self, keys: Range<usize>, wanted: Option<&[usize]>) -> Result<Found> {
-        let mut found = self.located.slice(keys.clone()).all(wanted).await?;
-        found.keys.iter_mut().for_each(|key| *key += keys.start as u32);
-        Ok(found)
     }
 
     async fn page(&mut self, wanted: Option<&[usize]>) -> Result<Found> {
@@ -75,4 +78,11 @@ impl Matches<'_> {
         self.next_key += usize::from(self.rest.is_none());
         Ok(Found { keys: vec![key as u32; changes.len()], changes })
     }
+}
+
+/// All rows of some keys, of which the first has this index.
+async fn whole(located: &Located, first: usize, wanted: Option<&[usize]>) -> Result<Found> {
+    let mut found = located.all(wanted).await?;
+    found.keys.iter_mut().for_each(|key| *key += first as u32);
+    Ok(found)
 }

@@ -5,6 +5,7 @@ pub mod lookup;
 pub mod matches;
 pub mod page;
 pub mod probes;
+pub mod slices;
 pub mod vector;
 
 mod backward;

@@ -45,17 +45,25 @@ pub enum Cut {
     BetweenKeys,
 }
 
+/// What a run may still add to a page.
+struct Allowance {
+    rows: usize,
+    /// Once they are unpacked.
+    bytes: usize,
+}
+
 impl Trace {
     /// All that another worker needs to read `range`: where its segments lie, and a copy of its rows that are
     /// still in memory. Committed or not, nothing is left out.
     pub fn replica(&self, range: &Range<Key>) -> Self {
         let range = &self.layout.needed_for(range);
         let narrow_entry = |entry: &Entry| match &entry.place {
-            Place::Memory(block) => {
+            // A block that lacks columns goes whole, as it might be far larger with them.
+            Place::Memory(block) if self.layout.padding_bytes(entry.size.columns as usize) == 0 => {
                 let rows = Page::of_block(&self.layout, block, range).sorted(None);
                 Entry { place: Place::Memory(Block::pack(&rows)), ..entry.clone() }
             }
-            Place::Stored(_) => entry.clone(),
+            _ => entry.clone(),
         };
         let narrow = |run: &Arc<Run>| {
             let entries = run.entries_within(range).iter().map(narrow_entry).collect();
@@ -81,7 +89,7 @@ impl Trace {
     pub async fn page(&self, store: &Store, range: &Range<Key>, mut max_rows: usize, cut: Cut) -> Result<Page> {
         let max_bytes = max_rows.saturating_mul(self.row_bytes());
         loop {
-            let mut page = pin!(self.page_of_rows(store, range, max_rows, cut));
+            let mut page = pin!(self.page_of_rows(store, range, max_rows, max_bytes, cut));
             let page = match futures::poll!(&mut page) {
                 Poll::Ready(page) => page?,
                 Poll::Pending => {
@@ -91,7 +99,7 @@ impl Trace {
                 }
             };
             if page.bytes() / 2 <= max_bytes || max_rows <= 1 || page.rows() > max_rows.saturating_mul(2) {
-                return Ok(page);
+                return Ok(page.trimmed(max_rows));
             }
             max_rows = (max_bytes / (page.bytes() / page.rows())).clamp(1, max_rows / 2);
         }
@@ -111,7 +119,14 @@ impl Trace {
         store.parts(&blocks, Access::Scan).await.map(drop)
     }
 
-    async fn page_of_rows(&self, store: &Store, range: &Range<Key>, max_rows: usize, cut: Cut) -> Result<Page> {
+    async fn page_of_rows(
+        &self,
+        store: &Store,
+        range: &Range<Key>,
+        max_rows: usize,
+        max_bytes: usize,
+        cut: Cut,
+    ) -> Result<Page> {
         let mut page = Page::new(&self.layout, range, cut);
         let runs = self.runs.iter().map(|run| (run.entries_within(range), run.density()));
         let mut runs: Vec<_> = runs.filter(|(entries, _)| !entries.is_empty()).collect();
@@ -122,10 +137,12 @@ impl Trace {
         // Most rows are shared out among the runs that have begun. The densest sets the end, and the rest are kept for
         // any that is dense just here: without them, the page would be cut short by whichever of many runs is.
         let total = runs.iter().map(|(_, density)| density).sum::<f64>().max(f64::MIN_POSITIVE);
-        let (mut allowed, mut spare) = (0, max_rows / 5);
+        let (mut allowed, mut spare) = (Allowance { rows: 0, bytes: 0 }, max_rows / 5);
         let (access, mut next_segments) = (store.access_for_scan(self.unpacked_bytes()), Vec::new());
         for (entries, density) in runs {
-            allowed = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed);
+            allowed.rows = ((0.8 * max_rows as f64 * density / total) as usize).max(1).saturating_add(allowed.rows);
+            // Any run may have all the wide rows here. A page that is too large is found again, but must not be read first.
+            allowed.bytes = max_bytes.saturating_mul(2).max(1);
             let mut rest = entries;
             while let Some(entry) = rest.first().filter(|entry| entry.bounds.start < page.end) {
                 page.add_segment(store, entry, &mut allowed, access).await?;
@@ -134,20 +151,13 @@ impl Trace {
             // The next page will enter about as many segments as this one has.
             let entered = entries[..entries.len() - rest.len()].iter().filter(|it| it.bounds.start >= range.start);
             next_segments.extend(rest.iter().take(entered.count()).filter_map(Entry::extent));
-            allowed = allowed.saturating_add(std::mem::take(&mut spare));
+            allowed.rows = allowed.rows.saturating_add(std::mem::take(&mut spare));
         }
         if access == Access::BulkScan && !next_segments.is_empty() {
             store.disk.read_ahead(next_segments);
         }
         if page.end < range.end {
             page.end_at(page.end.clone());
-        }
-        // Each run gave a row at least, which is too many for a tight rate limit.
-        if page.rows() > max_rows && cut == Cut::Anywhere {
-            let rows = page.sorted(None);
-            if rows.len() > max_rows.max(1) {
-                page.end_at(rows.rows(&self.layout).key(max_rows.max(1)));
-            }
         }
         Ok(page)
     }
@@ -161,7 +171,7 @@ impl Page {
 
     /// About what they would take in memory.
     pub fn bytes(&self) -> usize {
-        self.picks.iter().map(Pick::bytes).sum::<usize>() + self.gaps.size().unpacked_bytes as usize
+        self.picks.iter().map(Pick::bytes).sum::<usize>() + self.gaps.bytes_in(&self.layout)
     }
 
     /// The sum of their weights.
@@ -261,13 +271,24 @@ impl Page {
         (unpack_sorted(&self.layout, &[first], None).keys(&self.layout), located)
     }
 
+    /// Ends it after `max_rows`, if it may end anywhere. Each run gave a row at least, which is too many for a tight rate limit.
+    fn trimmed(mut self, max_rows: usize) -> Self {
+        if self.rows() > max_rows && self.cut == Cut::Anywhere {
+            let rows = self.sorted(None);
+            if rows.len() > max_rows.max(1) {
+                self.end_at(rows.rows(&self.layout).key(max_rows.max(1)));
+            }
+        }
+        self
+    }
+
     fn is_one_key(&self) -> bool {
         self.cut == Cut::BetweenKeys && self.end == self.start.clone().successor()
     }
 
     fn of_block(layout: &Arc<Layout>, block: &Block, range: &Range<Key>) -> Self {
         let mut page = Self::new(layout, range, Cut::Anywhere);
-        page.add(block.clone().padded(layout), |_| true, &mut { usize::MAX });
+        page.add(block.clone().padded(layout), |_| true, &mut Allowance { rows: usize::MAX, bytes: usize::MAX });
         page
     }
 
@@ -283,7 +304,13 @@ impl Page {
     }
 
     /// Picks a segment's rows, and reads just the blocks that they are in.
-    async fn add_segment(&mut self, store: &Store, entry: &Entry, allowed: &mut usize, access: Access) -> Result<()> {
+    async fn add_segment(
+        &mut self,
+        store: &Store,
+        entry: &Entry,
+        allowed: &mut Allowance,
+        access: Access,
+    ) -> Result<()> {
         let root = match &entry.place {
             Place::Memory(block) => Part::Block(block.clone()),
             Place::Stored(_) if self.skip(store, entry, None) => return Ok(()),
@@ -299,8 +326,9 @@ impl Page {
         let mut blocks = index.block_at(&self.start)..index.len();
         loop {
             // As many as it may take to fill the page.
-            let (mut batch, mut rows) = (Vec::new(), 0);
-            while rows <= *allowed
+            let (mut batch, mut rows, mut bytes) = (Vec::new(), 0, 0);
+            while rows <= allowed.rows
+                && bytes <= allowed.bytes
                 && let Some(block) = blocks.next()
                 && let bounds = index.bounds(&entry.bounds, block)
                 && *bounds.start < self.end
@@ -309,6 +337,7 @@ impl Page {
                 if is_kept && !self.skip(store, entry, Some((&index, block))) {
                     batch.push(index.address(segment, block));
                     rows += index.size(block).rows as usize;
+                    bytes += index.size(block).bytes_in(&self.layout) as usize;
                 }
             }
             if batch.is_empty() {
@@ -327,7 +356,7 @@ impl Page {
     }
 
     /// Picks a block's rows. If they are more than `allowed`, the page ends there.
-    fn add(&mut self, block: Block, is_kept: impl Fn(Partition) -> bool, allowed: &mut usize) {
+    fn add(&mut self, block: Block, is_kept: impl Fn(Partition) -> bool, allowed: &mut Allowance) {
         let order = if self.cut == Cut::Anywhere { self.layout.order() } else { self.layout.key() };
         let columns = LazyCell::new(|| block.columns(order));
         let first_from = |partition, rows: Range<usize>, bound: &Key| match bound.partition().cmp(&partition) {
@@ -335,7 +364,7 @@ impl Page {
             Ordering::Equal if !bound.is_start() => columns.first_from(partition, rows, bound),
             _ => rows.start,
         };
-        let (mut ranges, mut is_full) = (Vec::new(), false);
+        let (mut ranges, mut is_full, row_bytes) = (Vec::new(), false, block.row_bytes().max(1));
         for (partition, rows) in
             block.partitions_from(self.start.partition()).filter(|(partition, _)| is_kept(*partition))
         {
@@ -344,15 +373,17 @@ impl Page {
             }
             let first = first_from(partition, rows.clone(), &self.start);
             let mut end = first_from(partition, first..rows.end, &self.end);
-            if end - first > *allowed {
+            let most = allowed.rows.min(allowed.bytes.div_ceil(row_bytes));
+            if end - first > most {
                 // Between partitions is the cheapest place for the other runs to find.
                 let is_later = partition > self.start.partition();
-                let bound = if is_later { Key::start_of(partition) } else { columns.key(partition, first + *allowed) };
+                let bound = if is_later { Key::start_of(partition) } else { columns.key(partition, first + most) };
                 is_full = bound > self.start;
                 self.end = if is_full { bound } else { bound.successor() };
                 end = first_from(partition, first..end, &self.end);
             }
-            *allowed = allowed.saturating_sub(end - first);
+            allowed.rows = allowed.rows.saturating_sub(end - first);
+            allowed.bytes = allowed.bytes.saturating_sub((end - first) * row_bytes);
             ranges.extend((first < end).then_some((partition, first as u32..end as u32)));
         }
         if !ranges.is_empty() {
@@ -360,7 +391,8 @@ impl Page {
         }
     }
 
-    fn end_at(&mut self, end: Key) {
+    /// Leaves out its rows from `end` on.
+    pub(crate) fn end_at(&mut self, end: Key) {
         self.picks.retain_mut(|Pick { block, ranges }| {
             if ranges.last().is_some_and(|(partition, _)| *partition < end.partition()) {
                 return true;

@@ -20,9 +20,11 @@ const MAX_MERGED_KEY_BYTES: usize = 2048;
 
 impl Trace {
     /// The same trace, in which lookups of `keys` are cheap. It holds up to `max_bytes` of merged rows. Keys that are too
-    /// large to be read by a lookup are left to each reader.
+    /// large to be read by a lookup are left to each reader, and so are all if it would have to read and hold far more than that.
     pub async fn prelocate(&self, store: &Store, keys: &Sorted, max_bytes: usize) -> Result<Self> {
-        let (mut located, mut is_read) = (self.locate(store, keys).await?, vec![true; keys.len()]);
+        let located = self.locate_within(store, keys, max_bytes.saturating_mul(2)).await?;
+        let Some(mut located) = located else { return Ok(self.clone()) };
+        let mut is_read = vec![true; keys.len()];
         located.gaps.list.iter().for_each(|gap| is_read[gap.key as usize] = false);
         let max_key_bytes = MAX_MERGED_KEY_BYTES.min(max_bytes / keys.len().max(1));
         let sizes = located.bytes_by_key(usize::MAX);
@@ -34,8 +36,14 @@ impl Trace {
         Ok(Self { prelocated: Some(Arc::new(prelocated)), ..self.clone() })
     }
 
-    /// [`Self::locate`], which searches the first runs only for the keys that were not looked up `ahead`.
-    pub(super) async fn locate_with(&self, ahead: &Prelocated, store: &Store, keys: &Sorted) -> Result<Located> {
+    /// [`Self::locate_within`], which searches the first runs only for the keys that were not looked up `ahead`.
+    pub(super) async fn locate_with(
+        &self,
+        ahead: &Prelocated,
+        store: &Store,
+        keys: &Sorted,
+        max_bytes: usize,
+    ) -> Result<Option<Located>> {
         let (probes, mut is_missing) = (Probes::new(keys), vec![true; keys.len()]);
         let stretches = probes.stretches(&ahead.keys, 0..keys.len(), |_| false);
         let found = probes.search(&self.layout.of_key(), &ahead.keys, stretches);
@@ -44,7 +52,9 @@ impl Trace {
 
         let ((first, later), is_missing) = (self.runs.split_at(ahead.run_count), BooleanArray::from(is_missing));
         let missing = Vec::from_iter(is_missing.values().set_indices_u32());
-        let mut located = self.locate_in(first, store, &keys.filter(&is_missing)).await?;
+        let Some(mut located) = self.locate_in(first, store, &keys.filter(&is_missing), max_bytes).await? else {
+            return Ok(None);
+        };
         let ranges = located.picks.iter_mut().flat_map(|pick| &mut pick.ranges).map(|(key, _)| key);
         ranges
             .chain(located.gaps.list.iter_mut().map(|gap| &mut gap.key))
@@ -52,11 +62,10 @@ impl Trace {
         located.key_count = keys.len();
         located.picks.extend(renumber(&ahead.picks, &found));
         if !later.is_empty() {
-            let Located { picks, gaps, .. } = self.locate_in(later, store, keys).await?;
-            assert!(gaps.list.is_empty(), "runs that are added to a trace are in memory");
-            located.picks.extend(picks);
+            let added = self.locate_in(later, store, keys, max_bytes).await?.filter(|it| it.gaps.list.is_empty());
+            located.picks.extend(added.expect("runs that are added to a trace are in memory").picks);
         }
-        Ok(located)
+        Ok(Some(located))
     }
 }
 

@@ -1,43 +1,43 @@
 //! What rows would take in memory, estimated before they are unpacked.
 //!
-//! A row counts for the average of its own block, not of its trace: the wide rows of an index often lie together under
-//! one key. Blocks are bounded in bytes, so an estimate is wrong by at most one block of each run.
+//! A row is sized by its own block, not by its trace: the wide rows of an index often lie together under one key. It counts
+//! with the missing values that it will be padded with, and for its own strings where its neighbours' say little about them.
 
 use std::collections::BTreeMap;
+use std::iter::once;
 use std::ops::Range;
 
 use crate::Located;
-use crate::block::{Pick, Size};
+use crate::block::Pick;
 
 impl<L> Pick<L> {
-    /// The average size of its block's rows.
-    pub fn row_bytes(&self) -> usize {
-        self.block.unpacked_bytes().div_ceil(self.block.rows().max(1))
-    }
-
     /// The size of the picked rows.
     pub fn bytes(&self) -> usize {
-        self.rows().map(|rows| rows.len()).sum::<usize>() * self.row_bytes()
+        self.block.bytes_of(self.rows())
     }
 }
 
 impl Located {
     /// The size of all rows, before they are added up.
     pub fn bytes(&self) -> usize {
-        self.picks.iter().map(Pick::bytes).sum::<usize>() + self.gaps.size().unpacked_bytes as usize
+        self.picks.iter().map(Pick::bytes).sum::<usize>() + self.gaps.bytes_in(&self.layout)
     }
 
     /// The same for each key, counting only its first `depth` rows in each block.
     pub fn bytes_by_key(&self, depth: usize) -> Vec<usize> {
         let mut sizes = vec![0; self.key_count];
         for pick in &self.picks {
-            let row_bytes = pick.row_bytes();
-            pick.ranges.iter().for_each(|(key, rows)| sizes[*key as usize] += rows.len().min(depth) * row_bytes);
+            for ((key, _), rows) in pick.ranges.iter().zip(pick.rows()) {
+                sizes[*key as usize] += pick.block.bytes_of(once(rows.start..rows.start + rows.len().min(depth)));
+            }
         }
-        let mut unread = BTreeMap::<_, Size>::new();
-        self.gaps.list.iter().for_each(|gap| *unread.entry(gap.key).or_default() += gap.size);
-        for (key, Size { rows, unpacked_bytes, .. }) in unread {
-            sizes[key as usize] += depth.min(rows as usize) * unpacked_bytes.div_ceil(rows.max(1)) as usize;
+        let mut unread = BTreeMap::<_, (usize, usize)>::new();
+        for gap in &self.gaps.list {
+            let (rows, bytes) = unread.entry(gap.key).or_default();
+            (*rows, *bytes) = (*rows + gap.size.rows as usize, *bytes + gap.size.bytes_in(&self.layout) as usize);
+        }
+        for (key, (rows, bytes)) in unread {
+            sizes[key as usize] += depth.min(rows) * bytes.div_ceil(rows.max(1));
         }
         sizes
     }

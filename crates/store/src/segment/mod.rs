@@ -25,6 +25,10 @@ use crate::{Block, Key, Layout, Sorted};
 
 /// How much smaller rows are taken to become when packed, until the first block has shown it.
 const GUESSED_COMPRESSION: usize = 3;
+/// About the bytes that a block's footer has for each column.
+const FOOTER_BYTES_PER_COLUMN: usize = 12;
+/// A block is this many times as large as what it takes however few its rows are, at least.
+const MIN_BLOCK_TO_OVERHEAD: usize = 4;
 
 /// A segment that is packed, and not yet stored.
 pub(crate) struct Segment {
@@ -63,6 +67,9 @@ pub(crate) enum Part {
 impl Segment {
     /// Cuts the rows into blocks of about `block_bytes` each, once packed. There is no segment of no rows.
     pub fn pack(layout: &Layout, sorted: &Sorted, block_bytes: usize) -> Option<Self> {
+        // Each block has a footer, and one copy of each missing value that its rows were padded with.
+        let overhead = layout.types().len() * FOOTER_BYTES_PER_COLUMN + layout.padding_bytes(0);
+        let block_bytes = block_bytes.max(MIN_BLOCK_TO_OVERHEAD * overhead);
         let (mut blocks, mut separators, places) = (Vec::new(), Vec::new(), sorted.rows(layout));
         let (mut start, mut sample) = (0, (sorted.len(), sorted.bytes() / GUESSED_COMPRESSION));
         while start < sorted.len() {

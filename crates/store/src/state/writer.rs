@@ -21,9 +21,13 @@ use super::fuel::Fuel;
 use crate::bucket::FORMAT;
 use crate::segment::Segment;
 use crate::trace::run::{Hold, Run};
-use crate::{Cut, Key, Store, Trace, joined, persevere};
+use crate::{Cut, Key, Page, Store, Trace, joined, persevere};
 
 const UPLOADS_AT_ONCE: usize = 4;
+/// Rows that agree in this many bytes of their keys are *alike*, and are kept in one segment if they are few.
+const ALIKE_BYTES: usize = 512;
+/// How many times as large a segment may be for that.
+const ALIKE_GROWTH: usize = 4;
 
 /// Why runs are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -136,7 +140,7 @@ impl Writer<'_> {
                 continue;
             }
             while !range.is_empty() {
-                let page = Arc::new(persevere(|| trace.page(store, &range, segment_rows, Cut::Anywhere)).await?);
+                let page = Arc::new(persevere(|| segment_page(store, &trace, &range, segment_rows)).await?);
                 range.start = page.end.clone();
                 let (layout, bytes) = (trace.layout.clone(), page.bytes());
                 let merge = move || Segment::pack(&layout, &page.sorted(None), block_bytes);
@@ -215,4 +219,22 @@ impl Writer<'_> {
         }
         Ok(())
     }
+}
+
+/// The page from the start of `range` that makes the next segment.
+///
+/// Manifests keep as much of a key as tells two neighbouring segments apart. For a large row and its next version, that may be
+/// nearly all of both. So a page ends before the rows that are alike with the next one, or else after them.
+async fn segment_page(store: &Store, trace: &Trace, range: &Range<Key>, rows: usize) -> Result<Page> {
+    let mut page = trace.page(store, range, rows, Cut::Anywhere).await?;
+    let alike = page.end.lower_bound(ALIKE_BYTES)..page.end.upper_bound(ALIKE_BYTES);
+    if page.end == range.end || page.end == alike.start {
+        return Ok(page);
+    } else if alike.start > range.start {
+        page.end_at(alike.start);
+        return Ok(page);
+    }
+    let all = range.start.clone()..alike.end.min(range.end.clone());
+    let longer = trace.page(store, &all, ALIKE_GROWTH * rows.max(trace.runs.len()), Cut::Anywhere).await?;
+    Ok(if longer.end == all.end { longer } else { page })
 }

@@ -62,6 +62,12 @@ impl Trace {
         }
     }
 
+    /// The sum of it and some `others` of the same layout.
+    pub fn plus(&self, others: &[Self]) -> Self {
+        let runs = self.runs.iter().chain(others.iter().flat_map(|other| &other.runs));
+        Self::new(self.layout.clone(), runs.cloned().collect())
+    }
+
     /// Traces whose sum has the same rows in `range`, which lies within one partition. Each stored segment that lies wholly
     /// in the range is one of them, and comes with its place in the bucket: a name for rows that never change.
     pub fn split(&self, range: &Range<Key>) -> impl Iterator<Item = (Option<Extent>, Self)> {
@@ -83,7 +89,7 @@ impl Trace {
 
     /// The same rows with the opposite weights.
     pub(crate) fn negated(&self) -> Self {
-        Self { runs: self.runs.iter().map(|run| Arc::new(run.negated(&self.layout))).collect(), ..self.blank() }
+        Self { runs: self.runs.iter().map(|run| Arc::new(run.negated())).collect(), ..self.blank() }
     }
 
     /// Places that cut `range`, which lies in one partition, into parts of about `rows` rows, in order. They are bounds of
@@ -102,6 +108,13 @@ impl Trace {
     /// About how many rows its runs have in a `range` of one partition, if that spans many segments. Nothing is read.
     pub fn rows_within(&self, range: &Range<Key>) -> usize {
         self.entries_starting_in(range).map(|entry| entry.size.rows as usize).sum()
+    }
+
+    /// What the stored segments that lie wholly in `range` would take in memory. Nothing is read.
+    pub fn bytes_within(&self, range: &Range<Key>) -> usize {
+        let entries = self.runs.iter().flat_map(|run| run.entries_within(range));
+        let within = entries.filter(|entry| range.start <= entry.bounds.start && entry.bounds.end <= range.end);
+        within.map(|entry| entry.size.bytes_in(&self.layout) as usize).sum()
     }
 
     fn entries_starting_in(&self, range: &Range<Key>) -> impl Iterator<Item = &Entry> {
@@ -159,7 +172,7 @@ impl Trace {
 
     /// About what its rows would take in memory.
     pub fn unpacked_bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.size.unpacked_bytes).sum()
+        self.runs.iter().map(|run| run.size.bytes_in(&self.layout)).sum()
     }
 
     /// What its average row would take in memory; one byte at least.

@@ -110,7 +110,7 @@ impl Entry {
     /// One of its blocks, as a reader of `layout` is to see it.
     #[inline]
     pub fn view(&self, layout: &Layout, block: Block) -> Block {
-        if self.is_negated { block.negated(layout) } else { block.padded(layout) }
+        if self.is_negated { block.negated() } else { block }.padded(layout)
     }
 
     pub fn segment(&self) -> Option<Stored> {
@@ -180,9 +180,9 @@ impl Run {
     }
 
     /// The same rows with the opposite weights. No stored rows are read.
-    pub fn negated(&self, layout: &Layout) -> Self {
+    pub fn negated(&self) -> Self {
         if let [Entry { place: Place::Memory(block), .. }] = &self.entries[..] {
-            return Self::in_memory(block.clone().negated(layout));
+            return Self::in_memory(block.negated());
         }
         let negate =
             |entry: &Entry| Entry { size: entry.size.negated(), is_negated: !entry.is_negated, ..entry.clone() };
@@ -301,6 +301,7 @@ impl Run {
             size: Size {
                 rows: scaled(size.rows),
                 unpacked_bytes: scaled(size.unpacked_bytes),
+                columns: size.columns,
                 net_rows: (size.net_rows as f64 * share).round() as i64,
                 retractions: scaled(size.retractions),
             },

@@ -12,6 +12,10 @@ use crate::error::{refuse, unsupported};
 use crate::parse::{Alteration, reparse};
 use crate::scalar::Scalar;
 use crate::value::Type;
+use crate::value::rows::string_bytes;
+
+/// The longest missing value. Each manifest repeats it, and so does each block of old rows once it has been compacted.
+const MAX_MISSING_BYTES: usize = 64 << 10;
 
 impl Binder<'_> {
     pub(in crate::bind) fn alter_table(
@@ -55,6 +59,12 @@ impl Binder<'_> {
         }
         let missing = default.evaluate(&[], 1)?;
         refuse([(column.not_null && missing.is_null(0), "ADD COLUMN ... NOT NULL without a DEFAULT")])?;
+        if string_bytes(&missing) > MAX_MISSING_BYTES {
+            return Err(SqlState::LIMIT_EXCEEDED.error(format!(
+                "the DEFAULT of an added column may take {} KiB, as every existing row gets it; keep so large a value in a table of its own",
+                MAX_MISSING_BYTES >> 10
+            )));
+        }
         Ok(ColumnChange::Add { column, missing: Constant::new(missing), if_not_exists })
     }
 

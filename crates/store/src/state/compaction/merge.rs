@@ -18,9 +18,9 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::Key;
 use crate::state::Runs;
 use crate::trace::run::{Layer, Merge, Run};
+use crate::{Key, Layout};
 
 /// Takes up a merge of an earlier owner. Two owners may each have had a part of the same one.
 pub(in crate::state) fn resume(runs: &mut Runs, merge: &Merge) {
@@ -41,7 +41,7 @@ pub(super) struct Slice {
 
 impl Slice {
     /// Claims a merge for a slice that consumes about `bytes` of unpacked rows; unless another lane has done so.
-    pub fn claim(runs: &mut Runs, id: Layer, bytes: u64) -> Option<Self> {
+    pub fn claim(runs: &mut Runs, layout: &Layout, id: Layer, bytes: u64) -> Option<Self> {
         let merge = runs.merges.iter_mut().find(|merge| merge.id() == id && !merge.is_claimed)?;
         merge.is_claimed = true;
         let inputs = Vec::from_iter(runs.stored.iter().filter(|run| merge.inputs.contains(&run.layer())));
@@ -53,7 +53,7 @@ impl Slice {
             && let Some(Reverse((_, run))) = starts.pop()
         {
             // A segment is wholly below the slice's end once the next of its run has started.
-            consumed += counts[run].checked_sub(1).map_or(0, |last| inputs[run].entries[last].size.unpacked_bytes);
+            consumed += counts[run].checked_sub(1).map_or(0, |last| inputs[run].entries[last].size.bytes_in(layout));
             counts[run] += 1;
             starts.extend(start_of(run, counts[run]));
         }

@@ -97,7 +97,10 @@ fn claim(shared: &Shared, lane: Lane) -> Vec<(Arc<Arrangement>, Slice)> {
     }
     waiting.sort_by_key(|(rows_left, ..)| *rows_left);
     let slices = waiting.into_iter().filter_map(|(_, arrangement, id)| {
-        Some((arrangement.clone(), Slice::claim(&mut arrangement.runs.lock(), id, sizes.slice_bytes)?))
+        Some((
+            arrangement.clone(),
+            Slice::claim(&mut arrangement.runs.lock(), &arrangement.layout, id, sizes.slice_bytes)?,
+        ))
     });
     slices.take(if is_small { usize::MAX } else { 1 }).collect()
 }

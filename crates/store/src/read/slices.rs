@@ -1,0 +1,61 @@
+//! A lookup of keys whose rows may be more than memory holds, a slice of the keys at a time.
+//!
+//! Nothing says beforehand how large the rows of some keys are. So it tries all keys, and takes fewer whenever a lookup
+//! gives up. Each such try wastes about as much reading as the limit allows, and a slice that fits easily is followed by one
+//! twice as long. So the waste is in proportion to what had to be read anyway, and an ordinary lookup is one slice.
+
+use std::ops::Range;
+
+use seamline_core::Result;
+
+use crate::{Located, Sorted, Store, Trace};
+
+/// By how much a slice that was too large is cut.
+const SHRINK: usize = 4;
+
+/// The keys that are still to be located.
+pub struct Slices<'a> {
+    store: &'a Store,
+    trace: &'a Trace,
+    keys: &'a Sorted,
+    max_bytes: usize,
+    /// The first key of the next slice, and how many to try.
+    start: usize,
+    count: usize,
+}
+
+impl Trace {
+    /// Locates `keys` in slices, each of which holds about `max_bytes` at most, or is one key.
+    pub fn slices<'a>(&'a self, store: &'a Store, keys: &'a Sorted, max_bytes: usize) -> Slices<'a> {
+        Slices { store, trace: self, keys, max_bytes, start: 0, count: keys.len() }
+    }
+
+    /// The sum of the weights of each key's rows. It holds about `max_bytes` at most.
+    pub async fn weights(&self, store: &Store, keys: &Sorted, max_bytes: usize) -> Result<Vec<i64>> {
+        let (mut slices, mut weights) = (self.slices(store, keys, max_bytes), Vec::with_capacity(keys.len()));
+        while let Some((_, located)) = slices.next().await? {
+            weights.extend(located.weights());
+        }
+        Ok(weights)
+    }
+}
+
+impl Slices<'_> {
+    /// The next keys, and where their rows lie; there they are numbered from 0. After an error it may be called again.
+    pub async fn next(&mut self) -> Result<Option<(Range<usize>, Located)>> {
+        while self.start < self.keys.len() {
+            let some = self.start..self.keys.len().min(self.start + self.count);
+            let keys = self.keys.slice(some.clone());
+            let Some(located) = self.trace.locate_within(self.store, &keys, self.max_bytes).await? else {
+                self.count = some.len().div_ceil(SHRINK);
+                continue;
+            };
+            if some.end < self.keys.len() && located.bytes() < self.max_bytes / 2 {
+                self.count *= 2;
+            }
+            self.start = some.end;
+            return Ok(Some((some, located)));
+        }
+        Ok(None)
+    }
+}
