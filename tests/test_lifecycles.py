@@ -15,7 +15,7 @@ import re
 import signal
 import threading
 import time
-from collections import namedtuple
+from collections import Counter, namedtuple
 from dataclasses import dataclass, field
 from random import Random
 
@@ -103,6 +103,39 @@ class Relation:
     extras: dict = field(default_factory=dict)
 
 
+class Subscriber:
+    """Keeps a copy of a view by the order of its columns. It resumes after an error, and now and then for no reason."""
+
+    def __init__(self, cluster, name):
+        self.cluster, self.name, self.connection, self.epoch, self.columns, self.copy = cluster, name, None, None, None, Counter()
+
+    def catch_up(self):
+        """Returns its copy and a read of the columns that it was first told of; or nothing, after an error that is in order."""
+        try:
+            if not self.connection:
+                self.connection = self.cluster.clients.enter_context(contextlib.closing(self.cluster.connect()))
+                self.connection.execute(f"DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE {self.name}" + (f" SINCE {self.epoch}" if self.epoch else ""))
+            latest, pending = self.cluster.value("SELECT current_epoch()"), Counter()
+            while pending or not self.epoch or self.epoch < latest:
+                news = self.connection.execute("FETCH ALL c WITH (timeout = '20ms')")
+                self.columns = self.columns or [column.name for column in news.description[2:]]
+                for epoch, weight, *row in news:
+                    pending[tuple(row)] += weight
+                    if weight == 0:
+                        self.copy.update(pending)
+                        assert not -self.copy, f"a subscriber of {self.name} is to take away rows that it never had"
+                        self.copy, self.epoch, pending = +self.copy, epoch, Counter()
+            return self.copy, Counter(self.cluster.sql(f"SELECT {', '.join(self.columns)} FROM {self.name}"))
+        except psycopg.Error as error:
+            assert error.sqlstate in (None, "22012", "42703", "42P01", "53200", "55000", "57P01", "57P03", "72000"), error
+            self.leave()
+            if error.sqlstate in ("42703", "42P01", "72000"):
+                self.epoch, self.columns, self.copy = None, None, Counter()
+
+    def leave(self):
+        self.connection = self.connection and self.connection.close()
+
+
 class Life:
     def __init__(self, seed, cluster, postgres):
         self.random, self.cluster, self.postgres = Random(seed), cluster, postgres
@@ -110,7 +143,7 @@ class Life:
         self.relations, self.queries, self.states, self.busy = {}, {}, {}, set()
         #: Whether a view has been dropped since the last look, whether a node is being stopped, and whether the test has ended.
         self.may_go = self.is_rough = self.is_over = False
-        self.calm = threading.Lock()
+        self.calm, self.subscribers = threading.Lock(), []
 
     def note(self, text):
         self.log.append(entry := [f"{time.monotonic() - self.began:7.2f}", text])
@@ -308,6 +341,15 @@ class Life:
         rates = self.random.choice([["DEFAULT"], ["DEFAULT"], [2000], [5000, 0], [5000, 0]])
         return lambda: self.revive(name, *rates)
 
+    def subscribe(self):
+        """One comes, or one leaves until the next checkpoint."""
+        if self.subscribers and self.random.random() < 0.4:
+            return self.random.choice(self.subscribers).leave
+        view = self.pick([it for it in self.views() if self.is_ready(it)])
+        self.subscribers.append(subscriber := Subscriber(self.cluster, view.name))
+        self.note(f"-- SUBSCRIBE {view.name}")
+        return subscriber.catch_up
+
     def burden(self):
         """Makes a view trail, or fail."""
         query, fat = self.pick([it for it in self.views() if it.query.gate]).query, self.random.random() < 0.4
@@ -368,7 +410,7 @@ class Life:
                 self.check()
 
     def check(self, is_last=False):
-        """Every view that is ready equals PostgreSQL's. A read may use an index, and in a transaction computes a view that trails.
+        """Every view that is ready equals PostgreSQL's, and its subscribers' copies. A read may use an index, and in a transaction computes a view that trails.
         Returns whether all could be read, as one may have failed meanwhile."""
         for deleting in [in_background(self.both, table, f"DELETE FROM <> WHERE {CHURNED}") for table in self.tables()]:
             deleting.result()
@@ -381,9 +423,13 @@ class Life:
             connection.execute(f"SET statement_timeout = {int(PATIENCE_S * 500)}")
             is_block = not is_last and self.random.random() < 0.3 and connection.execute("BEGIN READ ONLY")
             ours = {it: outcome(connection, read.replace("<>", it.name)) for it, read in reads.items()}
+        self.subscribers = [it for it in self.subscribers if it.name in listed or it.leave()]
+        followed = [(it.name, it.catch_up()) for it in self.subscribers]
         self.note(f"-- a checkpoint{', in a transaction' if is_block else ''}")
         if self.look() != listed or any(it.sqlstate == "57P03" for it in ours.values()):
             return self.check(is_last)
+        for name, (copy, read) in filter(lambda it: it[1], followed):
+            assert copy == read, f"a subscriber of {name} has {list(copy - read)[:5]} and lacks {list(read - copy)[:5]}"
         with self.postgres.transaction(force_rollback=True):
             for it in sorted(self.relations.values(), key=self.depth):
                 if it.query:
@@ -404,7 +450,7 @@ class Life:
             self.create_table(key, size)()
         in_background(self.churn)
         weights = {self.write: 12, self.create_view: 20, self.replace: 16, self.resume: 16, self.truncate: 7, self.alter_table: 7, self.rename: 3}
-        weights |= {self.create_index: 4, self.drop: 7, self.burden: 2, self.create_table: 0.5}
+        weights |= {self.create_index: 4, self.drop: 7, self.subscribe: 5, self.burden: 2, self.create_table: 0.5}
         for _ in range(STEPS):
             self.step(weights)
         with self.calm:
