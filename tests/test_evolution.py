@@ -84,6 +84,18 @@ def test_the_time_column_of_a_window_can_not_be_taken_from_under_its_view(cluste
         cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW recent AS SELECT id, at AS seen FROM other")
 
 
+@pytest.mark.parametrize("noun", ["MATERIALIZED VIEW", "VIEW"])
+def test_a_view_of_time_windows_uses_just_the_columns_that_it_names(cluster, noun):
+    cluster.sql("CREATE TABLE events (id int PRIMARY KEY, at timestamp, amount int, kind int, unused int)")
+    windows = "HOP(events, at, interval '1 day', interval '2 days')"
+    cluster.sql(f"CREATE {noun} daily AS SELECT sum(amount) FROM {windows} WHERE kind = 1 GROUP BY window_end")
+    for change in ["DROP amount", "ALTER amount TYPE bigint", "DROP kind"]:
+        with refused("2BP01", "daily"):
+            cluster.sql(f"ALTER TABLE events {change}")
+    cluster.sql("ALTER TABLE events DROP unused, ALTER id TYPE bigint", "INSERT INTO events VALUES (1, '2026-01-01', 5, 1)")
+    assert cluster.sql("SELECT * FROM daily") == [(5,), (5,)]
+
+
 def test_a_backfill_can_start_on_a_table_without_a_key_that_has_just_been_given_a_column(cluster):
     """The row is still only in memory, and without the column, when the scan looks for its end."""
     cluster.sql("CREATE TABLE t (a int, b int)")

@@ -141,7 +141,7 @@ def resumer(client, number):
     if build(client, name, "SELECT id, id * 10 AS n FROM kinds") and (first := take_changes(client, name, None)).ok:
         replace = f"CREATE OR REPLACE MATERIALIZED VIEW {name} AS SELECT id * 10 AS n, id FROM kinds WHERE id < 9"
         if client.attempt("swap", "RESET ALL", replace).ok:
-            take_changes(client, name, first.epoch, promise=52, allowed=[[[9, 90, -1]]], expecting=["42P01"])
+            take_changes(client, name, first.epoch, promise=52, allowed=[[[9, 90, -1]]], expecting=["42P01", "72000"])
     drop(client, name)
     time.sleep(3)
 

@@ -38,7 +38,7 @@ pub struct Reference {
     pub alias_at: Option<usize>,
     /// The columns that it showed then, each with its index. The query keeps seeing just those, by those names.
     pub columns: Vec<(usize, String)>,
-    /// The indices of the columns that the query names. They can't be dropped, renamed or retyped.
+    /// The indices of the columns that the query names, or that its plan reads. They can't be dropped, renamed or retyped.
     pub used: BTreeSet<usize>,
 }
 

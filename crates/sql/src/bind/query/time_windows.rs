@@ -7,7 +7,7 @@
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName};
 use seamline_core::{Result, SqlState};
 
-use super::Table;
+use super::{Output, Table};
 use crate::bind::expr::array::array_of;
 use crate::bind::{Binder, Clause};
 use crate::error::{TYPE_MISMATCH, refuse, unsupported};
@@ -60,7 +60,7 @@ impl Binder<'_> {
 
         let own_name = fold(relation.last().expect("a name has parts"));
         let earlier = self.references.as_ref().map_or(0, Vec::len);
-        let Table { mut rel, columns } = self.relation(&ObjectName::from(relation), has_alias)?;
+        let Table { mut rel, mut columns } = self.relation(&ObjectName::from(relation), has_alias)?;
         for (reference, _) in self.references.iter_mut().flatten().skip(earlier) {
             reference.alias_at = reference.alias_at.map(|at| end_of_call(self.text, at));
         }
@@ -82,9 +82,12 @@ impl Binder<'_> {
             start = self.operator("-", start.into(), Scalar::from(back).into())?;
         }
         let end = self.operator("+", start.clone().into(), interval(size).into())?;
-        let own = columns.into_iter().map(|column| (column.name, Scalar::from(column.var).into()));
-        let added = [("window_start".into(), start.into()), ("window_end".into(), end.into())];
-        Ok((self.table(rel, own.chain(added).collect())?, own_name))
+        // The relation's columns stay the same variables, by which a view is known to use them.
+        let added = [start, end].map(|value| self.ids.define(value));
+        for (name, (var, _)) in ["window_start", "window_end"].into_iter().zip(&added) {
+            columns.push(Output { name: name.into(), var: *var, untyped: None });
+        }
+        Ok((Table { rel: rel.extend(added.into()), columns }, own_name))
     }
 
     /// A constant interval, in microseconds.

@@ -20,7 +20,7 @@ use crate::error::{INVALID_TABLE_DEFINITION, TOO_MANY_COLUMNS, refuse, unsupport
 use crate::introspect::definition;
 use crate::parse::{NewIndex, NewView, fold, offset, quote, reparse};
 use crate::read::Query;
-use crate::rel::{Rel, Ties};
+use crate::rel::{Rel, Source, Ties};
 use crate::scalar::{Scalar, Var};
 use crate::statement::Statement;
 use crate::statement::serial::serial_default;
@@ -68,6 +68,15 @@ fn key_column(key: &ast::IndexColumn, columns: &[Column]) -> Result<usize> {
     index.ok_or_else(|| {
         SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" named in key does not exist", fold(name)))
     })
+}
+
+/// The indices of the columns that a plan reads of one relation.
+#[recursive::recursive]
+fn scanned_columns(rel: &Rel, relation: RelationId) -> Vec<usize> {
+    match rel {
+        Rel::Scan(Source::Relation(id, _), columns) if *id == relation => columns.iter().map(|it| it.1).collect(),
+        _ => rel.inputs().into_iter().flat_map(|input| scanned_columns(input, relation)).collect(),
+    }
 }
 
 impl<'a> Binder<'a> {
@@ -188,9 +197,9 @@ impl<'a> Binder<'a> {
                 None => (table, None),
             };
         let (query, references) = (self.finish(table), self.references.take().unwrap_or_default());
-        let with_used = |(reference, vars): (Reference, Vec<Var>)| Reference {
-            used: (0..vars.len()).filter(|&index| self.mentioned.contains(&vars[index].id)).collect(),
-            ..reference
+        let with_used = |(reference, vars): (Reference, Vec<Var>)| {
+            let named = (0..vars.len()).filter(|&index| self.mentioned.contains(&vars[index].id));
+            Reference { used: named.chain(scanned_columns(&query.rel, reference.relation)).collect(), ..reference }
         };
         let mut references = Vec::from_iter(references.into_iter().map(with_used));
         for Reference { at, alias_at, .. } in &mut references {
